@@ -1,0 +1,1 @@
+"""Synchronous, fault-tolerant training of models with sharded embedding tables."""

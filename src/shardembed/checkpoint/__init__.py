@@ -1,0 +1,1 @@
+"""Snapshots, commit files, redundancy and restore."""

@@ -1,0 +1,1 @@
+"""Agents, coordination, recovery and the local launcher."""

@@ -1,0 +1,171 @@
+"""The schema of the job file."""
+
+from functools import cached_property
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct, field
+
+PositiveInt = Annotated[int, Meta(gt=0)]
+NonNegativeInt = Annotated[int, Meta(ge=0)]
+PositiveFloat = Annotated[float, Meta(gt=0)]
+NonNegativeFloat = Annotated[float, Meta(ge=0)]
+
+Pooling = Literal["sum", "mean", "none"]
+Sharding = Literal["table_wise", "row_wise", "column_wise", "row_column_wise", "replicated"]
+Scheme = Literal["dedup", "pooled"]
+Route = Literal["direct", "host", "grid"]
+Auto = Literal["auto"]
+
+# Together with the weight limit of a table, this keeps the sum of a bag exact in float64.
+MAX_BAG_LENGTH = 2**14
+MAX_ROW_COUNT = 2**40
+MAX_EMBEDDING_DIM = 2**14
+
+
+class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A section of the job file."""
+
+
+class DataConfig(Section, frozen=True, kw_only=True):
+    train: str | tuple[str, ...]
+    eval: str | tuple[str, ...] | None = None
+    label: str | tuple[str, ...] = "label"
+    sample_weight: str | None = None
+    dense_features: tuple[str, ...] = ()
+    shuffle: bool = False
+
+    @property
+    def label_names(self) -> tuple[str, ...]:
+        return (self.label,) if isinstance(self.label, str) else self.label
+
+
+class TrainingConfig(Section, frozen=True, kw_only=True):
+    batch_size: PositiveInt = 4096
+    micro_batch_size: PositiveInt = 64
+    epochs: PositiveInt = 1
+    max_steps: NonNegativeInt | None = None
+    warmup_steps: NonNegativeInt = 0
+    max_gradient_norm: PositiveFloat | None = None
+    portable_arithmetic: bool = False
+    deadline: str | None = None
+    stop_at_deadline: bool = False
+
+
+class ModelConfig(Section, frozen=True, kw_only=True):
+    name: Literal["deepfm", "mlp", "dlrm", "dcn_v2"] | None = None
+    factory: str | None = None
+    kwargs: dict[str, Any] = {}
+    loss: str | None = None
+    group_count: PositiveInt = 8
+    hidden_sizes: tuple[PositiveInt, ...] = (256, 128)
+    bottom_sizes: tuple[PositiveInt, ...] = (128,)
+    cross_layer_count: PositiveInt = 3
+    cross_rank: PositiveInt = 64
+
+
+class OptimizerConfig(Section, frozen=True, kw_only=True):
+    name: Literal["sgd", "adagrad", "rowwise_adagrad", "adam"]
+    lr: NonNegativeFloat = 0.001
+    eps: PositiveFloat = 1e-8
+    betas: tuple[float, float] = (0.9, 0.999)
+
+
+class OptimizersConfig(Section, frozen=True, kw_only=True):
+    sparse: OptimizerConfig = OptimizerConfig(name="rowwise_adagrad")
+    dense: OptimizerConfig = OptimizerConfig(name="adam")
+
+
+class CommitConfig(Section, frozen=True, kw_only=True):
+    interval_seconds: Auto | PositiveFloat = "auto"
+    interval_steps: PositiveInt | None = None
+    url: str | None = None
+    redundancy: Literal["auto", "copies", "parity"] = "auto"
+
+
+class PlanConfig(Section, frozen=True, kw_only=True):
+    sharding: Literal[Auto, Sharding] = "auto"
+    scheme: Literal[Auto, Scheme] = "auto"
+    route: Literal[Auto, Route] = "auto"
+    hot_rows: Auto | NonNegativeInt = "auto"
+    round_count: Auto | PositiveInt = "auto"
+    packing: Auto | bool = "auto"
+
+
+class WarmStartConfig(Section, frozen=True, kw_only=True):
+    path: str
+
+
+class FeatureConfig(Section, frozen=True, kw_only=True):
+    """Overrides for one feature of a table."""
+
+    pooling: Pooling | None = None
+    max_length: PositiveInt | None = None
+    weight_column: str | None = None
+
+
+class TableConfig(Section, frozen=True, kw_only=True):
+    name: str
+    num_embeddings: Annotated[int, Meta(gt=0, le=MAX_ROW_COUNT)]
+    embedding_dim: Annotated[int, Meta(gt=0, le=MAX_EMBEDDING_DIM)]
+    feature_names: tuple[str, ...] = ()
+    features: dict[str, FeatureConfig] = {}
+    pooling: Pooling = "sum"
+    hash: bool = False
+    lr: NonNegativeFloat | None = None
+    frozen: bool = False
+    initializer: Literal["uniform", "normal", "constant"] = "uniform"
+    initializer_scale: float = 0.01
+    # None selects the value in [plan].
+    sharding: Literal[Auto, Sharding] | None = None
+    scheme: Literal[Auto, Scheme] | None = None
+    route: Literal[Auto, Route] | None = None
+    hot_rows: Auto | NonNegativeInt | None = None
+
+
+class Feature(Struct, frozen=True):
+    """One input column looked up in one table. A column that feeds two tables is two features."""
+
+    name: str
+    table_index: int
+    embedding_dim: int
+    pooling: Pooling
+    max_length: int | None
+    weight_column: str | None
+
+    @property
+    def is_per_id(self) -> bool:
+        """Whether the dense model receives one vector per ID instead of one sum per bag."""
+        return self.pooling == "none" or self.weight_column is not None
+
+
+class Job(Section, frozen=True, kw_only=True, dict=True):
+    """A validated job. Paths are absolute. `msgspec` round-trips it between processes."""
+
+    data: DataConfig
+    tables: tuple[TableConfig, ...]
+    seed: NonNegativeInt = 0
+    training: TrainingConfig = field(default_factory=TrainingConfig)
+    model: ModelConfig = field(default_factory=ModelConfig)
+    optimizer: OptimizersConfig = field(default_factory=OptimizersConfig)
+    commit: CommitConfig = field(default_factory=CommitConfig)
+    plan: PlanConfig = field(default_factory=PlanConfig)
+    warm_start: WarmStartConfig | None = None
+    # The directory of the job file. `model.factory` and `model.loss` are imported relative to it.
+    base_directory: str = "."
+
+    @cached_property
+    def features(self) -> tuple[Feature, ...]:
+        """All features, ordered by table and then by `feature_names`."""
+        return tuple(
+            Feature(
+                name=name,
+                table_index=table_index,
+                embedding_dim=table.embedding_dim,
+                pooling=override.pooling or table.pooling,
+                max_length=override.max_length,
+                weight_column=override.weight_column,
+            )
+            for table_index, table in enumerate(self.tables)
+            for name in table.feature_names or (table.name,)
+            for override in [table.features.get(name, FeatureConfig())]
+        )

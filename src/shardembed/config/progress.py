@@ -1,0 +1,15 @@
+"""The state of a job apart from its tables. Every commit stores it."""
+
+from msgspec import Struct
+
+
+class TrainingProgress(Struct, frozen=True):
+    """Identical on all hosts and in the reference after the same step."""
+
+    # The number of applied steps. The next step to run has this index.
+    step: int = 0
+    sample_count: int = 0
+    # Index 0 is for all embedding tables, index 1 + i for dense tensor i. Empty before step 0.
+    gradient_exponents: tuple[int, ...] = ()
+    # An exponential moving average of the loss per sample.
+    train_loss: float | None = None

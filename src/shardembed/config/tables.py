@@ -1,0 +1,88 @@
+"""The storage layout of each table, derived from the job. It does not depend on the plan."""
+
+import math
+
+import xxhash
+from msgspec import Struct
+
+from shardembed.config.job import MAX_BAG_LENGTH, Job, OptimizerConfig, TableConfig
+
+# Column shards begin at multiples of this width. Row-wise Adagrad and the digest work in blocks.
+COLUMN_BLOCK_WIDTH = 32
+
+# Dense parameters and buffers are stored as one more table, after the embedding tables.
+DENSE_TABLE_NAME = "__dense__"
+DENSE_ROW_WIDTH = 128
+
+FLOAT32_PRECISION = 24
+FLOAT64_PRECISION = 53
+MIN_WEIGHT_GRID_EXPONENT = -34
+
+
+class TableLayout(Struct, frozen=True):
+    name: str
+    row_count: int
+    width: int
+    optimizer: OptimizerConfig
+    learning_rate: float
+    is_frozen: bool
+    initializer: str
+    initializer_scale: float
+    initializer_key: int
+    # Weights are multiples of this power of two. 0.0 means that they are not rounded.
+    weight_grid: float
+
+    @property
+    def weight_limit(self) -> float:
+        """The magnitude below which the sum of any bag is exact."""
+        return self.weight_grid * 2.0**FLOAT64_PRECISION / MAX_BAG_LENGTH or math.inf
+
+    def get_state_width(self, column_count: int) -> int:
+        """Return the floats of optimizer state per row of a shard with `column_count` columns.
+
+        Adam stores the first moments of these columns, then their second moments. Every column
+        shard stores the same row-wise Adagrad value.
+        """
+        widths = {"sgd": 0, "rowwise_adagrad": 1, "adagrad": column_count, "adam": 2 * column_count}
+        return widths[self.optimizer.name]
+
+
+def compute_weight_grid(initializer_scale: float) -> float:
+    """Return half the float32 spacing at `initializer_scale`. See journal/arithmetic.md."""
+    exponent = math.frexp(initializer_scale)[1] - 1 - FLOAT32_PRECISION
+    return 2.0 ** max(exponent if initializer_scale else -math.inf, MIN_WEIGHT_GRID_EXPONENT)
+
+
+def build_embedding_layout(job: Job, table: TableConfig) -> TableLayout:
+    return TableLayout(
+        name=table.name,
+        row_count=table.num_embeddings,
+        width=table.embedding_dim,
+        optimizer=job.optimizer.sparse,
+        learning_rate=job.optimizer.sparse.lr if table.lr is None else table.lr,
+        is_frozen=table.frozen,
+        initializer=table.initializer,
+        initializer_scale=table.initializer_scale,
+        initializer_key=xxhash.xxh3_64_intdigest(f"{job.seed}/{table.name}".encode()) >> 1,
+        weight_grid=compute_weight_grid(table.initializer_scale),
+    )
+
+
+def build_table_layouts(job: Job, dense_row_count: int) -> tuple[TableLayout, ...]:
+    """Return the layouts of `job.tables`, followed by that of the dense table.
+
+    The seeded value of the dense table is zero, so the commit of step 0 stores its actual values.
+    """
+    dense_layout = TableLayout(
+        name=DENSE_TABLE_NAME,
+        row_count=dense_row_count,
+        width=DENSE_ROW_WIDTH,
+        optimizer=job.optimizer.dense,
+        learning_rate=job.optimizer.dense.lr,
+        is_frozen=False,
+        initializer="constant",
+        initializer_scale=0.0,
+        initializer_key=0,
+        weight_grid=0.0,
+    )
+    return (*(build_embedding_layout(job, table) for table in job.tables), dense_layout)

@@ -1,0 +1,1 @@
+"""File listing, sample order, readers and synthetic data."""

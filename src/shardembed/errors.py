@@ -1,0 +1,49 @@
+"""Exception types. The type determines the exit status and whether the job recovers."""
+
+
+class ShardembedError(Exception):
+    """An error with a message for the user. It ends the job unless it is a RecoverableError."""
+
+    exit_status = 1
+
+
+class InvalidJobError(ShardembedError):
+    """The job file, a command line option or the model is invalid."""
+
+    exit_status = 2
+
+
+class InvalidInputError(ShardembedError):
+    """An input file is unreadable or contains an invalid value."""
+
+    exit_status = 2
+
+
+class NumericError(ShardembedError):
+    """A tensor is not finite, or is outside the range in which sums are exact."""
+
+
+class RecoverableError(ShardembedError):
+    """A fault after which training resumes from the last commit in a new generation."""
+
+    exit_status = 75
+
+
+class AbortedError(RecoverableError):
+    """Another thread canceled the operation."""
+
+
+class PeerError(RecoverableError):
+    """Another host is unreachable or sent an invalid frame."""
+
+    def __init__(self, message: str, host_index: int | None = None) -> None:
+        super().__init__(message)
+        self.host_index = host_index
+
+
+class WorkerError(RecoverableError):
+    """A worker process exited or made no progress."""
+
+
+class ReplicaMismatchError(RecoverableError):
+    """The checksum of a replica differs from that of the owning shards."""

@@ -1,0 +1,1 @@
+"""Requests, replies and gradients between hosts."""

@@ -1,0 +1,1 @@
+"""The model directory: write, load and predict."""

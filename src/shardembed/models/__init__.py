@@ -1,0 +1,1 @@
+"""Dense models and their execution on one micro-batch."""

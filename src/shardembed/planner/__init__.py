@@ -1,0 +1,1 @@
+"""Statistics, the cost model and the plan search."""

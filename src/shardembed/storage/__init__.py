@@ -1,0 +1,1 @@
+"""Plan types and shards in shared memory."""

@@ -1,0 +1,76 @@
+"""The plan: which host stores each part of each table, and how its rows are exchanged."""
+
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from shardembed.config.job import Route, Scheme
+
+
+class Shard(Struct, frozen=True, order=True):
+    """A rectangle of a table. Row `r` has the position `r * row_multiplier % row_count`."""
+
+    table_index: int
+    position_start: int
+    position_stop: int
+    column_start: int
+    column_stop: int
+    row_multiplier: int
+
+    @property
+    def row_count(self) -> int:
+        return self.position_stop - self.position_start
+
+    @property
+    def column_count(self) -> int:
+        return self.column_stop - self.column_start
+
+
+class TablePlan(Struct, frozen=True, kw_only=True):
+    """A table cut into row blocks and column blocks, with one owning host for each rectangle."""
+
+    # Strictly increasing, from 0 to the row count. A shard has fewer than 2**31 rows.
+    position_boundaries: tuple[int, ...]
+    # Strictly increasing multiples of COLUMN_BLOCK_WIDTH, from 0, and finally the table's width.
+    column_boundaries: tuple[int, ...]
+    # The owner of row block r and column block c is hosts[r * column_block_count + c].
+    hosts: tuple[int, ...]
+    # `kernels.rows.choose_row_multiplier(row_count)`, or 1 for one row block and the dense table.
+    row_multiplier: int = 1
+    scheme: Scheme = "dedup"
+    route: Route = "host"
+    # Every host has a read-only replica of all rows, or of `hot_rows` (sorted row indices).
+    is_replicated: bool = False
+    hot_rows: tuple[int, ...] = ()
+
+    @property
+    def column_block_count(self) -> int:
+        return len(self.column_boundaries) - 1
+
+
+class Plan(Struct, frozen=True, kw_only=True):
+    host_count: int
+    # One per layout of `build_table_layouts`. The last is the dense table: replicated, with one
+    # column block, and at most one row block per host.
+    tables: tuple[TablePlan, ...]
+    # Each host's micro-batches of a step are exchanged and computed in this many rounds.
+    round_count: int = 1
+    # Whether vectors cross links in the lossless packed encoding.
+    is_packed: bool = True
+    # The route of samples, dense gradients, dense parameters and replicas.
+    control_route: Route = "host"
+
+    def iterate_shards(self) -> Iterator[tuple[int, Shard]]:
+        """Yield the host and the shard, by table, then row block, then column block."""
+        for table_index, table in enumerate(self.tables):
+            for index, host_index in enumerate(table.hosts):
+                row_block, column_block = divmod(index, table.column_block_count)
+                shard = Shard(
+                    table_index,
+                    table.position_boundaries[row_block],
+                    table.position_boundaries[row_block + 1],
+                    table.column_boundaries[column_block],
+                    table.column_boundaries[column_block + 1],
+                    table.row_multiplier,
+                )
+                yield host_index, shard

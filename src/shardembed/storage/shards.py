@@ -1,0 +1,97 @@
+"""The shards that one host owns, in shared memory."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.tables import TableLayout
+from shardembed.kernels.rows import initialize_rows, permute_rows
+from shardembed.storage.arena import Arena
+from shardembed.storage.plan import Plan, Shard
+
+# A row key is `local_shard_index << ROW_KEY_BITS | local_row`.
+ROW_KEY_BITS = 32
+INITIALIZATION_CHUNK_BYTES = 2**25
+
+
+@dataclass(frozen=True, eq=False)
+class LocalShard:
+    """Local row `i` is the row at position `shard.position_start + i`."""
+
+    shard: Shard
+    layout: TableLayout
+    weights: NDArray[np.float32]  # [row_count, column_count]
+    state: NDArray[np.float32]  # [row_count, layout.get_state_width(column_count)]
+
+    def get_row_ids(self, local_rows: NDArray[np.int64]) -> NDArray[np.int64]:
+        inverse = pow(self.shard.row_multiplier, -1, self.layout.row_count)
+        return permute_rows(local_rows + self.shard.position_start, inverse, self.layout.row_count)
+
+    def get_local_rows(self, row_ids: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return local rows. Those of other shards are outside `[0, shard.row_count)`."""
+        positions = permute_rows(row_ids, self.shard.row_multiplier, self.layout.row_count)
+        return positions - self.shard.position_start
+
+    def initialize_range(self, start: int, stop: int) -> None:
+        """Reset the local rows in `[start, stop)` to their seeded values."""
+        row_ids = self.get_row_ids(np.arange(start, stop))
+        initialize_rows(self.layout, row_ids, self.shard.column_start, self.weights[start:stop])
+        self.state[start:stop] = 0
+
+
+class ShardStore:
+    """The authoritative weights and optimizer state of one host. Replicas are not stored here."""
+
+    def __init__(self, arena: Arena, layouts: tuple[TableLayout, ...]) -> None:
+        self.arena = arena
+        self.layouts = layouts
+        self.shards: list[LocalShard] = []
+
+    def apply_plan(self, plan: Plan, host_index: int) -> list[LocalShard]:
+        """Store this host's shards of `plan`, in the order of `plan.iterate_shards()`.
+
+        A shard that is already stored keeps its `LocalShard` object and contents. Return the
+        others, which have their seeded values.
+        """
+        owned = [shard for owner, shard in plan.iterate_shards() if owner == host_index]
+        retained = {local.shard: local for local in self.shards}
+        for shard in retained.keys() - set(owned):
+            self.arena.free(self.arena.get_offset(retained.pop(shard).weights))
+        self.arena.release_free_memory()
+        self.shards = [retained.get(shard) or self._allocate_shard(shard) for shard in owned]
+        created = [local for local in self.shards if local.shard not in retained]
+        self.initialize_shards(created)
+        return created
+
+    def initialize_shards(self, shards: list[LocalShard]) -> None:
+        """Reset `shards` to their seeded values, on all available cores."""
+        ranges = []
+        for local in shards:
+            row_count = local.shard.row_count
+            stride = max(1, INITIALIZATION_CHUNK_BYTES // local.weights.strides[0])
+            ranges += [
+                (local, start, min(start + stride, row_count))
+                for start in range(0, row_count, stride)
+            ]
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+            list(executor.map(lambda arguments: self._initialize_range(*arguments), ranges))
+
+    def _initialize_range(self, local: LocalShard, start: int, stop: int) -> None:
+        for array in (local.weights[start:stop], local.state[start:stop]):
+            self.arena.populate(self.arena.get_offset(array), array.nbytes)
+        local.initialize_range(start, stop)
+
+    def _allocate_shard(self, shard: Shard) -> LocalShard:
+        layout = self.layouts[shard.table_index]
+        state_width = layout.get_state_width(shard.column_count)
+        weight_bytes = 4 * shard.row_count * shard.column_count
+        offset = self.arena.allocate(weight_bytes + 4 * shard.row_count * state_width)
+        return LocalShard(
+            shard,
+            layout,
+            self.arena.get_array(offset, np.float32, shard.row_count, shard.column_count),
+            self.arena.get_array(offset + weight_bytes, np.float32, shard.row_count, state_width),
+        )

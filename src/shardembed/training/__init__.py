@@ -1,0 +1,1 @@
+"""Worker processes, the step pipeline, evaluation and the single-process reference."""

@@ -1,0 +1,60 @@
+"""The calls that the step pipeline makes to its host's agent."""
+
+from typing import Protocol
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from shardembed.config.progress import TrainingProgress
+
+
+class Vote(Struct, frozen=True):
+    """A host's requests. Each field is combined over all hosts with a logical OR in every step.
+
+    A snapshot follows the step if `requires_stop`, or `requests_commit and not is_commit_running`,
+    or `commit.interval_steps` divides the step count, or the step is the last.
+    """
+
+    requests_commit: bool = False
+    is_commit_running: bool = False
+    requires_stop: bool = False
+
+
+class StepReport(Struct, frozen=True):
+    """One host's measurements of one step."""
+
+    progress: TrainingProgress
+    sample_count: int  # Of the global batch.
+    step_seconds: float
+    read_wait_seconds: float  # Time that the step waited for decoded samples.
+    compute_seconds: float  # Time in tasks, averaged over this host's workers.
+    exchange_wait_seconds: float  # Idle time of workers that was not spent waiting for samples.
+    commit_wait_seconds: float
+    lookup_count: int  # IDs in this host's samples.
+    request_count: int  # Vectors that this host requested, from itself too.
+    served_row_count: int  # Rows that this host read for all requests.
+    updated_row_count: int  # Distinct rows that this host updated.
+
+
+class StepHooks(Protocol):
+    """`prepare_update` and `take_snapshot` run in a helper thread and may block. They never overlap."""
+
+    def get_vote(self) -> Vote:
+        """Return this host's requests without blocking."""
+
+    def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
+        """Mark rows dirty and copy those that a running snapshot has not read.
+
+        A key is `local_shard_index << ROW_KEY_BITS | local_row`, where `local_shard_index` indexes
+        `ShardStore.shards`. Keys are distinct. No row is written before this call has returned.
+        """
+
+    def take_snapshot(self, progress: TrainingProgress) -> None:
+        """Begin a commit of the state after `progress.step` steps. All hosts get the same call.
+
+        The replica checksums have been verified, and no row is being written.
+        """
+
+    def report_step(self, report: StepReport) -> None:
+        """Record a finished step without blocking."""

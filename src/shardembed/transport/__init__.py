@@ -1,0 +1,1 @@
+"""Authenticated sockets, frames and routes."""
