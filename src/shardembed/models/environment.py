@@ -1,0 +1,29 @@
+"""Environment variables of a process that runs the dense model. Does not import torch."""
+
+from shardembed.config.job import Job
+
+SINGLE_THREAD_VARIABLES = {
+    "OMP_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "NUMBA_NUM_THREADS": "1",
+}
+
+# glibc would return each large tensor to the kernel, and every micro-batch would fault it in again.
+ALLOCATOR_VARIABLES = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(2**30)}
+
+PORTABLE_ARITHMETIC_VARIABLES = {
+    "ATEN_CPU_CAPABILITY": "avx2",
+    "ONEDNN_MAX_CPU_ISA": "AVX2",
+    "MKL_CBWR": "COMPATIBLE",
+}
+
+
+def get_arithmetic_environment(job: Job) -> dict[str, str]:
+    """Return the variables that change the model's bits. Set them before torch is imported."""
+    return dict(PORTABLE_ARITHMETIC_VARIABLES) if job.training.portable_arithmetic else {}
+
+
+def get_worker_environment(job: Job) -> dict[str, str]:
+    """Return the variables to add to the environment of a worker process before it starts."""
+    return SINGLE_THREAD_VARIABLES | ALLOCATOR_VARIABLES | get_arithmetic_environment(job)

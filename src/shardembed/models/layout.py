@@ -1,0 +1,65 @@
+"""The position of each tensor of the dense model in the dense table. Does not import torch."""
+
+import math
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from shardembed.config.tables import DENSE_ROW_WIDTH
+
+
+class DenseTensor(Struct, frozen=True):
+    """A parameter or buffer, flattened in C order and zero-padded to whole rows."""
+
+    name: str
+    shape: tuple[int, ...]
+    dtype: str  # A NumPy type name.
+    row_start: int
+    row_stop: int
+    # A constant that finite float32 values cannot represent is stored as its 16-bit words.
+    is_stored_as_words: bool = False
+    # The other names of a tied tensor in the module's `state_dict`.
+    aliases: tuple[str, ...] = ()
+
+    def get_stored_values(self, values: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Return a flat view of this tensor's part of the dense table `values`, without padding."""
+        count = count_stored_values(self.shape, self.dtype, self.is_stored_as_words)
+        return values[self.row_start : self.row_stop].reshape(-1)[:count]
+
+    def read(self, values: NDArray[np.float32]) -> NDArray:
+        """Return a copy of this tensor, with its own shape and dtype, from the table `values`."""
+        stored = self.get_stored_values(values)
+        if self.is_stored_as_words:
+            return stored.astype("<u2").view(self.dtype).reshape(self.shape)
+        if np.dtype(self.dtype).kind != "f":
+            stored = np.rint(stored)  # The mean of integer changes can be fractional.
+        return stored.astype(self.dtype).reshape(self.shape)
+
+    def write(self, values: NDArray[np.float32], array: NDArray) -> None:
+        """Store `array`, which has this tensor's shape, in the dense table `values`."""
+        flat = np.ascontiguousarray(array, self.dtype).reshape(-1)
+        self.get_stored_values(values)[:] = flat.view("<u2") if self.is_stored_as_words else flat
+
+
+class DenseLayout(Struct, frozen=True):
+    """Trained parameters come first, then buffers, then constants such as frozen parameters."""
+
+    tensors: tuple[DenseTensor, ...]
+    row_count: int
+    buffer_row_start: int
+    constant_row_start: int
+
+
+class ModelDescription(Struct, frozen=True):
+    layout: DenseLayout
+    # Hosts with different fingerprints would compute different gradients.
+    fingerprint: str
+
+
+def count_stored_values(shape: tuple[int, ...], dtype: str, is_stored_as_words: bool) -> int:
+    return math.prod(shape) * (np.dtype(dtype).itemsize // 2 if is_stored_as_words else 1)
+
+
+def count_rows(value_count: int) -> int:
+    return -(-value_count // DENSE_ROW_WIDTH)
