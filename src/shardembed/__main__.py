@@ -1,0 +1,5 @@
+"""`python -m shardembed`."""
+
+from shardembed.cli.main import main
+
+main()

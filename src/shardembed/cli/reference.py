@@ -1,0 +1,24 @@
+"""`shardembed reference`."""
+
+from shardembed.cli.console import print_json
+from shardembed.cli.options import JobArgument, OutputOption, OverridesOption
+
+
+def run_reference(
+    job_path: JobArgument, output: OutputOption = None, overrides: OverridesOption = None
+) -> None:
+    """Train in one process. A cluster gives the same model digest.
+
+    Example: shardembed reference job.toml --set training.max_steps=100
+    """
+    import os
+
+    from shardembed.config.loader import load_job
+    from shardembed.models.environment import get_worker_environment
+
+    job = load_job(job_path, overrides or ())
+    os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.
+
+    from shardembed.training import reference
+
+    print_json(reference.run_reference(job, output))

@@ -1,0 +1,107 @@
+"""The live state of a job, as shown by `status`, the progress display and /metrics."""
+
+import statistics
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+STATUS_FILE_NAME = "status.json"
+
+# A host is slow if its own work takes this multiple of the median of the other hosts, and the
+# excess is at least MIN_SLOW_STEP_FRACTION of a step.
+SLOW_HOST_RATIO = 1.5
+MIN_SLOW_STEP_FRACTION = 0.15
+
+Phase = Literal[
+    "waiting", "planning", "restoring", "training", "evaluating", "exporting", "finished"
+]
+
+
+class StepTimes(Struct, frozen=True):
+    """Mean seconds per step over a host's recent steps."""
+
+    step_seconds: float = 0.0
+    read_seconds: float = 0.0
+    compute_seconds: float = 0.0
+    exchange_seconds: float = 0.0
+    commit_seconds: float = 0.0
+
+    @property
+    def own_seconds(self) -> float:
+        """The time that is not spent waiting for other hosts."""
+        return self.read_seconds + self.compute_seconds + self.commit_seconds
+
+
+class HostStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    address: str
+    # None for a spare.
+    host_index: int | None
+    worker_count: int
+    times: StepTimes = StepTimes()
+    waiting_for: str = ""
+
+
+class JobStatus(Struct, frozen=True, kw_only=True):
+    job_id: str
+    # Unix seconds at which the coordinator produced this record.
+    time: float
+    phase: Phase = "waiting"
+    waiting_for: str = ""
+    coordinator: str = ""
+    generation: int = 0
+    host_count: int = 0
+    spare_count: int = 0
+    step: int = 0
+    step_count: int = 0
+    sample_count: int = 0
+    train_loss: float | None = None
+    samples_per_second: float = 0.0
+    remaining_seconds: float | None = None
+    # Unix seconds of `training.deadline`.
+    deadline_time: float | None = None
+    committed_step: int | None = None
+    commit_time: float | None = None
+    model_digest: str | None = None
+    recovery_count: int = 0
+    slow_hosts: tuple[str, ...] = ()
+    # All hosts on the coordinator. Other agents have only the hosts with the longest own time.
+    hosts: tuple[HostStatus, ...] = ()
+
+
+def find_slow_hosts(hosts: Sequence[HostStatus]) -> tuple[str, ...]:
+    """Return the names of the training hosts that the others wait for, slowest first."""
+    measured = sorted(
+        (host for host in hosts if host.times.step_seconds), key=lambda h: -h.times.own_seconds
+    )
+    if len(measured) < 2:
+        return ()
+    typical_seconds = statistics.median(host.times.own_seconds for host in measured[1:])
+    return tuple(
+        host.name
+        for host in measured
+        if host.times.own_seconds > SLOW_HOST_RATIO * typical_seconds
+        and host.times.own_seconds - typical_seconds
+        > MIN_SLOW_STEP_FRACTION * host.times.step_seconds
+    )
+
+
+def write_status(directory: Path, status: JobStatus) -> None:
+    temporary_path = directory / f"{STATUS_FILE_NAME}.tmp"
+    temporary_path.write_bytes(msgspec.json.encode(status))
+    temporary_path.replace(directory / STATUS_FILE_NAME)
+
+
+def read_latest_status(directories: Iterable[Path]) -> JobStatus | None:
+    """Return the newest status in any of `directories`. Status files are not durable."""
+    statuses = []
+    for directory in directories:
+        try:
+            content = (directory / STATUS_FILE_NAME).read_bytes()
+            statuses.append(msgspec.json.decode(content, type=JobStatus))
+        except (FileNotFoundError, msgspec.DecodeError):
+            continue
+    return max(statuses, key=lambda status: (status.time, len(status.hosts)), default=None)
