@@ -21,6 +21,8 @@ MAX_BAG_LENGTH = 2**14
 MAX_ROW_COUNT = 2**40
 MAX_EMBEDDING_DIM = 2**14
 
+BagLength = Annotated[int, Meta(gt=0, le=MAX_BAG_LENGTH)]
+
 
 class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A section of the job file."""
@@ -32,7 +34,17 @@ class DataConfig(Section, frozen=True, kw_only=True):
     label: str | tuple[str, ...] = "label"
     sample_weight: str | None = None
     dense_features: tuple[str, ...] = ()
+    dense_transform: Literal["none", "signed_log1p"] = "none"
+    # The share of the rows at the end of `train` that is held out for evaluation.
+    eval_fraction: Annotated[float, Meta(gt=0, lt=1)] | None = None
     shuffle: bool = False
+    shuffle_buffer_size: PositiveInt = 32768
+    format: Literal["auto", "parquet", "csv", "tsv"] = "auto"
+    delimiter: str | None = None
+    header: bool = True
+    quoting: bool = True
+    column_names: tuple[str, ...] = ()
+    list_separator: str | None = None
 
     @property
     def label_names(self) -> tuple[str, ...]:
@@ -99,7 +111,7 @@ class FeatureConfig(Section, frozen=True, kw_only=True):
     """Overrides for one feature of a table."""
 
     pooling: Pooling | None = None
-    max_length: PositiveInt | None = None
+    max_length: BagLength | None = None
     weight_column: str | None = None
 
 
@@ -110,6 +122,7 @@ class TableConfig(Section, frozen=True, kw_only=True):
     feature_names: tuple[str, ...] = ()
     features: dict[str, FeatureConfig] = {}
     pooling: Pooling = "sum"
+    max_length: BagLength | None = None
     hash: bool = False
     lr: NonNegativeFloat | None = None
     frozen: bool = False
@@ -162,10 +175,20 @@ class Job(Section, frozen=True, kw_only=True, dict=True):
                 table_index=table_index,
                 embedding_dim=table.embedding_dim,
                 pooling=override.pooling or table.pooling,
-                max_length=override.max_length,
+                max_length=override.max_length or table.max_length,
                 weight_column=override.weight_column,
             )
             for table_index, table in enumerate(self.tables)
             for name in table.feature_names or (table.name,)
             for override in [table.features.get(name, FeatureConfig())]
         )
+
+    def get_column_names(self, has_labels: bool = True) -> list[str]:
+        """Return the distinct input columns that the job reads."""
+        names = [
+            *((*self.data.label_names, self.data.sample_weight) if has_labels else ()),
+            *self.data.dense_features,
+            *(feature.name for feature in self.features),
+            *(feature.weight_column for feature in self.features),
+        ]
+        return [name for name in dict.fromkeys(names) if name is not None]

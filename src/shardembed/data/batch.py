@@ -1,9 +1,16 @@
 """Decoded samples."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+import pyarrow as pa
+from numpy.typing import DTypeLike, NDArray
+
+from shardembed.errors import InvalidInputError
+from shardembed.kernels.bags import append_bags, gather_bags, slice_bags
+
+MAX_IDS_PER_BATCH = 2**31 - 1
 
 
 class SampleBatch(NamedTuple):
@@ -24,3 +31,73 @@ class SampleBatch(NamedTuple):
     @property
     def sample_count(self) -> int:
         return len(self.labels)
+
+
+def allocate_array(length: int, dtype: DTypeLike) -> NDArray:
+    """Return an uninitialized array from Arrow's memory pool, which reuses mapped pages."""
+    return np.frombuffer(pa.allocate_buffer(length * np.dtype(dtype).itemsize), dtype)
+
+
+def allocate_bags(
+    bag_count: int, id_count: int, has_id_weights: bool
+) -> tuple[NDArray[np.int32], NDArray[np.int64], NDArray[np.float32]]:
+    """Return the uninitialized `offsets`, `ids` and `id_weights` of a batch."""
+    if id_count > MAX_IDS_PER_BATCH:
+        raise InvalidInputError(
+            f"A batch has {id_count} IDs, more than the limit of {MAX_IDS_PER_BATCH}. "
+            "Reduce training.batch_size or data.shuffle_buffer_size, or set max_length."
+        )
+    return (
+        allocate_array(bag_count + 1, np.int32),
+        allocate_array(id_count, np.int64),
+        allocate_array(id_count if has_id_weights else 0, np.float32),
+    )
+
+
+def slice_batch(batch: SampleBatch, start: int, stop: int) -> SampleBatch:
+    """Return samples `start` to `stop`, clipped to the batch. Per-sample arrays are views."""
+    start, stop, _ = slice(start, max(start, stop)).indices(batch.sample_count)
+    return SampleBatch(
+        batch.labels[start:stop],
+        batch.sample_weights[start:stop],
+        batch.dense[start:stop],
+        *slice_bags(batch.offsets, batch.ids, batch.id_weights, batch.sample_count, start, stop),
+    )
+
+
+def permute_batch(batch: SampleBatch, order: NDArray[np.int64]) -> SampleBatch:
+    """Return a batch whose sample `i` is sample `order[i]` of the non-empty `batch`."""
+    bags = allocate_bags(len(batch.offsets) - 1, len(batch.ids), len(batch.id_weights) > 0)
+    gather_bags(batch.offsets, batch.ids, batch.id_weights, order, *bags)
+    return SampleBatch(batch.labels[order], batch.sample_weights[order], batch.dense[order], *bags)
+
+
+def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
+    """Return the samples of one or more batches of the same job, in order."""
+    parts = [batch for batch in batches if batch.sample_count]
+    if len(parts) <= 1:
+        return (parts or batches)[0]
+    id_counts = np.sum(
+        [np.diff(part.offsets[:: part.sample_count]) for part in parts], axis=0, dtype=np.int64
+    )
+    cursors = np.cumsum(id_counts) - id_counts
+    offsets, ids, id_weights = allocate_bags(
+        len(id_counts) * sum(part.sample_count for part in parts),
+        int(id_counts.sum()),
+        any(len(part.id_weights) for part in parts),
+    )
+    sample_start = 0
+    for part in parts:
+        append_bags(
+            part.offsets, part.ids, part.id_weights, sample_start, cursors, offsets, ids, id_weights
+        )
+        sample_start += part.sample_count
+    offsets[-1] = len(ids)
+    return SampleBatch(
+        np.concatenate([part.labels for part in parts]),
+        np.concatenate([part.sample_weights for part in parts]),
+        np.concatenate([part.dense for part in parts]),
+        offsets,
+        ids,
+        id_weights,
+    )

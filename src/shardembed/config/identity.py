@@ -1,0 +1,87 @@
+"""The settings that determine the trained model. Resuming with other values is refused."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import msgspec
+
+from shardembed.config.job import Job, TableConfig
+from shardembed.errors import InvalidJobError
+
+# Every other setting counts, so a new one is checked unless it is listed here. The listing
+# identifies the input files, and the first commit contains the rows of a warm start.
+IGNORED_SETTINGS = frozenset(
+    {
+        "base_directory",
+        "commit",
+        "data.eval",
+        "data.train",
+        "plan",
+        "tables",
+        "training.deadline",
+        "training.epochs",
+        "training.max_steps",
+        "training.stop_at_deadline",
+        "warm_start",
+    }
+)
+IGNORED_TABLE_SETTINGS = frozenset({"name", "sharding", "scheme", "route", "hot_rows"})
+TABLE_FIELDS = [
+    field
+    for field in msgspec.structs.fields(TableConfig)
+    if field.name not in IGNORED_TABLE_SETTINGS
+]
+MAX_SHOWN_VALUE_LENGTH = 200
+
+
+def format_value(value: Any) -> str:
+    return msgspec.json.encode(value, order="sorted").decode()
+
+
+def iterate_settings(section: msgspec.Struct, prefix: str) -> Iterator[tuple[str, str]]:
+    for name, value in msgspec.structs.asdict(section).items():
+        if prefix + name in IGNORED_SETTINGS:
+            continue
+        if isinstance(value, msgspec.Struct):
+            yield from iterate_settings(value, f"{prefix}{name}.")
+        else:
+            yield prefix + name, format_value(value)
+
+
+def describe_arithmetic(job: Job) -> dict[str, str]:
+    """Return the settings that change the arithmetic or the data, as JSON text by dotted key."""
+    settings = dict(iterate_settings(job, ""))
+    settings["data.label"] = format_value(job.data.label_names)
+    settings["tables"] = format_value([table.name for table in job.tables])
+    for table in job.tables:
+        values = msgspec.structs.asdict(table)
+        values["feature_names"] = table.feature_names or (table.name,)
+        # One entry per table keeps the description of 600 tables small.
+        settings[f"tables.{table.name}"] = format_value(
+            {
+                field.name: values[field.name]
+                for field in TABLE_FIELDS
+                if values[field.name] not in (field.default, {})
+            }
+        )
+    return settings
+
+
+def check_same_arithmetic(stored: Mapping[str, str], current: Mapping[str, str]) -> None:
+    """Raise InvalidJobError with the first setting that differs between two descriptions."""
+    for key in {**stored, **current}:
+        old, new = stored.get(key, "unset"), current.get(key, "unset")
+        if old == new:
+            continue
+        if key.startswith("tables.") and key in stored and key in current:
+            old_table, new_table = msgspec.json.decode(old), msgspec.json.decode(new)
+            defaults = {field.name: field.default for field in TABLE_FIELDS} | {"features": {}}
+            old_table, new_table = defaults | old_table, defaults | new_table
+            name = next(name for name in old_table if old_table[name] != new_table.get(name))
+            key = f"{key}.{name}"
+            old, new = format_value(old_table[name]), format_value(new_table.get(name))
+        raise InvalidJobError(
+            f"{key} is {new[:MAX_SHOWN_VALUE_LENGTH]}, but the job was started with "
+            f"{old[:MAX_SHOWN_VALUE_LENGTH]}. This setting changes the arithmetic or the data. "
+            "Restore it, or use a new state directory."
+        )

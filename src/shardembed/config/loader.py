@@ -1,0 +1,171 @@
+"""Reading a job file: overrides, table defaults, name ranges and paths."""
+
+import datetime
+import os
+import re
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from shardembed.config.job import Job, OptimizersConfig, TableConfig
+from shardembed.config.suggestions import suggest_name
+from shardembed.config.validation import check_keys, describe_schema_error, validate_job
+from shardembed.errors import InvalidJobError
+
+NAME_RANGE_PATTERN = re.compile(r"\{(\d{1,9})\.\.(\d{1,9})\}")
+MAX_EXPANDED_NAME_COUNT = 100_000
+DEFAULTS_SECTION = "table_defaults"
+
+Document = dict[str, Any]
+
+
+def load_job(path: str | os.PathLike[str], overrides: Sequence[str] = ()) -> Job:
+    """Read and validate a job file. Each of `overrides` has the form `section.key=value`."""
+    try:
+        document = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise InvalidJobError(f"Cannot read the job file {path}: {error.strerror}.") from None
+    except ValueError as error:
+        raise InvalidJobError(f"{path} is not a valid TOML file in UTF-8: {error}.") from None
+    try:
+        return build_job(document, os.path.dirname(os.path.abspath(path)), overrides)
+    except InvalidJobError as error:
+        raise InvalidJobError(f"{path}: {error}") from None
+
+
+def build_job(document: Document, base_directory: str, overrides: Sequence[str] = ()) -> Job:
+    """Convert a parsed job file, which is modified in place, to a validated job."""
+    expand_tables(document)
+    for override in overrides:
+        apply_override(document, override)
+    check_keys(document, Job, extra_keys={DEFAULTS_SECTION: TableConfig})
+    expand_column_names(document)
+    apply_defaults(document)
+    try:
+        job = msgspec.convert(document, Job)
+    except msgspec.ValidationError as error:
+        raise InvalidJobError(describe_schema_error(error, document)) from None
+    validate_job(job)
+    return resolve_paths(job, resolve_path(job.base_directory, base_directory))
+
+
+def expand_names(names: Any) -> Any:
+    """Replace `C{1..3}` by `C1`, `C2`, `C3`. Other types are left for the schema check."""
+    if not isinstance(names, list):
+        return names
+    expanded = []
+    for name in names:
+        if not isinstance(name, str) or not (match := NAME_RANGE_PATTERN.search(name)):
+            expanded.append(name)
+            continue
+        numbers = range(int(match[1]), int(match[2]) + 1)
+        if not 0 < len(numbers) <= MAX_EXPANDED_NAME_COUNT:
+            raise InvalidJobError(
+                f"The range in {name!r} must contain 1 to {MAX_EXPANDED_NAME_COUNT} numbers."
+            )
+        prefix, suffix = name[: match.start()], name[match.end() :]
+        expanded += [f"{prefix}{number:0{len(match[1])}}{suffix}" for number in numbers]
+    return expanded
+
+
+def get_table_entries(document: Document) -> list[Document]:
+    tables = document.get("tables", [])
+    if not isinstance(tables, list) or not all(isinstance(table, dict) for table in tables):
+        raise InvalidJobError("Each table needs a section with double brackets: [[tables]].")
+    return tables
+
+
+def expand_tables(document: Document) -> None:
+    """Replace each entry whose `name` is a list or contains a range by one entry per name."""
+    tables = []
+    for table in get_table_entries(document):
+        name = table.get("name")
+        if name is None:
+            tables.append(table)
+        else:
+            names = expand_names(name if isinstance(name, list) else [name])
+            tables += [{**table, "name": expanded_name} for expanded_name in names]
+    document["tables"] = tables
+
+
+def expand_column_names(document: Document) -> None:
+    for section in (document.get("data"), document.get(DEFAULTS_SECTION), *document["tables"]):
+        for key in ("label", "dense_features", "column_names", "feature_names"):
+            if isinstance(section, dict) and key in section:
+                section[key] = expand_names(section[key])
+
+
+def apply_defaults(document: Document) -> None:
+    defaults = document.pop(DEFAULTS_SECTION, {})
+    if not isinstance(defaults, dict):
+        raise InvalidJobError(f"{DEFAULTS_SECTION} must be a section: [{DEFAULTS_SECTION}].")
+    document["tables"] = [defaults | table for table in get_table_entries(document)]
+    if isinstance(optimizers := document.get("optimizer"), dict):
+        for key, optimizer in optimizers.items():
+            if isinstance(optimizer, dict):
+                optimizer.setdefault("name", getattr(OptimizersConfig(), key).name)
+    training = document.get("training")
+    if isinstance(training, dict) and isinstance(
+        deadline := training.get("deadline"), datetime.date | datetime.time
+    ):
+        training["deadline"] = deadline.isoformat()
+
+
+def apply_override(document: Document, override: str) -> None:
+    """Apply `section.key=value`. A value that is not valid TOML is a string."""
+    dotted_key, separator, text = override.partition("=")
+    keys = dotted_key.strip().split(".")
+    if not separator or not all(keys):
+        raise InvalidJobError(f"--set {override!r} must have the form section.key=value.")
+    try:
+        value = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        value = text
+    sections = [document]
+    if keys[0] == "tables":
+        if len(keys) < 3:
+            raise InvalidJobError(f"--set {override!r} must have the form tables.NAME.key=value.")
+        sections, keys = select_tables(document, keys[1]), keys[2:]
+    for section in sections:
+        for key in keys[:-1]:
+            child = section.get(key, {})
+            if not isinstance(child, dict):
+                raise InvalidJobError(f"--set {override!r}: {key} is not a section.")
+            # Tables expanded from one entry share their subsections.
+            section[key] = dict(child)
+            section = section[key]
+        section[keys[-1]] = value
+
+
+def select_tables(document: Document, name: str) -> list[Document]:
+    tables = document["tables"]
+    if selected := [table for table in tables if name in ("*", table.get("name"))]:
+        return selected
+    hint = suggest_name(name, (str(table.get("name")) for table in tables))
+    raise InvalidJobError(f"--set names the unknown table {name!r}. {hint}")
+
+
+def resolve_path(path: str, base_directory: str) -> str:
+    """Return a URL unchanged, and a local path as an absolute one."""
+    if "://" in path:
+        return path
+    return os.path.normpath(os.path.join(base_directory, os.path.expanduser(path)))
+
+
+def resolve_paths(job: Job, base_directory: str) -> Job:
+    def resolve(paths: Any) -> Any:
+        if isinstance(paths, tuple):
+            return tuple(map(resolve, paths))
+        return paths and resolve_path(paths, base_directory)
+
+    return replace(
+        job,
+        base_directory=base_directory,
+        data=replace(job.data, train=resolve(job.data.train), eval=resolve(job.data.eval)),
+        commit=replace(job.commit, url=resolve(job.commit.url)),
+        warm_start=job.warm_start and replace(job.warm_start, path=resolve(job.warm_start.path)),
+    )

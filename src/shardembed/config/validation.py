@@ -1,0 +1,207 @@
+"""Checks of a job file that the schema types cannot express, and readable schema errors."""
+
+import functools
+import math
+import re
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import msgspec
+from msgspec import inspect
+
+from shardembed.config.job import DataConfig, Job, TableConfig
+from shardembed.config.suggestions import suggest_name
+from shardembed.config.tables import DENSE_TABLE_NAME
+from shardembed.errors import InvalidJobError
+
+# SampleBatch.offsets has one int32 entry per feature and sample.
+MAX_BAGS_PER_BATCH = 2**31 - 2
+
+get_type_info = functools.cache(inspect.type_info)
+
+
+def check_keys(document: dict[str, Any], schema: type, extra_keys: Mapping[str, type]) -> None:
+    """Raise InvalidJobError for a key that is neither in `schema` nor in `extra_keys`."""
+    fields = get_field_types(get_type_info(schema))
+    fields |= {key: get_type_info(key_type) for key, key_type in extra_keys.items()}
+    check_section_keys(document, fields, "")
+
+
+def get_field_types(struct_type: Any) -> dict[str, inspect.Type]:
+    return {field.name: field.type for field in struct_type.fields}
+
+
+def check_section_keys(section: dict[str, Any], fields: dict[str, inspect.Type], path: str) -> None:
+    for key, value in section.items():
+        if key not in fields:
+            raise InvalidJobError(f"Unknown key {path}{key}. {suggest_name(key, fields)}")
+        check_nested_keys(value, fields[key], f"{path}{key}")
+
+
+def check_nested_keys(value: Any, value_type: inspect.Type, path: str) -> None:
+    if isinstance(value_type, inspect.UnionType):
+        for member_type in value_type.types:
+            check_nested_keys(value, member_type, path)
+    elif isinstance(value_type, inspect.StructType) and isinstance(value, dict):
+        check_section_keys(value, get_field_types(value_type), f"{path}.")
+    elif isinstance(value_type, inspect.DictType) and isinstance(value, dict):
+        for key, item in value.items():
+            check_nested_keys(item, value_type.value_type, f"{path}.{key}")
+    elif isinstance(value_type, inspect.VarTupleType) and isinstance(value, list):
+        for index, item in enumerate(value):
+            if isinstance(item, dict):
+                check_nested_keys(item, value_type.item_type, f"{path}.{item.get('name', index)}")
+
+
+def describe_schema_error(error: msgspec.ValidationError, document: dict[str, Any]) -> str:
+    """Rewrite an error with the key as in the job file, its value and the valid choices."""
+    problem, _, location = str(error).partition(" - at `$")
+    value: Any = document
+    value_type: Any = get_type_info(Job)
+    names = []
+    for key, index in re.findall(r"\.(\w+)|\[(\d+|\.\.\.)\]", location):
+        if index == "...":
+            break
+        value = value[key or int(index)]
+        names.append(key or (str(value.get("name", index)) if isinstance(value, dict) else index))
+        value_type = get_member_type(value_type, key)
+    problem = problem.replace("`", "").replace(" | null", "").replace("Object missing", "Missing")
+    problem = problem.replace("field", "key").replace("object", "section")
+    if problem.startswith("Invalid enum") and (choices := list(iterate_choices(value_type))):
+        problem = f"Invalid choice. {suggest_name(str(value), choices)}".removesuffix(".")
+    setting = ".".join(names) + ("" if isinstance(value, dict | list) else f" = {value!r}")
+    return f"{setting}{': ' if setting else ''}{problem}{'' if problem.endswith('?') else '.'}"
+
+
+def get_member_type(value_type: Any, key: str) -> inspect.Type | None:
+    """Return the type of field `key` of a section, or of the items of an array."""
+    for member_type in getattr(value_type, "types", [value_type]):
+        if isinstance(member_type, inspect.StructType):
+            return get_field_types(member_type).get(key)
+        if isinstance(member_type, inspect.VarTupleType):
+            return member_type.item_type
+    return None
+
+
+def iterate_choices(value_type: Any) -> Iterator[str]:
+    for member_type in getattr(value_type, "types", [value_type]):
+        yield from getattr(member_type, "values", ())
+
+
+def require(condition: object, message: str) -> None:
+    if not condition:
+        raise InvalidJobError(message)
+
+
+def require_unique(names: Iterable[str], setting: str) -> None:
+    for name, count in Counter(names).items():
+        require(name, f"{setting} contains an empty name.")
+        require(count == 1, f"{setting} contains {name!r} {count} times.")
+
+
+def require_finite(value: Any, path: str) -> None:
+    if isinstance(value, float):
+        require(math.isfinite(value), f"{path} = {value} must be finite.")
+    elif isinstance(value, msgspec.Struct):
+        for name in value.__struct_fields__:
+            require_finite(getattr(value, name), f"{path}.{name}".lstrip("."))
+
+
+def validate_job(job: Job) -> None:
+    """Raise InvalidJobError if settings of `job` contradict each other."""
+    require_finite(job, "")
+    validate_data(job.data)
+    require(job.tables, "The job needs at least one [[tables]] section.")
+    require_unique((table.name for table in job.tables), "tables.name")
+    for table in job.tables:
+        validate_table(table)
+    validate_columns(job)
+    validate_training(job)
+
+
+def validate_data(data: DataConfig) -> None:
+    for key in ("train", "eval"):
+        paths = getattr(data, key)
+        is_empty = paths is not None and (not paths or not all(paths))
+        require(not is_empty, f"data.{key} must not be empty.")
+    require(data.label_names, "data.label must name at least one column.")
+    require_unique(data.label_names, "data.label")
+    require_unique(data.dense_features, "data.dense_features")
+    require_unique(data.column_names, "data.column_names")
+    require(
+        data.eval is None or data.eval_fraction is None,
+        "Set only one of data.eval and data.eval_fraction.",
+    )
+    require(data.header or data.column_names, "data.header = false requires data.column_names.")
+    for key in ("delimiter", "list_separator"):
+        value = getattr(data, key)
+        require(
+            value is None or (len(value) == 1 and value.isascii() and value not in '\0\r\n"'),
+            f"data.{key} = {value!r} must be one ASCII character other than a quote or a line "
+            'break. Write a tab as "\\t", in double quotes.',
+        )
+    require(
+        data.format != "parquet" or not (data.delimiter or data.column_names),
+        'data.delimiter and data.column_names do not apply to data.format = "parquet".',
+    )
+
+
+def validate_table(table: TableConfig) -> None:
+    path = f"tables.{table.name}"
+    require_finite(table, path)
+    require(table.name != DENSE_TABLE_NAME, f"The table name {table.name!r} is reserved.")
+    require_unique(table.feature_names, f"{path}.feature_names")
+    feature_names = table.feature_names or (table.name,)
+    for name in table.features:
+        if name not in feature_names:
+            hint = suggest_name(name, feature_names)
+            raise InvalidJobError(f"{path}.features.{name} is not a feature of the table. {hint}")
+    require(
+        table.initializer == "constant" or table.initializer_scale >= 0,
+        f"{path}.initializer_scale = {table.initializer_scale} must not be negative.",
+    )
+
+
+def validate_columns(job: Job) -> None:
+    inputs = {*job.data.dense_features, *(feature.name for feature in job.features)}
+    for label in job.data.label_names:
+        require(label not in inputs, f"The column {label!r} is both a label and a feature.")
+    if not job.data.column_names:
+        return
+    available = set(job.data.column_names)
+    for name in job.get_column_names():
+        if name not in available:
+            hint = suggest_name(name, job.data.column_names)
+            raise InvalidJobError(f"The column {name!r} is not in data.column_names. {hint}")
+
+
+def validate_training(job: Job) -> None:
+    training, model = job.training, job.model
+    require(
+        training.batch_size * len(job.features) <= MAX_BAGS_PER_BATCH,
+        f"training.batch_size = {training.batch_size} times {len(job.features)} features exceeds "
+        f"the limit of {MAX_BAGS_PER_BATCH} bags per batch.",
+    )
+    require(
+        training.deadline or not training.stop_at_deadline,
+        "training.stop_at_deadline requires training.deadline.",
+    )
+    require(not (model.name and model.factory), "Set only one of model.name and model.factory.")
+    require(model.factory or not model.kwargs, "model.kwargs requires model.factory.")
+    for key in ("factory", "loss"):
+        reference = getattr(model, key)
+        require(
+            reference is None or re.fullmatch(r"[\w.]+:[\w.]+", reference),
+            f'model.{key} = {reference!r} must have the form "package.module:function".',
+        )
+    require(
+        job.optimizer.dense.name != "rowwise_adagrad",
+        "optimizer.dense.name must be sgd, adagrad or adam.",
+    )
+    for key in ("sparse", "dense"):
+        betas = getattr(job.optimizer, key).betas
+        require(
+            all(0 <= beta < 1 for beta in betas),
+            f"optimizer.{key}.betas = {list(betas)} must be at least 0 and less than 1.",
+        )

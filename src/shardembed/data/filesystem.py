@@ -1,0 +1,45 @@
+"""PyArrow file systems for paths and URLs."""
+
+import functools
+import os
+
+import pyarrow as pa
+from pyarrow import fs
+
+from shardembed.errors import InvalidJobError
+
+S3_CONNECT_TIMEOUT_SECONDS = 5
+# The time without received data after which a request fails, not a limit on its duration.
+S3_REQUEST_TIMEOUT_SECONDS = 20
+
+
+def resolve_filesystem(url: str | os.PathLike[str]) -> tuple[fs.FileSystem, str]:
+    """Return the file system of a local path or URL, and the path within it.
+
+    For `s3://`, the endpoint, region and credentials come from the AWS environment variables.
+    """
+    scheme, separator, path = os.fspath(url).partition("://")
+    if not separator:
+        return fs.LocalFileSystem(), os.path.abspath(url)
+    try:
+        if scheme != "s3":
+            return fs.FileSystem.from_uri(os.fspath(url))
+        endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
+        region = os.environ.get("AWS_REGION") or os.environ.get("AWS_DEFAULT_REGION")
+        bucket, access_key = path.partition("/")[0], os.environ.get("AWS_ACCESS_KEY_ID")
+        return connect_s3(bucket, endpoint, region, access_key), path.rstrip("/")
+    except (pa.ArrowException, OSError) as error:
+        raise InvalidJobError(f"Cannot open {url}: {error}") from None
+
+
+@functools.cache
+def connect_s3(
+    bucket: str, endpoint: str | None, region: str | None, access_key: str | None
+) -> fs.FileSystem:
+    """Return a shared client. `access_key` is only a cache key: the AWS SDK reads credentials."""
+    return fs.S3FileSystem(
+        endpoint_override=endpoint,
+        region=region or ("us-east-1" if endpoint else fs.resolve_s3_region(bucket)),
+        connect_timeout=S3_CONNECT_TIMEOUT_SECONDS,
+        request_timeout=S3_REQUEST_TIMEOUT_SECONDS,
+    )
