@@ -1,0 +1,163 @@
+"""Durable file operations in the directory of an export, which is local or behind a URL."""
+
+import contextlib
+import io
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow.fs
+import xxhash
+
+from shardembed.data.filesystem import resolve_filesystem
+from shardembed.export.index import (
+    INDEX_FILE_NAME,
+    ExportIndex,
+    FileInfo,
+    InvalidExportError,
+    decode_index,
+)
+from shardembed.faults import reach_fault_point
+
+Bytes = bytes | memoryview
+
+# Arrow uploads to S3 in the background from an unbounded queue. A flush waits for that queue.
+FLUSH_INTERVAL_BYTES = 2**25
+
+
+def compute_checksum(content: Bytes) -> str:
+    return xxhash.xxh3_64_hexdigest(content)
+
+
+class OutputFile:
+    """A new file that is written sequentially."""
+
+    def __init__(self, name: str, stream: io.BufferedWriter | pyarrow.NativeFile) -> None:
+        self.name = name
+        self.byte_count = 0
+        self._stream = stream
+
+    def write(self, content: Bytes) -> None:
+        reach_fault_point("export.write", file_name=self.name, offset=self.byte_count)
+        self._stream.write(content)
+        self.byte_count += len(content)
+        if self.byte_count % FLUSH_INTERVAL_BYTES < len(content):
+            self._stream.flush()
+
+
+class ExportDirectory:
+    """All methods are thread-safe and raise OSError, unless they state otherwise."""
+
+    def __init__(self, url: str | os.PathLike[str]) -> None:
+        self.url = os.fspath(url).rstrip("/") or "/"
+        self.filesystem, self.path = resolve_filesystem(self.url)
+        self.is_local = isinstance(self.filesystem, pyarrow.fs.LocalFileSystem)
+
+    def get_path(self, name: str) -> str:
+        return f"{self.path}/{name}"
+
+    def get_url(self, name: str) -> str:
+        return f"{self.url}/{name}"
+
+    def create(self) -> None:
+        """Create a local directory durably. An object store needs none."""
+        if self.is_local:
+            path = Path(self.path)
+            missing = [directory for directory in (path, *path.parents) if not directory.exists()]
+            path.mkdir(parents=True, exist_ok=True)
+            for directory in missing:
+                sync_directory(directory.parent)
+
+    @contextlib.contextmanager
+    def create_file(self, name: str) -> Iterator[OutputFile]:
+        """The contents are durable on exit. The directory entry is durable after `sync`."""
+        path = self.get_path(name)
+        opener = open_local_output if self.is_local else self.filesystem.open_output_stream
+        with opener(path) as stream:
+            yield OutputFile(name, stream)
+            reach_fault_point("export.fsync", file_name=name)
+            if self.is_local:
+                stream.flush()
+                os.fsync(stream.fileno())
+
+    def write_file(self, name: str, content: bytes) -> None:
+        with self.create_file(name) as file:
+            file.write(content)
+
+    def sync(self) -> None:
+        if self.is_local:
+            sync_directory(Path(self.path))
+
+    def rename(self, source_name: str, target_name: str) -> None:
+        """Replace the target atomically. On an object store this is a copy and a deletion."""
+        reach_fault_point("export.rename", file_name=source_name)
+        self.filesystem.move(self.get_path(source_name), self.get_path(target_name))
+        self.sync()
+
+    def delete(self, name: str) -> None:
+        reach_fault_point("export.delete", file_name=name)
+        with contextlib.suppress(FileNotFoundError):
+            self.filesystem.delete_file(self.get_path(name))
+
+    def list_files(self) -> dict[str, int]:
+        """Return the size of each file by name."""
+        entries = self.filesystem.get_file_info(
+            pyarrow.fs.FileSelector(self.path, allow_not_found=True)
+        )
+        return {entry.base_name: entry.size for entry in entries if entry.is_file}
+
+    def has_file(self, name: str) -> bool:
+        return bool(self.filesystem.get_file_info(self.get_path(name)).is_file)
+
+    def read_index(self) -> ExportIndex:
+        """Raise InvalidExportError unless the directory has a valid index."""
+        url = self.get_url(INDEX_FILE_NAME)
+        try:
+            with self.filesystem.open_input_file(self.get_path(INDEX_FILE_NAME)) as file:
+                return decode_index(file.read(), url)
+        except (FileNotFoundError, NotADirectoryError) as error:
+            message = f"{self.url} is not a complete export: {INDEX_FILE_NAME} does not exist"
+            raise InvalidExportError(message) from error
+        except OSError as error:
+            raise InvalidExportError(f"cannot read {url}: {error}") from error
+
+    def read_verified(self, name: str, offset: int, byte_count: int, checksum: str) -> memoryview:
+        """Read a range. Raise InvalidExportError unless it has `checksum`."""
+        try:
+            with self.filesystem.open_input_file(self.get_path(name)) as file:
+                file.seek(offset)
+                content = memoryview(file.read_buffer(byte_count))
+        except (OSError, pyarrow.ArrowInvalid) as error:
+            raise InvalidExportError(f"cannot read {self.get_url(name)}: {error}") from error
+        if (actual := compute_checksum(content)) != checksum:
+            raise InvalidExportError(
+                f"{self.get_url(name)} is corrupt: bytes {offset} to {offset + byte_count} have "
+                f"the checksum {actual}, expected {checksum}"
+            )
+        return content
+
+    def check_file_sizes(self, files: list[FileInfo]) -> None:
+        """Raise InvalidExportError unless each file exists with its recorded size."""
+        sizes = self.list_files()
+        for file in files:
+            if file.name not in sizes:
+                raise InvalidExportError(f"{self.get_url(file.name)} does not exist")
+            if sizes[file.name] != file.byte_count:
+                raise InvalidExportError(
+                    f"{self.get_url(file.name)} has {sizes[file.name]} bytes, "
+                    f"expected {file.byte_count}"
+                )
+
+
+def open_local_output(path: str) -> io.BufferedWriter:
+    """Never truncate an existing file, which a published index could reference."""
+    return open(path, "xb")
+
+
+def sync_directory(path: Path) -> None:
+    reach_fault_point("export.fsync_directory", file_name=path.name)
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,285 @@
+"""Initial values from an earlier export, matched by name. See docs/warm-start.md."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job, TableConfig
+from shardembed.config.tables import TableLayout
+from shardembed.errors import InvalidJobError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.index import InvalidExportError
+from shardembed.export.reader import TableReader, create_table_readers
+from shardembed.export.rows import Region, RowChunk, Rows
+from shardembed.export.threads import map_in_threads
+from shardembed.kernels.compilation import kernel
+from shardembed.kernels.rows import initialize_rows, permute_rows
+from shardembed.models.layout import DenseLayout, DenseTensor
+
+Action = Literal["loaded", "grown", "initialized", "unused"]
+
+
+class WarmStartEntry(Struct, frozen=True):
+    kind: Literal["table", "dense tensor", "optimizer state"]
+    name: str
+    action: Action
+    detail: str = ""
+
+
+class WarmStartReport(Struct, frozen=True):
+    path: str
+    export_id: str
+    entries: tuple[WarmStartEntry, ...]
+
+    def format_lines(self) -> list[str]:
+        """Return the totals, then one line for each entry that was not loaded unchanged."""
+        counts = Counter((entry.kind, entry.action) for entry in self.entries)
+        totals = ", ".join(
+            f"{count} {kind}{'s' * (count != 1)} {action}"
+            for (kind, action), count in counts.items()
+            if kind != "optimizer state"
+        )
+        return [f"Warm start from {self.path}: {totals}"] + [
+            f"  {entry.kind} {entry.name!r} {entry.action}: {entry.detail}"
+            for entry in self.entries
+            if entry.action != "loaded"
+        ]
+
+
+@kernel
+def round_loaded_rows(
+    weights: Rows, state: Rows, seeded: Rows, grid: float, limit: float
+) -> NDArray[np.int8]:
+    """Round `weights` in place. Return per row: 0 if seeded, 1 if changed, -1 if out of range."""
+    result = np.empty(len(weights), np.int8)
+    inverse_grid = 1.0 / grid
+    for index in range(len(weights)):
+        row, seeded_row, state_row = weights[index], seeded[index], state[index]
+        is_changed, is_valid = False, True
+        for column in range(len(row)):
+            value = np.float32(np.rint(row[column] * inverse_grid) * grid + 0.0)
+            is_valid &= abs(float(value)) < limit
+            is_changed |= value != seeded_row[column]
+            row[column] = value
+        for column in range(len(state_row)):
+            is_changed |= state_row[column] != 0
+        result[index] = is_changed if is_valid else -1
+    return result
+
+
+def compare_table(table: TableConfig, stored: TableConfig | None) -> WarmStartEntry:
+    """Raise InvalidJobError unless each stored row keeps its meaning in `table`."""
+    if stored is None:
+        return WarmStartEntry("table", table.name, "initialized", "not in the export")
+    rows = f"num_embeddings is {table.num_embeddings} but {stored.num_embeddings} in the export"
+    reason = None
+    if table.embedding_dim != stored.embedding_dim:
+        reason = f"embedding_dim is {table.embedding_dim} but {stored.embedding_dim} in the export"
+    elif table.hash != stored.hash:
+        reason = f"hash is {table.hash} but {stored.hash} in the export".lower()
+        reason += ", so IDs would select other rows"
+    elif table.hash and table.num_embeddings != stored.num_embeddings:
+        reason = f"{rows}, so hashed IDs would select other rows"
+    elif table.num_embeddings < stored.num_embeddings:
+        reason = f"{rows}, so trained rows would be lost"
+    if reason:
+        raise InvalidJobError(
+            f"warm_start: table {table.name!r}: {reason}. Restore the setting, or rename the table "
+            "(keeping its feature_names) to train it from its initial values."
+        )
+    if table.num_embeddings == stored.num_embeddings:
+        return WarmStartEntry("table", table.name, "loaded")
+    detail = f"from {stored.num_embeddings} to {table.num_embeddings} rows"
+    return WarmStartEntry("table", table.name, "grown", detail)
+
+
+def compare_dense_tensor(tensor: DenseTensor, stored: DenseTensor | None) -> WarmStartEntry:
+    if stored is None:
+        detail = "not in the export"
+    elif (tensor.shape, tensor.dtype) != (stored.shape, stored.dtype):
+        detail = (
+            f"{tensor.dtype}{list(tensor.shape)} but "
+            f"{stored.dtype}{list(stored.shape)} in the export"
+        )
+    else:
+        return WarmStartEntry("dense tensor", tensor.name, "loaded")
+    return WarmStartEntry("dense tensor", tensor.name, "initialized", detail)
+
+
+class WarmStart:
+    """The export in `job.warm_start`, matched to the job's tables and dense tensors."""
+
+    def __init__(self, job: Job, layouts: Sequence[TableLayout], dense_layout: DenseLayout) -> None:
+        assert job.warm_start is not None
+        self._layouts = layouts
+        self._dense_layout = dense_layout
+        self._directory = ExportDirectory(job.warm_start.path)
+        try:
+            self._index = self._directory.read_index()
+            self._directory.check_file_sizes(self._index.get_files())
+        except (InvalidExportError, OSError) as error:
+            raise InvalidJobError(f"warm_start.path: {error}") from error
+        readers = create_table_readers(self._directory, self._index.tables, self._index.parts)
+        self._readers = {reader.layout.name: reader for reader in readers}
+        self._stored_tensors = {tensor.name: tensor for tensor in self._index.dense_layout.tensors}
+        self._loaded_tensors: list[DenseTensor] = []
+        self._has_state = [False] * len(layouts)
+        entries = [*self._match_tables(job), *self._match_dense_tensors()]
+        if all(entry.action in ("initialized", "unused") for entry in entries):
+            raise InvalidJobError(
+                f"warm_start.path: no table or tensor of {self._directory.url} matches the job"
+            )
+        self.export_id = self._index.export_id
+        self.report = WarmStartReport(self._directory.url, self.export_id, tuple(entries))
+
+    @cached_property
+    def adam_step_offsets(self) -> tuple[int, ...]:
+        """For each layout, the number of Adam steps that produced the loaded moments."""
+        progress, stored_layouts = self._index.progress, self._index.tables
+        stored_offsets = progress.adam_step_offsets or (0,) * len(stored_layouts)
+        step_counts = {
+            layout.name: offset + (0 if layout.is_frozen else progress.step)
+            for layout, offset in zip(stored_layouts, stored_offsets, strict=True)
+        }
+        return tuple(
+            step_counts[layout.name] if has_state and layout.optimizer.name == "adam" else 0
+            for layout, has_state in zip(self._layouts, self._has_state, strict=True)
+        )
+
+    def iterate_chunks(self, region: Region) -> Iterator[RowChunk]:
+        """Yield the loaded rows of `region`, except embedding rows that have their seeded values.
+
+        Only blocks that contain a row and a column of `region` are read. Thread-safe.
+        """
+        layout = self._layouts[region.table_index]
+        if region.table_index == len(self._layouts) - 1:
+            yield from self._iterate_dense_chunks(region)
+        elif reader := self._readers.get(layout.name):
+            ranges = reader.iterate_block_ranges()
+            permutation = (layout.row_count, region.row_multiplier)
+            if permutation == (reader.layout.row_count, reader.row_multiplier):
+                ranges = (
+                    (start, stop)
+                    for start, stop in ranges
+                    if start < region.position_stop and region.position_start < stop
+                )
+            chunks = map_in_threads(
+                lambda bounds: self._read_chunk(reader, region, *bounds), ranges
+            )
+            yield from (chunk for chunk in chunks if chunk is not None)
+
+    def _match_tables(self, job: Job) -> Iterator[WarmStartEntry]:
+        stored_tables = {table.name: table for table in self._index.job.tables}
+        for table_index, table in enumerate(job.tables):
+            entry = compare_table(table, stored_tables.pop(table.name, None))
+            self._has_state[table_index] = entry.action != "initialized"
+            yield entry
+        for name in stored_tables:
+            yield WarmStartEntry("table", name, "unused", "not in the job")
+        name, stored_name = job.optimizer.sparse.name, self._index.job.optimizer.sparse.name
+        if name != stored_name:
+            self._has_state = [False] * len(self._layouts)
+            detail = f"the optimizer is {name} but {stored_name} in the export"
+            yield WarmStartEntry("optimizer state", "sparse", "initialized", detail)
+
+    def _match_dense_tensors(self) -> Iterator[WarmStartEntry]:
+        unused_tensors = dict(self._stored_tensors)
+        new_parameters = []
+        for tensor in self._dense_layout.tensors:
+            stored = unused_tensors.pop(tensor.name, None)
+            entry = compare_dense_tensor(tensor, stored)
+            if entry.action == "loaded":
+                self._loaded_tensors.append(tensor)
+            if is_trained(tensor, self._dense_layout) and not (
+                stored and entry.action == "loaded" and is_trained(stored, self._index.dense_layout)
+            ):
+                new_parameters.append(tensor.name)
+            yield entry
+        for name in unused_tensors:
+            yield WarmStartEntry("dense tensor", name, "unused", "not in the model")
+        name, stored_name = self._layouts[-1].optimizer.name, self._index.tables[-1].optimizer.name
+        if name != stored_name:
+            detail = f"the optimizer is {name} but {stored_name} in the export"
+        elif name == "adam" and new_parameters:
+            # Zero moments without their bias correction would make updates up to 6.5 times larger.
+            detail = f"Adam has one step count for all parameters, and {new_parameters[0]!r} is new"
+        else:
+            self._has_state[-1] = True
+            return
+        yield WarmStartEntry("optimizer state", "dense", "initialized", detail)
+
+    def _read_chunk(
+        self, reader: TableReader, region: Region, start: int, stop: int
+    ) -> RowChunk | None:
+        layout = self._layouts[region.table_index]
+        row_ids = reader.get_row_ids(start, stop)
+        is_selected = select_rows(region, layout, row_ids)
+        if not is_selected.any():
+            return None
+        columns = (region.column_start, region.column_stop)
+        weights = reader.read_range(start, stop, *columns)
+        if self._has_state[region.table_index]:
+            state = reader.read_range(start, stop, *columns, is_state=True)
+        else:
+            state = np.zeros((stop - start, layout.get_state_width(weights.shape[1])), np.float32)
+        chunk = RowChunk(region.table_index, region.column_start, row_ids, weights, state)
+        chunk = filter_chunk(chunk, is_selected)
+        seeded = np.empty_like(chunk.weights)
+        initialize_rows(layout, chunk.row_ids, region.column_start, seeded)
+        flags = round_loaded_rows(
+            chunk.weights, chunk.state, seeded, layout.weight_grid, layout.weight_limit
+        )
+        if flags.min() < 0:
+            raise InvalidJobError(
+                f"warm_start: row {chunk.row_ids[flags.argmin()]} of table {layout.name!r} has the "
+                f"magnitude {np.abs(chunk.weights[flags.argmin()]).max():g}, but the limit is "
+                f"{layout.weight_limit:g}, which is proportional to the table's initializer_scale"
+            )
+        return filter_chunk(chunk, flags > 0) if flags.any() else None
+
+    def _iterate_dense_chunks(self, region: Region) -> Iterator[RowChunk]:
+        layout = self._layouts[-1]
+        reader = self._readers[layout.name]
+        stored_values = reader.read_table()
+        stored_state = reader.read_table(is_state=True) if self._has_state[-1] else None
+        values = np.zeros((layout.row_count, layout.width), np.float32)
+        state = np.zeros((layout.row_count, layout.get_state_width(layout.width)), np.float32)
+        is_loaded = np.zeros(layout.row_count, bool)
+        for tensor in self._loaded_tensors:
+            stored = self._stored_tensors[tensor.name]
+            rows = slice(tensor.row_start, tensor.row_stop)
+            is_loaded[rows] = True
+            if tensor.is_stored_as_words != stored.is_stored_as_words:
+                tensor.write(values, stored.read(stored_values))
+                continue
+            values[rows] = stored_values[stored.row_start : stored.row_stop]
+            if stored_state is not None and is_trained(tensor, self._dense_layout):
+                state[rows] = stored_state[stored.row_start : stored.row_stop]
+        row_ids = np.arange(layout.row_count)
+        is_loaded &= select_rows(region, layout, row_ids)
+        if is_loaded.any():
+            yield filter_chunk(RowChunk(region.table_index, 0, row_ids, values, state), is_loaded)
+
+
+def is_trained(tensor: DenseTensor, layout: DenseLayout) -> bool:
+    return tensor.row_start < layout.buffer_row_start
+
+
+def select_rows(
+    region: Region, layout: TableLayout, row_ids: NDArray[np.int64]
+) -> NDArray[np.bool_]:
+    positions = permute_rows(row_ids, region.row_multiplier, layout.row_count)
+    return (positions >= region.position_start) & (positions < region.position_stop)
+
+
+def filter_chunk(chunk: RowChunk, mask: NDArray[np.bool_]) -> RowChunk:
+    if mask.all():
+        return chunk
+    return chunk._replace(
+        row_ids=chunk.row_ids[mask], weights=chunk.weights[mask], state=chunk.state[mask]
+    )

@@ -1,0 +1,220 @@
+"""Writing an export: every host calls `write_part`, then one host calls `publish_export`."""
+
+import contextlib
+import datetime
+import re
+import secrets
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import CancelledError, ThreadPoolExecutor, as_completed
+from typing import Any
+
+import msgspec
+import safetensors.numpy
+
+from shardembed.config.job import Job
+from shardembed.config.progress import TrainingProgress
+from shardembed.config.tables import TableLayout
+from shardembed.errors import InvalidJobError
+from shardembed.export.directory import ExportDirectory, compute_checksum
+from shardembed.export.index import (
+    FORMAT_NAME,
+    FORMAT_VERSION,
+    INDEX_FILE_NAME,
+    ExportError,
+    ExportIndex,
+    FileInfo,
+    FormatHeader,
+    InvalidExportError,
+    PartInfo,
+    find_inconsistency,
+    get_part_files,
+)
+from shardembed.export.parts import Segment, divide_sources, write_segments
+from shardembed.export.publication import (
+    delete_other_attempts,
+    get_export_id,
+    get_file_name,
+    publish_index,
+)
+from shardembed.export.reader import create_table_readers, verify_part
+from shardembed.export.rows import RowSource
+from shardembed.models.layout import DenseLayout
+
+# While one thread waits in fsync, the others copy into the page cache. See journal/export.md.
+WRITER_THREAD_COUNT = 4
+URL_CREDENTIALS_PATTERN = re.compile(r'(?<=://)[^/"@]*@')
+
+
+def create_attempt_id() -> str:
+    return secrets.token_hex(8)
+
+
+@contextlib.contextmanager
+def translate_write_errors(output_url: str) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, InvalidExportError) as error:
+        raise ExportError(f"cannot write the export to {output_url}: {error}") from error
+
+
+def check_output(output_url: str) -> None:
+    """Raise InvalidJobError unless an export can be written to `output_url`."""
+    try:
+        directory = ExportDirectory(output_url)
+        directory.create()
+        probe_name = get_file_name(create_attempt_id(), "probe.pending")
+        directory.write_file(probe_name, b"")
+        directory.delete(probe_name)
+        if directory.has_file(INDEX_FILE_NAME):
+            check_replaceable_index(directory)
+    except OSError as error:
+        raise InvalidJobError(f"output {output_url} is not writable: {error}") from error
+
+
+def check_replaceable_index(directory: ExportDirectory) -> None:
+    """Refuse to overwrite a `model.json` that another program wrote."""
+    with directory.filesystem.open_input_file(directory.get_path(INDEX_FILE_NAME)) as file:
+        content = file.read()
+    with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+        if msgspec.json.decode(content, type=FormatHeader).format == FORMAT_NAME:
+            return
+    if not any(name.endswith("-dense.safetensors") for name in directory.list_files()):
+        raise InvalidJobError(
+            f"output {directory.url} has a {INDEX_FILE_NAME} that is not the index of an export; "
+            "choose another output directory"
+        )
+
+
+def write_part(
+    output_url: str,
+    job: Job,
+    layouts: Sequence[TableLayout],
+    attempt_id: str,
+    host_index: int,
+    sources: Sequence[RowSource],
+    on_progress: Callable[[int], None] | None = None,
+) -> list[PartInfo]:
+    """Write `sources` durably, and verify the files by reading them back.
+
+    `attempt_id` is the same on all hosts and is never reused. Several threads call `on_progress`
+    with the size of each written block, and with 0 for each verified block. It may raise to cancel.
+    No thread reads from `sources` after this function has returned or raised.
+    """
+    export_id = compute_checksum(attempt_id.encode())
+    has_failed = threading.Event()
+
+    def report_progress(byte_count: int) -> None:
+        if has_failed.is_set():
+            raise CancelledError
+        if on_progress:
+            on_progress(byte_count)
+
+    def write_verified_part(part_index: int, segments: list[Segment]) -> PartInfo:
+        report_progress(0)
+        # The random suffix keeps a repeated call from overwriting files that may be published.
+        suffix = f"{host_index:04d}-{part_index:04d}-{secrets.token_hex(4)}"
+        part = write_segments(
+            directory, get_file_name(export_id, suffix), segments, report_progress
+        )
+        for _ in verify_part(directory, layouts, part):
+            report_progress(0)
+        return part
+
+    with translate_write_errors(output_url), ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
+        directory = ExportDirectory(output_url)
+        directory.create()
+        futures = [
+            executor.submit(write_verified_part, part_index, segments)
+            for part_index, segments in enumerate(divide_sources(layouts, sources))
+        ]
+        try:
+            for future in as_completed(futures):
+                future.result()
+        finally:
+            has_failed.set()
+        directory.sync()
+    return [future.result() for future in futures]
+
+
+def publish_export(
+    output_url: str,
+    job: Job,
+    layouts: Sequence[TableLayout],
+    dense_layout: DenseLayout,
+    parts: Sequence[PartInfo],
+    summary: dict[str, Any],
+    progress: TrainingProgress,
+) -> None:
+    """Make the `parts` of all hosts the directory's export, and delete any earlier export."""
+    if reason := find_inconsistency(layouts, parts):
+        raise ExportError(f"cannot publish the export to {output_url}: {reason}")
+    export_id, *other_ids = {get_export_id(part.weight_file.name) for part in parts}
+    if other_ids or export_id is None:
+        raise ExportError(f"the parts for {output_url} are from {1 + len(other_ids)} attempts")
+    with translate_write_errors(output_url):
+        directory = ExportDirectory(output_url)
+        try:
+            directory.check_file_sizes(get_part_files(parts))
+        except InvalidExportError as error:
+            raise ExportError(
+                f"{error}; the output must be a directory or URL that all hosts share"
+            ) from error
+        index = ExportIndex(
+            format=FORMAT_NAME,
+            version=FORMAT_VERSION,
+            export_id=export_id,
+            created_at=datetime.datetime.now(datetime.UTC).isoformat(timespec="seconds"),
+            summary=summary,
+            progress=progress,
+            job=remove_url_credentials(job),
+            tables=tuple(layouts),
+            dense_layout=dense_layout,
+            dense_file=write_dense_file(directory, export_id, layouts, dense_layout, parts),
+            parts=tuple(parts),
+        )
+        publish_index(directory, index)
+        delete_other_attempts(directory, export_id)
+
+
+def write_export(
+    output_url: str,
+    job: Job,
+    layouts: Sequence[TableLayout],
+    dense_layout: DenseLayout,
+    sources: Sequence[RowSource],
+    summary: dict[str, Any],
+    progress: TrainingProgress,
+) -> None:
+    """Write and publish an export from one process."""
+    parts = write_part(output_url, job, layouts, create_attempt_id(), 0, sources)
+    publish_export(output_url, job, layouts, dense_layout, parts, summary, progress)
+
+
+def write_dense_file(
+    directory: ExportDirectory,
+    export_id: str,
+    layouts: Sequence[TableLayout],
+    dense_layout: DenseLayout,
+    parts: Sequence[PartInfo],
+) -> FileInfo:
+    """Write the tensors of the dense model by name, from the dense table in `parts`."""
+    values = create_table_readers(directory, layouts, parts)[-1].read_table()
+    content = safetensors.numpy.save(
+        {
+            name: tensor.read(values)
+            for tensor in dense_layout.tensors
+            for name in (tensor.name, *tensor.aliases)
+        }
+    )
+    file_name = get_file_name(export_id, f"{secrets.token_hex(4)}-dense.safetensors")
+    info = FileInfo(file_name, len(content), len(content), compute_checksum(content))
+    directory.write_file(file_name, content)
+    directory.read_verified(file_name, 0, len(content), info.prefix_checksum)
+    return info
+
+
+def remove_url_credentials(job: Job) -> Job:
+    """An export is copied to serving machines, which must not receive the keys in data URLs."""
+    text = URL_CREDENTIALS_PATTERN.sub("", msgspec.json.encode(job).decode())
+    return msgspec.json.decode(text, type=Job)
