@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from shardembed.config.progress import TrainingProgress
@@ -96,7 +97,8 @@ def advance_progress(
     total_sample_count = progress.sample_count + sample_count
     window_sample_count = total_sample_count * min(1.0, LOSS_AVERAGE_STEP_COUNT / step)
     weight = min(1.0, sample_count / window_sample_count)
-    return TrainingProgress(
+    return structs.replace(
+        progress,
         step=step,
         sample_count=total_sample_count,
         gradient_exponents=tuple(int(exponent) for exponent in exponents),

@@ -1,0 +1,116 @@
+"""The built-in dense models. Each returns logits of shape [sample_count, label_count]."""
+
+import torch
+from torch import Tensor, nn
+
+from shardembed.config.job import ModelConfig
+from shardembed.errors import InvalidJobError
+from shardembed.models.embedding_batch import GRADIENT_TRIGGER, EmbeddingBatch
+from shardembed.models.layers import FactorizationMachine, Perceptron
+from shardembed.models.specification import ModelSpec
+
+
+def check_pooled_features(spec: ModelSpec, model_name: str) -> None:
+    for feature in spec.features:
+        if feature.pooling == "none":
+            raise InvalidJobError(
+                f'model.name = "{model_name}" reads only pooled features, but feature '
+                f'{feature.name!r} has pooling = "none"; use "sum", "mean" or model.factory'
+            )
+
+
+def get_common_width(spec: ModelSpec, model_name: str) -> int:
+    first = spec.features[0]
+    for feature in spec.features:
+        if feature.embedding_dim != first.embedding_dim:
+            raise InvalidJobError(
+                f'model.name = "{model_name}" requires one embedding_dim, but feature '
+                f"{first.name!r} has {first.embedding_dim} and feature {feature.name!r} has "
+                f'{feature.embedding_dim}; "mlp" and "dcn_v2" accept mixed dimensions'
+            )
+    return first.embedding_dim
+
+
+class MultilayerPerceptron(nn.Module):
+    """`MLP(concat(e_0 .. e_F-1, dense))`."""
+
+    def __init__(self, spec: ModelSpec, config: ModelConfig) -> None:
+        super().__init__()
+        check_pooled_features(spec, "mlp")
+        input_width = spec.padded_width + spec.dense_feature_count
+        self.mlp = Perceptron([input_width, *config.hidden_sizes, spec.label_count])
+
+    def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
+        return self.mlp(torch.cat([embeddings.get_padded(), dense], dim=1))
+
+
+class DeepFM(nn.Module):
+    """The factorization machine term plus `MLP(concat(s_0 .. s_G-1, dense))`."""
+
+    def __init__(self, spec: ModelSpec, config: ModelConfig) -> None:
+        super().__init__()
+        check_pooled_features(spec, "deepfm")
+        self.group_count = config.group_count
+        input_width = self.group_count * get_common_width(spec, "deepfm") + spec.dense_feature_count
+        self.mlp = Perceptron([input_width, *config.hidden_sizes, spec.label_count])
+
+    def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
+        inputs, interactions = FactorizationMachine.apply(
+            GRADIENT_TRIGGER, dense, embeddings.flat_vectors, self.group_count
+        )
+        return self.mlp(inputs) + interactions[:, None]
+
+
+class DLRM(nn.Module):
+    """`MLP(concat(x, pairwise dot products of x, e_0 .. e_F-1))`, with `x = bottom(dense)`."""
+
+    def __init__(self, spec: ModelSpec, config: ModelConfig) -> None:
+        super().__init__()
+        check_pooled_features(spec, "dlrm")
+        self.width = get_common_width(spec, "dlrm")
+        has_bottom = spec.dense_feature_count > 0
+        bottom_sizes = [spec.dense_feature_count, *config.bottom_sizes, self.width]
+        self.bottom = Perceptron(bottom_sizes) if has_bottom else None
+        vector_count = len(spec.features) + has_bottom
+        if vector_count < 2:
+            raise InvalidJobError(
+                'model.name = "dlrm" requires two sparse features, or one and data.dense_features'
+            )
+        rows, columns = torch.triu_indices(vector_count, vector_count, offset=1)
+        self.pair_indices = rows * vector_count + columns
+        input_width = self.width * has_bottom + len(rows)
+        self.mlp = Perceptron([input_width, *config.hidden_sizes, spec.label_count])
+
+    def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
+        bottom = dense if self.bottom is None else torch.relu(self.bottom(dense))
+        vectors = torch.cat([bottom, embeddings.get_padded()], dim=1).unflatten(1, (-1, self.width))
+        products = torch.bmm(vectors, vectors.mT).flatten(1).index_select(1, self.pair_indices)
+        return self.mlp(torch.cat([bottom, products], dim=1))
+
+
+class DeepCrossNetwork(nn.Module):
+    """Low-rank cross layers `x = x_0 * (U V x + b) + x`, followed by the MLP."""
+
+    def __init__(self, spec: ModelSpec, config: ModelConfig) -> None:
+        super().__init__()
+        check_pooled_features(spec, "dcn_v2")
+        width, rank = spec.padded_width + spec.dense_feature_count, config.cross_rank
+        self.cross_layers = nn.ModuleList(
+            nn.Sequential(nn.Linear(width, rank, bias=False), nn.Linear(rank, width))
+            for _ in range(config.cross_layer_count)
+        )
+        self.mlp = Perceptron([width, *config.hidden_sizes, spec.label_count])
+
+    def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
+        inputs = hidden = torch.cat([embeddings.get_padded(), dense], dim=1)
+        for layer in self.cross_layers:
+            hidden = torch.addcmul(hidden, inputs, layer(hidden))
+        return self.mlp(hidden)
+
+
+BUILTIN_MODELS = {
+    "deepfm": DeepFM,
+    "mlp": MultilayerPerceptron,
+    "dlrm": DLRM,
+    "dcn_v2": DeepCrossNetwork,
+}

@@ -1,0 +1,145 @@
+"""The embeddings of one micro-batch, as the dense model receives them."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from shardembed.errors import InvalidJobError
+from shardembed.kernels.interaction import copy_segments
+from shardembed.models.vectors import PooledVectors
+
+# An input of each operation on the flat vectors, so that autograd calls its backward function.
+GRADIENT_TRIGGER = torch.empty(0, requires_grad=True)
+
+
+class Bags(NamedTuple):
+    """Non-empty bags, ordered by feature and then by sample."""
+
+    vectors: Tensor  # [bag_count, embedding_dim]
+    sample_indices: Tensor  # [bag_count], int64
+    feature_indices: Tensor  # [bag_count], int64, into `ModelSpec.features`
+
+
+class PaddedSequence(NamedTuple):
+    """The vectors of each sample's IDs in input order, followed by zeros."""
+
+    vectors: Tensor  # [sample_count, max_length, embedding_dim]
+    mask: Tensor  # [sample_count, max_length], True where there is an ID
+
+
+class ScatterVectors(torch.autograd.Function):
+    """Copy the vectors `selected` to `target_starts` in a new tensor of zeros."""
+
+    @staticmethod
+    def forward(
+        context: Any,
+        trigger: Tensor,
+        vectors: PooledVectors,
+        selected: slice | NDArray[np.int64],
+        target_starts: NDArray[np.int64],
+        shape: tuple[int, ...],
+    ) -> Tensor:
+        output = torch.zeros(shape)
+        starts, widths = vectors.value_starts[selected], vectors.widths[selected]
+        copy_segments(vectors.values, starts, output.numpy().ravel(), target_starts, widths, False)
+        context.segments = vectors, starts, target_starts, widths
+        return output
+
+    @staticmethod
+    def backward(context: Any, gradient: Tensor) -> tuple[None, ...]:
+        vectors, starts, target_starts, widths = context.segments
+        source = gradient.detach().contiguous().numpy().ravel()
+        target = vectors.get_accumulated_gradients()
+        copy_segments(source, target_starts, target, starts, widths, True)
+        return (None,) * 5
+
+
+class EmbeddingBatch:
+    """Each method returns new tensors, which the model may modify. Empty bags pool to zeros.
+
+    `table` is the name of a table. It is required only for a column that feeds several tables.
+    """
+
+    def __init__(self, vectors: PooledVectors) -> None:
+        self.flat_vectors = vectors
+        self.spec = vectors.spec
+        self.sample_count = vectors.batch.sample_count
+
+    def __getitem__(self, name: str) -> Tensor:
+        return self.get_feature(name)
+
+    def get_feature(self, name: str, table: str | None = None) -> Tensor:
+        """Return the pooled vectors of one feature: [sample_count, embedding_dim]."""
+        feature, selected = self._select_feature(name, table, is_sequence=False)
+        width = self.spec.features[feature].embedding_dim
+        starts = self._get_sample_indices(selected) * width
+        return self._scatter(selected, starts, (self.sample_count, width))
+
+    def get_padded(self) -> Tensor:
+        """Return all pooled features side by side: [sample_count, spec.padded_width]."""
+        columns, features = self.spec.columns, self.flat_vectors.feature_indices
+        selected = np.flatnonzero(~columns.is_sequence[features])
+        width = self.spec.padded_width
+        starts = self._get_sample_indices(selected) * width
+        starts += columns.padded_starts[features[selected]]
+        return self._scatter(selected, starts, (self.sample_count, width))
+
+    def get_bags(self, embedding_dim: int | None = None) -> Bags:
+        """Return the non-empty bags of the pooled features of width `embedding_dim`, unpadded.
+
+        `embedding_dim` is optional if all pooled features have the same width.
+        """
+        columns, features = self.spec.columns, self.flat_vectors.feature_indices
+        widths = np.unique(columns.widths[~columns.is_sequence]).tolist()
+        width = widths[0] if embedding_dim is None and len(widths) == 1 else embedding_dim
+        if width is None or width not in widths:
+            raise InvalidJobError(
+                f"the model calls get_bags(embedding_dim={embedding_dim}); expected one of the "
+                f"widths of the pooled features, {widths}"
+            )
+        selected = np.flatnonzero((~columns.is_sequence & (columns.widths == width))[features])
+        return Bags(
+            self._scatter(selected, np.arange(len(selected)) * width, (len(selected), width)),
+            torch.from_numpy(self._get_sample_indices(selected)),
+            torch.from_numpy(features[selected]),
+        )
+
+    def get_sequence(self, name: str, table: str | None = None) -> PaddedSequence:
+        """Return the vectors of a feature that has `pooling = "none"`."""
+        index, selected = self._select_feature(name, table, is_sequence=True)
+        feature = self.spec.features[index]
+        lengths = self._get_lengths(index)
+        max_length = max(feature.max_length or 1, int(lengths.max(initial=0)))
+        mask = np.arange(max_length) < lengths[:, None]
+        starts = np.flatnonzero(mask) * feature.embedding_dim
+        shape = (self.sample_count, max_length, feature.embedding_dim)
+        return PaddedSequence(self._scatter(selected, starts, shape), torch.from_numpy(mask))
+
+    def get_lengths(self, name: str, table: str | None = None) -> Tensor:
+        """Return the number of IDs in each sample's bag or sequence: int64 [sample_count]."""
+        return torch.from_numpy(self._get_lengths(self.spec.get_feature_index(name, table)))
+
+    def _get_lengths(self, feature: int) -> NDArray[np.int64]:
+        offsets = self.flat_vectors.batch.offsets[feature * self.sample_count :]
+        return np.diff(offsets[: self.sample_count + 1]).astype(np.int64)
+
+    def _get_sample_indices(self, selected: slice | NDArray[np.int64]) -> NDArray[np.int64]:
+        return self.flat_vectors.index.sample_indices[selected].astype(np.int64)
+
+    def _select_feature(self, name: str, table: str | None, is_sequence: bool) -> tuple[int, slice]:
+        feature = self.spec.get_feature_index(name, table)
+        if self.spec.columns.is_sequence[feature] != is_sequence:
+            raise InvalidJobError(
+                f"feature {name!r} has pooling = {self.spec.features[feature].pooling!r}, so the "
+                f"model must read it with {'get_feature' if is_sequence else 'get_sequence'}"
+            )
+        starts = self.flat_vectors.index.vector_starts
+        return feature, slice(starts[feature], starts[feature + 1])
+
+    def _scatter(
+        self, selected: slice | NDArray[np.int64], starts: NDArray[np.int64], shape: tuple[int, ...]
+    ) -> Tensor:
+        return ScatterVectors.apply(GRADIENT_TRIGGER, self.flat_vectors, selected, starts, shape)

@@ -1,0 +1,161 @@
+"""The mapping between the tensors of a `torch.nn.Module` and the rows of the dense table."""
+
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor, nn
+
+from shardembed.config.tables import DENSE_ROW_WIDTH
+from shardembed.errors import InvalidJobError
+from shardembed.models.layout import DenseLayout, DenseTensor, count_rows, count_stored_values
+from shardembed.models.vectors import ALIGNMENT_BYTES, allocate_aligned
+
+TRAINED, BUFFER, CONSTANT = range(3)
+UNSUPPORTED_DTYPES = (torch.bfloat16, torch.complex64, torch.complex128)
+
+
+class NamedTensor(NamedTuple):
+    names: list[str]  # More than one if the tensor is tied.
+    tensor: Tensor
+    kind: int
+    is_stored_as_words: bool
+
+
+def allocate_dense_values(row_count: int) -> NDArray[np.float32]:
+    return allocate_aligned(row_count * DENSE_ROW_WIDTH).reshape(row_count, DENSE_ROW_WIDTH)
+
+
+def classify_tensor(name: str, tensor: object) -> NamedTensor:
+    if not isinstance(tensor, Tensor):
+        raise InvalidJobError(
+            f"model: state_dict entry {name!r} has type {type(tensor).__name__}; only parameters "
+            "and buffers can be saved"
+        )
+    if nn.parameter.is_lazy(tensor):
+        raise InvalidJobError(f"model: {name!r} belongs to a lazy module; specify its input size")
+    is_trained = isinstance(tensor, nn.Parameter) and tensor.requires_grad
+    is_supported = tensor.dtype not in UNSUPPORTED_DTYPES and tensor.layout == torch.strided
+    if not (is_supported and tensor.is_cpu) or (is_trained and tensor.dtype != torch.float32):
+        raise InvalidJobError(
+            f"model: {name!r} has dtype {tensor.dtype} and layout {tensor.layout} on device "
+            f"{tensor.device}; expected a dense float32 tensor on the CPU"
+        )
+    array = tensor.detach().numpy()
+    with np.errstate(all="ignore"):
+        converted = array.astype(np.float32, copy=False)
+        is_exact = bool(np.isfinite(converted).all()) and (
+            array.dtype == np.float32 or np.array_equal(converted.astype(array.dtype), array)
+        )
+    if is_trained and not is_exact:
+        raise InvalidJobError(f"model: the initial value of {name!r} contains NaN or infinity")
+    is_buffer = is_exact and not isinstance(tensor, nn.Parameter)
+    kind = TRAINED if is_trained else BUFFER if is_buffer else CONSTANT
+    return NamedTensor([name], tensor, kind, not is_exact)
+
+
+def collect_tensors(module: nn.Module) -> list[NamedTensor]:
+    """Return the distinct tensors of the module's `state_dict`, ordered by kind."""
+    tensors: dict[int, NamedTensor] = {}
+    for name, tensor in module.state_dict(keep_vars=True).items():
+        if id(tensor) in tensors:
+            tensors[id(tensor)].names.append(name)
+        else:
+            tensors[id(tensor)] = classify_tensor(name, tensor)
+    return sorted(tensors.values(), key=lambda named: named.kind)
+
+
+def build_layout(tensors: list[NamedTensor]) -> DenseLayout:
+    entries = []
+    row_counts = [0, 0, 0]
+    for names, tensor, kind, is_stored_as_words in tensors:
+        shape, dtype = tuple(tensor.shape), str(tensor.dtype).removeprefix("torch.")
+        start = sum(row_counts)
+        row_counts[kind] += count_rows(count_stored_values(shape, dtype, is_stored_as_words))
+        entries.append(
+            DenseTensor(
+                names[0], shape, dtype, start, sum(row_counts), is_stored_as_words, tuple(names[1:])
+            )
+        )
+    return DenseLayout(
+        tensors=tuple(entries),
+        row_count=max(1, sum(row_counts)),
+        buffer_row_start=row_counts[TRAINED],
+        constant_row_start=row_counts[TRAINED] + row_counts[BUFFER],
+    )
+
+
+class ModuleState:
+    """Parameters are views of the dense table. Buffers are copies, reset before each use."""
+
+    def __init__(self, module: nn.Module) -> None:
+        self._module = module
+        self._tensors = collect_tensors(module)
+        self.layout = build_layout(self._tensors)
+        self.parameters = [named.tensor for named in self._tensors if named.kind == TRAINED]
+        self._buffer_count = sum(named.kind == BUFFER for named in self._tensors)
+        self._copied = [
+            (entry, named.tensor)
+            for entry, named in zip(self.layout.tensors, self._tensors, strict=True)
+            if named.is_stored_as_words
+            or named.tensor.dtype != torch.float32
+            or not isinstance(named.tensor, nn.Parameter)
+        ]
+        self.values = allocate_dense_values(self.layout.row_count)
+        for entry, named in zip(self.layout.tensors, self._tensors, strict=True):
+            entry.write(self.values, named.tensor.detach().numpy())
+        self.values += np.float32(0)  # The table stores no negative zeros.
+        self.bind_values(self.values)
+
+    def bind_values(self, values: NDArray[np.float32]) -> None:
+        """Make the module read `values`, including later changes to it."""
+        shape = (self.layout.row_count, DENSE_ROW_WIDTH)
+        if values.shape != shape or values.dtype != np.float32:
+            raise ValueError(f"values is {values.dtype}{values.shape}, expected float32{shape}")
+        self.values = self._aligned_values = values
+        is_aligned = values.ctypes.data % ALIGNMENT_BYTES == 0
+        if not (is_aligned and values.flags.c_contiguous and values.flags.writeable):
+            self._aligned_values = allocate_dense_values(self.layout.row_count)
+        for entry, named in zip(self.layout.tensors, self._tensors, strict=True):
+            if isinstance(named.tensor, nn.Parameter) and entry.dtype == "float32":
+                stored = entry.get_stored_values(self._aligned_values)
+                if not entry.is_stored_as_words:
+                    named.tensor.data = torch.from_numpy(stored).view(entry.shape)
+        self.load_copies()
+
+    def load_copies(self) -> None:
+        """Reset every tensor that is not a view of `values`."""
+        if self._aligned_values is not self.values:
+            self._aligned_values[:] = self.values
+        for entry, tensor in self._copied:
+            tensor.data = torch.tensor(entry.read(self.values))
+            for name in (entry.name, *entry.aliases):  # A forward pass can replace a buffer.
+                owner, attribute = self._find_owner(name)
+                if getattr(owner, attribute) is not tensor:
+                    setattr(owner, attribute, tensor)
+
+    def collect_buffer_changes(self) -> list[NDArray[np.float32]]:
+        """Return the flat change of each buffer since `load_copies`."""
+        changes = []
+        for entry, _ in self._copied:
+            current = getattr(*self._find_owner(entry.name)).detach().numpy()
+            previous = entry.read(self.values)
+            if current.shape != entry.shape:
+                raise InvalidJobError(
+                    f"model: the forward pass changes the shape of buffer {entry.name!r} from "
+                    f"{entry.shape} to {current.shape}"
+                )
+            if len(changes) < self._buffer_count:
+                change = np.subtract(current, previous, dtype=np.float64)
+                changes.append(np.asarray(change, np.float32).ravel())
+            elif current.tobytes() != previous.tobytes():
+                raise InvalidJobError(
+                    f"model: the forward pass changes {entry.name!r}; only buffers whose initial "
+                    "values are finite and exact in float32 may change"
+                )
+        return changes
+
+    def _find_owner(self, name: str) -> tuple[nn.Module, str]:
+        path, _, attribute = name.rpartition(".")
+        return self._module.get_submodule(path), attribute

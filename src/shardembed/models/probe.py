@@ -1,0 +1,183 @@
+"""Checks, before training, that a micro-batch's result depends only on its inputs.
+
+Workers receive micro-batches in an arbitrary order and are replaced after faults, so a model with
+any other state or source of randomness would make the result depend on the cluster.
+"""
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import msgspec
+import numpy as np
+import torch
+import xxhash
+from numpy.typing import NDArray
+from torch import Tensor, nn
+
+from shardembed.data.batch import SampleBatch
+from shardembed.errors import InvalidJobError
+from shardembed.kernels.rows import write_initial_rows
+from shardembed.models.specification import ModelSpec
+from shardembed.models.user_code import import_function, read_normalized_sources
+from shardembed.models.vectors import index_engine_vectors
+
+if TYPE_CHECKING:
+    from shardembed.models.runner import DenseRunner
+
+MAX_PROBE_SAMPLE_COUNT = 256
+MAX_PROBE_BAG_LENGTH = 3
+PROBE_VECTOR_SCALE = 0.01
+MAX_ATTRIBUTE_DEPTH = 3
+# Parameters are compared through the dense table, and the rest is PyTorch's bookkeeping.
+MODULE_INTERNALS = frozenset(vars(nn.Module())) - {"_buffers"}
+
+
+class ProbeInput(NamedTuple):
+    batch: SampleBatch
+    vectors: NDArray[np.float32]
+
+
+def draw_values(count: int, key: int) -> NDArray[np.float32]:
+    """Return values in (0, 1). Unlike NumPy's generators, these never change between versions."""
+    values = np.empty((1, count), np.float32)
+    write_initial_rows(values, np.zeros(1, np.int64), 0, key, 0, 0.5, 2.0**-23)
+    return values[0] + np.float32(0.5)
+
+
+def create_probe_input(spec: ModelSpec, sample_count: int, key: int) -> ProbeInput:
+    """Return samples in which about half of the bags are empty."""
+    limits = np.array([feature.max_length or MAX_PROBE_BAG_LENGTH for feature in spec.features])
+    draws = draw_values(len(limits) * sample_count, key).reshape(-1, sample_count)
+    lengths = np.ceil((2 * draws - 1) * MAX_PROBE_BAG_LENGTH).clip(0, limits[:, None])
+    lengths[:, 0] = 1
+    offsets = np.cumsum(np.append(0, lengths), dtype=np.int32)
+    labels = np.rint(draw_values(sample_count * spec.label_count, key + 1))
+    dense = draw_values(sample_count * spec.dense_feature_count, key + 2)
+    batch = SampleBatch(
+        labels=labels.reshape(sample_count, spec.label_count),
+        sample_weights=np.ones(sample_count, np.float32),
+        dense=dense.reshape(sample_count, spec.dense_feature_count),
+        offsets=offsets,
+        ids=np.zeros(offsets[-1], np.int64),
+        id_weights=draw_values(offsets[-1], key + 3),
+    )
+    value_count = index_engine_vectors(spec, batch).value_starts[-1]
+    vectors = (2 * draw_values(value_count, key + 4) - 1) * np.float32(PROBE_VECTOR_SCALE)
+    return ProbeInput(batch, vectors)
+
+
+def hash_array(array: NDArray[Any]) -> str:
+    return xxhash.xxh3_64_hexdigest(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
+
+
+def hash_training_result(runner: "DenseRunner", probe: ProbeInput) -> dict[str, str]:
+    result = runner.train_micro_batch(probe.batch, probe.vectors, 0, 0)
+    hashes = {
+        "the loss": result.loss_sum.hex(),
+        "the gradient of the embeddings": hash_array(result.vector_gradients),
+    }
+    for tensor, gradient in zip(runner.layout.tensors, result.dense_gradients, strict=False):
+        hashes[f"the update of {tensor.name!r}"] = hash_array(gradient)
+    return hashes
+
+
+def summarize_attribute(value: object, depth: int = 0) -> object:
+    """Return a comparable snapshot of `value`."""
+    if isinstance(value, Tensor):
+        return hash_array(value.detach().to_dense().reshape(-1).clone().view(torch.uint8).numpy())
+    if isinstance(value, np.ndarray) and not value.dtype.hasobject:
+        return hash_array(value)
+    if isinstance(value, bool | int | float | str | np.generic):
+        return repr(value)
+    if depth < MAX_ATTRIBUTE_DEPTH and isinstance(value, list | tuple | Mapping):
+        items = value.values() if isinstance(value, Mapping) else value
+        return [summarize_attribute(item, depth + 1) for item in items]
+    return None
+
+
+def summarize_attributes(module: nn.Module) -> dict[str, object]:
+    summaries = {}
+    for prefix, layer in module.named_modules():
+        attributes = {key: item for key, item in vars(layer).items() if key not in MODULE_INTERNALS}
+        attributes |= attributes.pop("_buffers")
+        for name, value in attributes.items():
+            summaries[f"{prefix}.{name}".lstrip(".")] = summarize_attribute(value)
+    return summaries
+
+
+def find_difference(first: Mapping[str, object], second: Mapping[str, object]) -> str | None:
+    return next((key for key in second if first.get(key) != second[key]), None)
+
+
+def check_repeatability(
+    runner: "DenseRunner", probe: ProbeInput, expected: Mapping[str, str], logits: str
+) -> None:
+    """Run other micro-batches and then `probe` again, twice. Caches are full after one round."""
+    other = create_probe_input(runner.spec, min(3, probe.batch.sample_count), key=100)
+    single = create_probe_input(runner.spec, 1, key=200)
+    attributes = []
+    for _ in range(2):
+        for inputs in (other, single):
+            runner.train_micro_batch(*inputs, 1, 1)
+        difference = find_difference(expected, hash_training_result(runner, probe))
+        if hash_array(runner.predict_logits(*probe)) != logits:
+            difference = difference or "the prediction"
+        attributes.append(summarize_attributes(runner.module))
+        if name := find_difference(attributes[0], attributes[-1]):
+            raise InvalidJobError(
+                f"the model keeps hidden state: attribute {name!r} changes with each micro-batch. "
+                "Store it with register_buffer, so that it is shared among workers and committed"
+            )
+        if difference:
+            raise InvalidJobError(
+                f"the model is not deterministic: {difference} differs between two runs on the "
+                "same micro-batch. Draw random numbers only from PyTorch's default generator, and "
+                "keep state only in parameters and persistent buffers"
+            )
+
+
+def check_initialization(runner: "DenseRunner") -> None:
+    repeated = type(runner)(runner.job)
+    if repeated.layout != runner.layout or not np.array_equal(
+        repeated.get_initial_values(), runner.get_initial_values()
+    ):
+        raise InvalidJobError(
+            f'model.factory = "{runner.job.model.factory}" is not deterministic: two calls return '
+            "different initial values. Draw random numbers only from PyTorch's default generator"
+        )
+
+
+def probe_model(runner: "DenseRunner", values: NDArray[np.float32]) -> str:
+    """Check the model of `runner`, which is bound to `values`, and return its fingerprint."""
+    job = runner.job
+    sample_count = min(
+        job.training.micro_batch_size, job.training.batch_size, MAX_PROBE_SAMPLE_COUNT
+    )
+    probe = create_probe_input(runner.spec, sample_count, key=0)
+    initial_hashes = {
+        tensor.name: hash_array(tensor.get_stored_values(values))
+        for tensor in runner.layout.tensors
+    }
+    result_hashes = hash_training_result(runner, probe)
+    logits = hash_array(runner.predict_logits(*probe))
+    functions = [
+        import_function(setting, reference, job.base_directory)
+        for setting, reference in (
+            ("model.factory", job.model.factory),
+            ("model.loss", job.model.loss),
+        )
+        if reference is not None
+    ]
+    if functions:  # The test suite covers the repeatability of the built-in models.
+        for tensor in runner.layout.tensors:
+            if hash_array(tensor.get_stored_values(values)) != initial_hashes[tensor.name]:
+                raise InvalidJobError(
+                    f"the model writes to parameter {tensor.name!r} in its forward pass; only the "
+                    "optimizer may change a parameter"
+                )
+        check_repeatability(runner, probe, result_hashes, logits)
+        check_initialization(runner)
+        functions += [type(layer) for layer in runner.module.modules()]
+    sources = read_normalized_sources(functions)
+    contents = (runner.layout, initial_hashes, result_hashes, logits, sources)
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(contents))

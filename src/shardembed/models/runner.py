@@ -1,0 +1,186 @@
+"""Runs the dense model on one micro-batch at a time, with bits that no worker or host affects."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+import torch
+import xxhash
+from numpy.typing import NDArray
+from torch import Tensor
+
+from shardembed.config.job import Job
+from shardembed.data.batch import SampleBatch
+from shardembed.errors import InvalidJobError
+from shardembed.kernels.dense_gradients import add_rounded_values, sum_squares
+from shardembed.models.embedding_batch import EmbeddingBatch
+from shardembed.models.factory import build_module
+from shardembed.models.layout import ModelDescription
+from shardembed.models.loss import compute_loss_sum, extract_logits
+from shardembed.models.module_state import ModuleState, allocate_dense_values
+from shardembed.models.probe import probe_model
+from shardembed.models.specification import ModelSpec
+from shardembed.models.user_code import import_function, report_model_errors
+from shardembed.models.vectors import PooledVectors, ReusableBuffer
+
+NO_VALUES = np.empty(0, np.float32)
+# The same as in torch.nn.utils.clip_grad_norm_.
+CLIPPING_EPSILON = 1e-6
+
+
+class MicroBatchResult(NamedTuple):
+    """Gradients of the summed loss. They are valid until the runner's next micro-batch."""
+
+    loss_sum: float
+    vector_gradients: NDArray[np.float32]
+    # Flat, for each trained parameter and then each buffer. Empty for an unused parameter.
+    dense_gradients: list[NDArray[np.float32]]
+
+
+class DenseRunner:
+    """The job's dense model in one process. It limits PyTorch to one thread."""
+
+    def __init__(self, job: Job) -> None:
+        torch.set_num_threads(1)
+        self.job = job
+        self.spec = ModelSpec(job)
+        self.module = build_module(job, self.spec)
+        self.loss_function = None
+        if job.model.loss is not None:
+            self.loss_function = import_function("model.loss", job.model.loss, job.base_directory)
+        self._state = ModuleState(self.module)
+        self.layout = self._state.layout
+        self._initial_values = self._state.values
+        self._gradient_buffer, self._pooling_buffer = ReusableBuffer(), ReusableBuffer()
+        self._input_buffer = ReusableBuffer()
+        self.module.train()
+
+    def get_initial_values(self) -> NDArray[np.float32]:
+        """Return a new dense table with the seeded values of all tensors."""
+        values = allocate_dense_values(self.layout.row_count)
+        values[:] = self._initial_values
+        return values
+
+    def bind_values(self, values: NDArray[np.float32]) -> None:
+        """Make the module read the dense table `values` from now on. It is never written.
+
+        A table that is not aligned to 64 bytes gives the same results, but is copied for each use.
+        """
+        self._state.bind_values(values)
+
+    def describe_model(self) -> ModelDescription:
+        """Run fixed micro-batches on the initial values, and refuse an unrepeatable model."""
+        bound_values = self._state.values
+        values = self.get_initial_values()
+        self.bind_values(values)
+        try:
+            return ModelDescription(self.layout, probe_model(self, values))
+        finally:
+            self.bind_values(bound_values)
+
+    def train_micro_batch(
+        self,
+        batch: SampleBatch,
+        vectors: NDArray[np.float32],
+        step: int,
+        micro_batch_index: int,
+        gradient_output: NDArray[np.float32] | None = None,
+    ) -> MicroBatchResult:
+        """Run the forward and backward passes.
+
+        `vectors` has, for each feature and then each sample, the sum of each non-empty bag, or one
+        row per ID if the feature `is_per_id`. `gradient_output` receives their gradients. It may be
+        `vectors` itself, which is the fastest choice; otherwise `vectors` is not modified.
+        """
+        if gradient_output is None:
+            gradient_output = self._gradient_buffer.get_array(len(vectors))
+        elif gradient_output.shape != vectors.shape:
+            raise ValueError(
+                f"gradient_output has shape {gradient_output.shape}, expected {vectors.shape}"
+            )
+        elif self.job.model.factory and np.may_share_memory(vectors, gradient_output):
+            # Only the built-in models are known to read each vector before writing its gradient.
+            vectors = self._input_buffer.get_array(len(vectors))
+            vectors[:] = gradient_output
+        pooled = PooledVectors(self.spec, batch, vectors, gradient_output, self._pooling_buffer)
+        self._prepare_module(True, f"{step}/{micro_batch_index}")
+        parameters = self._state.parameters
+        versions = [parameter._version for parameter in parameters]
+        with report_model_errors(f"step {step}: the model"), torch.enable_grad():
+            outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
+            loss = compute_loss_sum(outputs, batch, self.spec.label_names, self.loss_function)
+            if loss.requires_grad:
+                loss.backward()
+        pooled.finish_gradients()
+        gradients = [take_gradient(parameter) for parameter in parameters]
+        for tensor, parameter, version in zip(
+            self.layout.tensors, parameters, versions, strict=False
+        ):
+            if parameter._version != version:
+                raise InvalidJobError(f"step {step}: the model writes to parameter {tensor.name!r}")
+        if (max_norm := self.job.training.max_gradient_norm) is not None:
+            gradients = clip_gradients(gradient_output, gradients, max_norm, batch.sample_count)
+        gradients += self._state.collect_buffer_changes()
+        return MicroBatchResult(loss.item(), gradient_output, gradients)
+
+    def accumulate_dense_gradients(
+        self,
+        result: MicroBatchResult,
+        exponents: Sequence[int] | NDArray[np.integer],
+        sums: NDArray[np.float64],
+        magnitudes: NDArray[np.float64],
+    ) -> None:
+        """Add tensor i's gradient or buffer change to `sums`, rounded to `2**exponents[i]`.
+
+        `magnitudes[i]` is raised to its largest magnitude before rounding, or infinity for NaN.
+        """
+        for index, gradient in enumerate(result.dense_gradients):
+            tensor = self.layout.tensors[index]
+            rows = sums[tensor.row_start : tensor.row_stop].reshape(-1)
+            magnitude = add_rounded_values(gradient, int(exponents[index]), rows)
+            magnitudes[index] = max(magnitudes[index], magnitude)
+
+    def predict_logits(
+        self, batch: SampleBatch, vectors: NDArray[np.float32]
+    ) -> NDArray[np.float32]:
+        """Return [sample_count, label_count] logits, with the module in evaluation mode."""
+        if batch.sample_count == 0:
+            return np.empty((0, self.spec.label_count), np.float32)
+        pooled = PooledVectors(self.spec, batch, vectors, NO_VALUES, self._pooling_buffer)
+        self._prepare_module(False, "evaluation")
+        with report_model_errors("the model"), torch.no_grad():
+            outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
+        return extract_logits(outputs, self.spec.label_names, batch.sample_count).detach().numpy()
+
+    def _prepare_module(self, is_training: bool, random_stream: str) -> None:
+        if self.module.training != is_training:
+            self.module.train(is_training)
+        self._state.load_copies()
+        # torch.manual_seed would also visit every accelerator backend, which takes longer.
+        seed = xxhash.xxh3_64_intdigest(f"{self.job.seed}/{random_stream}".encode())
+        torch.default_generator.manual_seed(seed)
+
+
+def take_gradient(parameter: Tensor) -> NDArray[np.float32]:
+    """Remove the gradient from `parameter` and return it as a flat array."""
+    gradient, parameter.grad = parameter.grad, None
+    return NO_VALUES if gradient is None else gradient.to_dense().detach().numpy().ravel()
+
+
+def clip_gradients(
+    vector_gradients: NDArray[np.float32],
+    dense_gradients: list[NDArray[np.float32]],
+    max_norm: float,
+    sample_count: int,
+) -> list[NDArray[np.float32]]:
+    """Limit the norm of the gradient of the micro-batch's mean loss to `max_norm`.
+
+    Scale `vector_gradients` in place, and return the scaled `dense_gradients`.
+    """
+    square_sum = sum(sum_squares(gradient) for gradient in (vector_gradients, *dense_gradients))
+    factor = np.float32(max_norm / (math.sqrt(square_sum) / sample_count + CLIPPING_EPSILON))
+    if factor >= 1 or not math.isfinite(square_sum):
+        return dense_gradients
+    vector_gradients *= factor
+    return [gradient * factor for gradient in dense_gradients]

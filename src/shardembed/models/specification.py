@@ -1,0 +1,89 @@
+"""The description of the inputs and outputs that a model factory receives."""
+
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Feature, Job
+from shardembed.errors import InvalidJobError
+
+
+class FeatureColumns(NamedTuple):
+    """Properties of all features, as arrays for kernels."""
+
+    widths: NDArray[np.int64]
+    is_weighted: NDArray[np.bool_]
+    is_mean: NDArray[np.bool_]
+    is_sequence: NDArray[np.bool_]
+    is_per_id: NDArray[np.bool_]
+    # The first column of each feature in the padded tensor. Sequences take no columns.
+    padded_starts: NDArray[np.int64]
+
+
+class ModelSpec:
+    """The shapes of a job's samples."""
+
+    def __init__(self, job: Job) -> None:
+        self.features = job.features
+        self.dense_feature_names = job.data.dense_features
+        self.label_names = job.data.label_names
+        self._table_names = [table.name for table in job.tables]
+        self._feature_indices: dict[str, list[int]] = {}
+        for index, feature in enumerate(self.features):
+            self._feature_indices.setdefault(feature.name, []).append(index)
+
+    @property
+    def dense_feature_count(self) -> int:
+        return len(self.dense_feature_names)
+
+    @property
+    def label_count(self) -> int:
+        return len(self.label_names)
+
+    @property
+    def padded_width(self) -> int:
+        """The width of `EmbeddingBatch.get_padded()`."""
+        return int(self.columns.padded_starts[-1])
+
+    @cached_property
+    def columns(self) -> FeatureColumns:
+        features = self.features
+        widths = np.array([feature.embedding_dim for feature in features], np.int64)
+        is_sequence = np.array([feature.pooling == "none" for feature in features], np.bool_)
+        return FeatureColumns(
+            widths=widths,
+            is_weighted=np.array([item.weight_column is not None for item in features], np.bool_),
+            is_mean=np.array([feature.pooling == "mean" for feature in features], np.bool_),
+            is_sequence=is_sequence,
+            is_per_id=np.array([feature.is_per_id for feature in features], np.bool_),
+            padded_starts=np.concatenate([[0], np.cumsum(widths * ~is_sequence)]),
+        )
+
+    @cached_property
+    def has_pooling_weights(self) -> bool:
+        """Whether any feature has mean pooling or per-ID weights."""
+        return bool((self.columns.is_mean | self.columns.is_weighted).any())
+
+    def get_feature(self, name: str, table: str | None = None) -> Feature:
+        return self.features[self.get_feature_index(name, table)]
+
+    def get_feature_index(self, name: str, table: str | None = None) -> int:
+        """Return the index into `features`. `table` is required if `name` feeds several tables."""
+        tables = {
+            self._table_names[self.features[index].table_index]: index
+            for index in self._feature_indices.get(name, ())
+        }
+        if table is None and len(tables) == 1:
+            return next(iter(tables.values()))
+        if table is not None and table in tables:
+            return tables[table]
+        if not tables:
+            names = list(self._feature_indices)
+            listed = ", ".join(names[:10]) + (", ..." if len(names) > 10 else "")
+            raise InvalidJobError(f"the model reads feature {name!r}, but the job has: {listed}")
+        raise InvalidJobError(
+            f"the model reads feature {name!r} with table={table!r}; "
+            f"expected table to be one of {list(tables)}"
+        )
