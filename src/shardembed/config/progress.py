@@ -13,3 +13,5 @@ class TrainingProgress(Struct, frozen=True):
     gradient_exponents: tuple[int, ...] = ()
     # An exponential moving average of the loss per sample.
     train_loss: float | None = None
+    # Per table layout, the steps that Adam's state received before a warm start. Empty if none did.
+    adam_step_offsets: tuple[int, ...] = ()

@@ -1,11 +1,12 @@
 """The shared memory of one host."""
 
-import contextlib
+import ctypes
 import math
 import mmap
 import os
 import threading
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -17,8 +18,15 @@ HUGE_PAGE_BYTES = 2**21
 MIN_BLOCK_BYTES = 256
 # Vector kernels may access this many bytes past the end of a block's contents.
 PADDING_BYTES = 64
+MAP_FIXED = 0x10
 MADV_POPULATE_WRITE = 23
 MADV_COLLAPSE = 25
+
+# The mmap module cannot choose an address, and holds the GIL during madvise.
+libc = ctypes.CDLL(None, use_errno=True)
+libc.mmap.restype = ctypes.c_long
+libc.mmap.argtypes = [ctypes.c_long] * 6
+libc.madvise.argtypes = [ctypes.c_long] * 3
 
 
 def round_up(value: int, multiple: int) -> int:
@@ -31,6 +39,18 @@ def get_block_size(byte_count: int) -> int:
     return round_up(padded_count, max(MIN_BLOCK_BYTES, 1 << padded_count.bit_length() >> 3))
 
 
+def map_aligned(descriptor: int) -> memoryview:
+    """Map the arena at an address that is a multiple of the huge page size."""
+    mapping = mmap.mmap(descriptor, ARENA_BYTES + HUGE_PAGE_BYTES)
+    address = np.frombuffer(mapping, np.uint8, 1).ctypes.data
+    skipped = -address % HUGE_PAGE_BYTES
+    protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | MAP_FIXED
+    if libc.mmap(address + skipped, ARENA_BYTES, protection, flags, descriptor, 0) == -1:
+        raise OSError(ctypes.get_errno(), "mmap of the shared memory arena failed")
+    mapping.madvise(mmap.MADV_DONTDUMP)
+    return memoryview(mapping)[skipped : skipped + ARENA_BYTES]
+
+
 class Arena:
     """One sparse memfd that the agent and all of its workers map. Blocks are byte offsets.
 
@@ -40,60 +60,124 @@ class Arena:
     def __init__(self, descriptor: int | None = None) -> None:
         if descriptor is None:
             descriptor = os.memfd_create("shardembed")
-            os.ftruncate(descriptor, ARENA_BYTES)
+            os.ftruncate(descriptor, ARENA_BYTES + HUGE_PAGE_BYTES)
         self.descriptor = descriptor
-        self._mapping = mmap.mmap(descriptor, ARENA_BYTES)
-        self._mapping.madvise(mmap.MADV_DONTDUMP)
-        self.memory = memoryview(self._mapping)
-        self.address = np.frombuffer(self._mapping, np.uint8, 1).ctypes.data
+        self.memory = map_aligned(descriptor)
+        self.address = np.frombuffer(self.memory, np.uint8, 1).ctypes.data
         self._lock = threading.Lock()
         self._next_offset = HUGE_PAGE_BYTES
         self._block_sizes: dict[int, int] = {}
         self._free_blocks: defaultdict[int, list[int]] = defaultdict(list)
+        self._populated_pages: set[int] = set()
 
     def allocate(self, byte_count: int) -> int:
-        """Return the offset of a 256-byte-aligned block with undefined contents."""
+        """Return the offset of a resident, 256-byte-aligned block with undefined contents."""
+        offset = self.reserve(byte_count)
+        self.populate(offset, byte_count)
+        return offset
+
+    def reserve(self, byte_count: int) -> int:
+        """Allocate without making the block resident. The caller populates what it uses."""
         block_size = get_block_size(byte_count)
         with self._lock:
             if free_blocks := self._free_blocks[block_size]:
                 return free_blocks.pop()
-            alignment = HUGE_PAGE_BYTES if block_size >= HUGE_PAGE_BYTES else MIN_BLOCK_BYTES
-            offset = round_up(self._next_offset, alignment)
-            self._next_offset = offset + block_size
+            offset = self._next_offset
+            if offset + block_size > ARENA_BYTES:
+                raise MemoryError(f"{byte_count} more bytes exceed the {ARENA_BYTES}-byte arena")
+            self._next_offset += block_size
             self._block_sizes[offset] = block_size
             return offset
 
     def free(self, offset: int) -> None:
-        """Make a block available for reuse. Its pages stay mapped."""
+        """Make a block available for reuse. Its pages stay resident."""
         with self._lock:
             self._free_blocks[self._block_sizes[offset]].append(offset)
 
     def release_free_memory(self) -> None:
-        """Return the pages of all free blocks to the operating system."""
+        """Return the huge pages that lie inside free blocks to the operating system."""
         with self._lock:
             for block_size, offsets in self._free_blocks.items():
                 for offset in offsets:
-                    self._advise(mmap.MADV_REMOVE, offset, block_size, mmap.PAGESIZE)
+                    start = round_up(offset, HUGE_PAGE_BYTES)
+                    pages = range(start, offset + block_size - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)
+                    self._populated_pages.difference_update(pages)
+                    self._advise(mmap.MADV_REMOVE, start, len(pages) * HUGE_PAGE_BYTES)
 
     def populate(self, offset: int, byte_count: int) -> None:
-        """Back a range with huge pages where the kernel supports it. The contents are unchanged."""
-        for page in range(round_up(offset, HUGE_PAGE_BYTES), offset + byte_count, HUGE_PAGE_BYTES):
-            self.memory[page]  # MADV_COLLAPSE skips a huge page without any resident small page.
-        with contextlib.suppress(OSError):  # Linux before 6.1, or no huge page is available.
-            self._advise(MADV_COLLAPSE, offset, byte_count, HUGE_PAGE_BYTES)
+        """Back a range with huge pages without changing its contents.
+
+        Shared memory gets no huge pages by default, but MADV_COLLAPSE (Linux 6.1) converts any
+        range that has one resident small page. Where it fails, pages are faulted in on first use.
+        """
+        pages = range(offset - offset % HUGE_PAGE_BYTES, offset + byte_count, HUGE_PAGE_BYTES)
+        if self._populated_pages.issuperset(pages):
+            return
+        for page in pages:
+            if page not in self._populated_pages:
+                self._populated_pages.add(page)
+                self._advise(MADV_POPULATE_WRITE, page, mmap.PAGESIZE)
+                self._advise(MADV_COLLAPSE, page, HUGE_PAGE_BYTES)
 
     def get_array(self, offset: int, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
-        return np.frombuffer(self._mapping, dtype, math.prod(shape), offset).reshape(shape)
+        return np.frombuffer(self.memory, dtype, math.prod(shape), offset).reshape(shape)
 
     def get_offset(self, array: NDArray[Any]) -> int:
-        return int(array.ctypes.data - self.address)
+        return int(array.__array_interface__["data"][0] - self.address)
 
     def get_resident_bytes(self) -> int:
         return os.fstat(self.descriptor).st_blocks * 512
 
-    def _advise(self, advice: int, offset: int, byte_count: int, page_bytes: int) -> None:
-        """Apply `advice` to the pages that lie entirely inside the range."""
-        start = round_up(offset, page_bytes)
-        stop = (offset + byte_count) // page_bytes * page_bytes
-        if start < stop:
-            self._mapping.madvise(advice, start, stop - start)
+    def _advise(self, advice: int, offset: int, byte_count: int) -> None:
+        libc.madvise(self.address + offset, byte_count, advice)
+
+
+class Scope:
+    """Arena blocks that are freed together. Its methods are thread-safe."""
+
+    def __init__(self, arena: Arena) -> None:
+        self.arena = arena
+        self._blocks: list[int] = []
+
+    def __enter__(self) -> "Scope":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.free()
+
+    def create_array(self, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
+        """Return an array with undefined contents."""
+        offset = self.arena.allocate(int(math.prod(shape)) * np.dtype(dtype).itemsize)
+        self._blocks.append(offset)
+        return self.arena.get_array(offset, dtype, *shape)
+
+    def copy_array(self, array: NDArray[Any]) -> NDArray[Any]:
+        copy = self.create_array(array.dtype, *array.shape)
+        copy[...] = array
+        return copy
+
+    def adopt(self, blocks: Iterable[int]) -> None:
+        self._blocks.extend(blocks)
+
+    def free(self) -> None:
+        while self._blocks:
+            self.arena.free(self._blocks.pop())
+
+
+class GrowingBuffer:
+    """A block at a fixed offset whose resident part grows on demand."""
+
+    VIRTUAL_BYTES = 2**36
+
+    def __init__(self, scope: Scope) -> None:
+        self._arena = scope.arena
+        self.offset = scope.arena.reserve(self.VIRTUAL_BYTES)
+        scope.adopt([self.offset])
+
+    def grow(self, byte_count: int) -> None:
+        if byte_count > self.VIRTUAL_BYTES:
+            raise MemoryError(
+                f"one step needs a buffer of {byte_count} bytes on this host, and the limit is "
+                f"{self.VIRTUAL_BYTES}; lower training.batch_size or add hosts"
+            )
+        self._arena.populate(self.offset, byte_count)

@@ -7,13 +7,12 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.tables import ROW_KEY_BITS as ROW_KEY_BITS
 from shardembed.config.tables import TableLayout
 from shardembed.kernels.rows import initialize_rows, permute_rows
 from shardembed.storage.arena import Arena
 from shardembed.storage.plan import Plan, Shard
 
-# A row key is `local_shard_index << ROW_KEY_BITS | local_row`.
-ROW_KEY_BITS = 32
 INITIALIZATION_CHUNK_BYTES = 2**25
 
 
@@ -88,7 +87,7 @@ class ShardStore:
         layout = self.layouts[shard.table_index]
         state_width = layout.get_state_width(shard.column_count)
         weight_bytes = 4 * shard.row_count * shard.column_count
-        offset = self.arena.allocate(weight_bytes + 4 * shard.row_count * state_width)
+        offset = self.arena.reserve(weight_bytes + 4 * shard.row_count * state_width)
         return LocalShard(
             shard,
             layout,

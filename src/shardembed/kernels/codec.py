@@ -1,0 +1,193 @@
+"""Lossless encodings of one vector, described by a 16-bit header.
+
+Grid-rounded values are small integers times a common power of two, so the packed encoding stores
+that exponent once and only as many bits per value as the vector needs. Header bits 0 to 5 hold the
+bit count, or FLOAT32_HEADER or FLOAT64_HEADER, and bits 6 to 15 the biased exponent. Each group of
+16 values, offset to be non-negative, takes `2 * bit_count` bytes: the low 24 bits (32 if the bit
+count exceeds 31) as whole integers, then one uint16 mask for each higher bit.
+
+Vectors are encoded from and decoded into a float64 scratch buffer, zero-padded to whole groups.
+The packed encoding turns -0.0 into 0.0; grid rounding never produces -0.0.
+"""
+
+import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
+
+from shardembed.kernels import simd
+from shardembed.kernels.compilation import inline_kernel
+from shardembed.kernels.simd import CACHE_LINE_BYTES, LANE_COUNT
+
+FLOAT32_HEADER = 0
+FLOAT64_HEADER = 1
+BIT_COUNT_MASK = 63
+EXPONENT_SHIFT = 6
+EXPONENT_BIAS = 512
+MIN_BIT_COUNT = 24
+MAX_MAGNITUDE_BITS = 51
+# Adding this to an integer below 2**51 in magnitude leaves it in the low bits of the float64.
+INTEGER_SHIFTER = 1.5 * 2.0**52
+INTEGER_SHIFTER_BITS = 0x4338000000000000
+
+
+@inline_kernel
+def get_power_of_two(exponent: int) -> float:
+    return simd.reinterpret((exponent + 1023) << 52, np.float64)
+
+
+@inline_kernel
+def get_encoded_size(header: int, width: int) -> int:
+    bit_count = header & BIT_COUNT_MASK
+    if bit_count <= FLOAT64_HEADER:
+        return width * 4 << bit_count
+    return ((width + LANE_COUNT - 1) >> 4) * 2 * bit_count
+
+
+@inline_kernel
+def prefetch_range(address: int, byte_count: int) -> None:
+    line = address & -CACHE_LINE_BYTES
+    while line < address + byte_count:
+        simd.prefetch(line)
+        line += CACHE_LINE_BYTES
+
+
+@inline_kernel
+def add_group(address: int, values: simd.Vector, is_first: bool) -> None:
+    simd.store(address, values if is_first else values + simd.load(address, np.float64))
+
+
+@inline_kernel
+def read_bit_planes(address: int, values: simd.Vector, start: int, stop: int) -> simd.Vector:
+    for bit in range(start, stop):
+        mask = simd.load_scalar(address + 2 * bit, np.uint16)
+        values = simd.select(mask, values | (1 << bit), values)
+    return values
+
+
+@inline_kernel
+def write_bit_planes(address: int, values: simd.Vector, start: int, stop: int) -> None:
+    for bit in range(start, stop):
+        simd.store(address + 2 * bit, simd.extract_mask(values & (1 << bit)))
+
+
+@inline_kernel
+def add_vector(scratch: int, address: int, header: int, width: int, is_first: bool) -> None:
+    """Add the vector encoded at `address` to `scratch`, or overwrite `scratch` if `is_first`."""
+    bit_count = header & BIT_COUNT_MASK
+    if bit_count == FLOAT32_HEADER:
+        for column in range(0, width, LANE_COUNT):
+            singles = simd.load_prefix(address + 4 * column, np.float32, width - column)
+            add_group(scratch + 8 * column, simd.convert(singles, np.float64), is_first)
+        return
+    if bit_count == FLOAT64_HEADER:
+        for column in range(0, width, LANE_COUNT):
+            doubles = simd.load_prefix(address + 8 * column, np.float64, width - column)
+            add_group(scratch + 8 * column, doubles, is_first)
+        return
+    scale = get_power_of_two((header >> EXPONENT_SHIFT) - EXPONENT_BIAS)
+    bias = 1 << (bit_count - 1)
+    if bit_count < 32:
+        for column in range(0, width, LANE_COUNT):
+            narrow = simd.convert(simd.load(address, np.uint16), np.int32)
+            narrow |= simd.convert(simd.load(address + 32, np.uint8), np.int32) << 16
+            narrow = read_bit_planes(address, narrow, MIN_BIT_COUNT, bit_count) - bias
+            add_group(scratch + 8 * column, simd.convert(narrow, np.float64) * scale, is_first)
+            address += 2 * bit_count
+    else:
+        for column in range(0, width, LANE_COUNT):
+            wide = simd.convert(simd.load(address, np.uint32), np.int64)
+            wide = read_bit_planes(address, wide, 32, bit_count) + (INTEGER_SHIFTER_BITS - bias)
+            doubles = (simd.reinterpret(wide, np.float64) - INTEGER_SHIFTER) * scale
+            add_group(scratch + 8 * column, doubles, is_first)
+            address += 2 * bit_count
+
+
+@inline_kernel
+def load_integers(address: int, scale: float) -> simd.Vector:
+    shifted = simd.load(address, np.float64) * scale + INTEGER_SHIFTER
+    return simd.reinterpret(shifted, np.int64) - INTEGER_SHIFTER_BITS
+
+
+@inline_kernel
+def choose_packed_header(scratch: int, width: int) -> int:
+    """Return the header of the narrowest exact packed encoding, or FLOAT64_HEADER if none is."""
+    largest = simd.broadcast(0, np.int64)
+    for column in range(0, width, LANE_COUNT):
+        magnitudes = simd.absolute(simd.load(scratch + 8 * column, np.float64))
+        largest = simd.maximum(largest, simd.reinterpret(magnitudes, np.int64))
+    largest_bits = simd.reduce_maximum(largest)
+    if largest_bits == 0:
+        return MIN_BIT_COUNT | EXPONENT_BIAS << EXPONENT_SHIFT
+    top_exponent = (largest_bits >> 52) - 1022
+    if abs(top_exponent) > EXPONENT_BIAS - 64:
+        return FLOAT64_HEADER
+    scale = get_power_of_two(MAX_MAGNITUDE_BITS + 1 - top_exponent)
+    # Scaled magnitudes are below 2**52, so adding 2**52 leaves them in the mantissa. Bit 0 also
+    # records a rounded fraction; either way, a vector that sets it is too wide.
+    used_bits = simd.broadcast(0, np.int64)
+    for column in range(0, width, LANE_COUNT):
+        scaled = simd.absolute(simd.load(scratch + 8 * column, np.float64)) * scale
+        shifted = scaled + 2.0**52
+        inexact = simd.reinterpret(simd.absolute(shifted - 2.0**52 - scaled), np.uint64)
+        inexact = (inexact + 0x7FFFFFFFFFFFFFFF) >> 63
+        used_bits |= simd.reinterpret(shifted, np.int64) | simd.reinterpret(inexact, np.int64)
+    zero_count = trailing_zeros(simd.reduce_or(used_bits))
+    if zero_count == 0:
+        return FLOAT64_HEADER
+    bit_count = max(MAX_MAGNITUDE_BITS + 2 - zero_count, MIN_BIT_COUNT)
+    return bit_count | (top_exponent + 1 - bit_count + EXPONENT_BIAS) << EXPONENT_SHIFT
+
+
+@inline_kernel
+def is_float32_exact(scratch: int, width: int) -> bool:
+    difference = simd.broadcast(0, np.int64)
+    for column in range(0, width, LANE_COUNT):
+        values = simd.load(scratch + 8 * column, np.float64)
+        rounded = simd.convert(simd.convert(values, np.float32), np.float64)
+        difference |= simd.reinterpret(values, np.int64) ^ simd.reinterpret(rounded, np.int64)
+    return simd.reduce_or(difference) == 0
+
+
+@inline_kernel
+def round_to_float32(scratch: int, width: int) -> None:
+    for column in range(0, width, LANE_COUNT):
+        singles = simd.convert(simd.load(scratch + 8 * column, np.float64), np.float32)
+        simd.store(scratch + 8 * column, simd.convert(singles, np.float64))
+
+
+@inline_kernel
+def write_float32(scratch: int, address: int, width: int) -> None:
+    for column in range(0, width, LANE_COUNT):
+        singles = simd.convert(simd.load(scratch + 8 * column, np.float64), np.float32)
+        simd.store_prefix(address + 4 * column, singles, width - column)
+
+
+@inline_kernel
+def encode_vector(scratch: int, address: int, width: int, is_packed: bool) -> int:
+    """Write `scratch` to `address` in at most `8 * width` bytes, and return the header."""
+    header = choose_packed_header(scratch, width) if is_packed else FLOAT64_HEADER
+    size = get_encoded_size(header, width)
+    if size >= 4 * width and is_float32_exact(scratch, width):
+        write_float32(scratch, address, width)
+        return FLOAT32_HEADER
+    if size >= 8 * width:
+        for column in range(0, width, LANE_COUNT):
+            doubles = simd.load(scratch + 8 * column, np.float64)
+            simd.store_prefix(address + 8 * column, doubles, width - column)
+        return FLOAT64_HEADER
+    bit_count = header & BIT_COUNT_MASK
+    scale = get_power_of_two(EXPONENT_BIAS - (header >> EXPONENT_SHIFT))
+    bias = 1 << (bit_count - 1)
+    if bit_count < 32:
+        for column in range(0, width, LANE_COUNT):
+            narrow = simd.convert(load_integers(scratch + 8 * column, scale), np.int32) + bias
+            simd.store(address, simd.convert(narrow, np.uint16))
+            simd.store(address + 32, simd.convert(narrow >> 16, np.uint8))
+            write_bit_planes(address, narrow, MIN_BIT_COUNT, bit_count)
+            address += 2 * bit_count
+    else:
+        for column in range(0, width, LANE_COUNT):
+            wide = load_integers(scratch + 8 * column, scale) + bias
+            simd.store(address, simd.convert(wide, np.uint32))
+            write_bit_planes(address, wide, 32, bit_count)
+            address += 2 * bit_count
+    return header

@@ -1,0 +1,82 @@
+"""Rounding of embedding gradients, after which their sums are exact in any order."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.config.tables import FLOAT32_PRECISION
+from shardembed.kernels import simd
+from shardembed.kernels.codec import get_power_of_two
+from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.simd import LANE_COUNT
+
+# Both a grid and its reciprocal are normal float32 values.
+MIN_GRID_EXPONENT = -126
+MAX_GRID_EXPONENT = 126
+
+
+class FeatureArrays(NamedTuple):
+    """One element per feature of `job.features`."""
+
+    table_indices: NDArray[np.int64]
+    widths: NDArray[np.int64]
+    is_per_id: NDArray[np.bool_]
+
+
+def build_feature_arrays(job: Job) -> FeatureArrays:
+    return FeatureArrays(
+        np.array([feature.table_index for feature in job.features], np.int64),
+        np.array([feature.embedding_dim for feature in job.features], np.int64),
+        np.array([feature.is_per_id for feature in job.features], np.bool_),
+    )
+
+
+@inline_kernel
+def round_vector(address: int, width: int, exponent: int) -> float:
+    """Round one vector in place and return its largest magnitude before rounding."""
+    largest = simd.broadcast(0, np.int32)
+    for column in range(0, width, LANE_COUNT):
+        values = simd.load_prefix(address + 4 * column, np.float32, width - column)
+        largest = simd.maximum(largest, simd.reinterpret(simd.absolute(values), np.int32))
+    largest_bits = simd.reduce_maximum(largest)
+    top_exponent = (largest_bits >> 23) - 126
+    exponent = max(exponent, top_exponent + 1 - FLOAT32_PRECISION, MIN_GRID_EXPONENT)
+    exponent = min(exponent, MAX_GRID_EXPONENT)
+    grid, reciprocal = get_power_of_two(exponent), get_power_of_two(-exponent)
+    for column in range(0, width, LANE_COUNT):
+        values = simd.load_prefix(address + 4 * column, np.float32, width - column)
+        rounded = simd.round_to_even(values * reciprocal) * grid + 0.0
+        simd.store_prefix(address + 4 * column, rounded, width - column)
+    return simd.reinterpret(largest_bits, np.float32)
+
+
+@kernel
+def round_vector_gradients(
+    gradients: NDArray[np.float32],
+    offsets: NDArray[np.int32],
+    sample_count: int,
+    features: FeatureArrays,
+    exponent: int,
+) -> float:
+    """Round each vector of a micro-batch to 24 signed bits, and to a multiple of `2**exponent`.
+
+    Return a bound on what this micro-batch adds to any one value of any row: the maximum over
+    tables of the sum of each lookup's largest magnitude. It is infinite if a value is not finite.
+    """
+    address = simd.get_address(gradients)
+    bound, table_bound, total = 0.0, 0.0, 0.0
+    for feature in range(len(features.widths)):
+        if feature and features.table_indices[feature] != features.table_indices[feature - 1]:
+            table_bound = 0.0
+        width, is_per_id = features.widths[feature], features.is_per_id[feature]
+        for bag in range(feature * sample_count, (feature + 1) * sample_count):
+            length = offsets[bag + 1] - offsets[bag]
+            for _ in range(length if is_per_id else min(length, 1)):
+                magnitude = np.float64(round_vector(address, width, exponent))
+                table_bound += magnitude if is_per_id else magnitude * length
+                address += 4 * width
+        bound = max(bound, table_bound)
+        total += table_bound
+    return bound if np.isfinite(total) else np.inf

@@ -1,0 +1,228 @@
+"""The optimizers of embedding rows and dense rows. All arithmetic is float32, in one order."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH, DENSE_TABLE_NAME, TableLayout
+from shardembed.errors import NumericError
+from shardembed.kernels import simd
+from shardembed.kernels.codec import FLOAT64_HEADER, add_vector, prefetch_range
+from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.simd import LANE_COUNT
+
+SGD, ADAGRAD, ROWWISE_ADAGRAD, ADAM, BUFFER_MEAN = range(5)
+OPTIMIZER_CODES = {"sgd": SGD, "adagrad": ADAGRAD, "rowwise_adagrad": ROWWISE_ADAGRAD, "adam": ADAM}
+FLOAT32_INFINITY_BITS = 0x7F800000
+ROW_PREFETCH_DISTANCE = 6
+
+# How to update the rows of one shard.
+UPDATE_RULE = np.dtype(
+    [
+        ("weights", np.int64),  # Offsets from a base address.
+        ("state", np.int64),
+        ("column_count", np.int64),
+        ("state_width", np.int64),
+        ("table_width", np.int64),
+        ("optimizer", np.int64),
+        ("buffer_row_start", np.int64),  # Later rows are module buffers, updated by BUFFER_MEAN.
+        ("is_dense", np.int64),
+        ("adam_step_offset", np.int64),
+        ("learning_rate", np.float64),
+        ("epsilon", np.float64),
+        ("beta1", np.float64),
+        ("beta2", np.float64),
+        ("grid", np.float32),
+        ("weight_limit", np.float32),
+        ("step_size", np.float32),  # This field and the next are set for each step.
+        ("step_epsilon", np.float32),
+    ]
+)
+
+
+def build_update_rule(
+    layout: TableLayout,
+    weights: int,
+    state: int,
+    column_count: int,
+    buffer_row_start: int,
+    adam_step_offset: int,
+) -> tuple[float, ...]:
+    """Return one UPDATE_RULE record."""
+    optimizer = layout.optimizer
+    return (
+        *(weights, state, column_count, layout.get_state_width(column_count), layout.width),
+        *(OPTIMIZER_CODES[optimizer.name], buffer_row_start, layout.name == DENSE_TABLE_NAME),
+        *(adam_step_offset, layout.learning_rate, optimizer.eps, *optimizer.betas),
+        *(layout.weight_grid, layout.weight_limit, 0.0, 0.0),
+    )
+
+
+@inline_kernel
+def raise_to_power(base: float, exponent: int) -> float:
+    """Exponentiate by squaring. Unlike `pow`, this has the same bits with every libm."""
+    result = 1.0
+    while exponent:
+        result = result * base if exponent & 1 else result
+        base, exponent = base * base, exponent >> 1
+    return result
+
+
+@kernel
+def set_step_sizes(rules: NDArray[Any], step: int, warmup_steps: int) -> None:
+    """Apply the warm-up, and the bias corrections of `torch.optim.Adam` or `SparseAdam`."""
+    for index in range(len(rules)):
+        rule = rules[index]
+        step_size = rule.learning_rate * min(1.0, (step + 1) / max(warmup_steps, 1))
+        epsilon = rule.epsilon
+        if rule.optimizer == ADAM:
+            adam_step = rule.adam_step_offset + step + 1
+            correction = np.sqrt(1.0 - raise_to_power(rule.beta2, adam_step))
+            step_size *= correction / (1.0 - raise_to_power(rule.beta1, adam_step))
+            epsilon = epsilon * correction if rule.is_dense else epsilon
+        rule.step_size = step_size
+        rule.step_epsilon = epsilon
+
+
+@inline_kernel
+def load_gradient(scratch: int, column: int, scale: float) -> simd.Vector:
+    return simd.convert(simd.load(scratch + 8 * column, np.float64) * scale, np.float32)
+
+
+@inline_kernel
+def sum_block_squares(scratch: int, column: int, column_count: int, scale: float) -> np.float32:
+    """Return the sum of squared gradients in the column block that begins at `column`."""
+    gradient = load_gradient(scratch, column, scale)
+    squares = gradient * gradient
+    for start in range(
+        column + LANE_COUNT, min(column + COLUMN_BLOCK_WIDTH, column_count), LANE_COUNT
+    ):
+        gradient = load_gradient(scratch, start, scale)
+        squares += gradient * gradient
+    return simd.reduce_sum(squares)
+
+
+@inline_kernel
+def sum_row_squares(scratch: int, column_count: int, scale: float) -> np.float32:
+    total = np.float32(0)
+    for column in range(0, column_count, COLUMN_BLOCK_WIDTH):
+        total += sum_block_squares(scratch, column, column_count, scale)
+    return total
+
+
+@inline_kernel
+def prefetch_row(base: int, rule: Any, row: int) -> None:
+    prefetch_range(base + rule.weights + 4 * row * rule.column_count, 4 * rule.column_count)
+    prefetch_range(base + rule.state + 4 * row * rule.state_width, 4 * rule.state_width)
+
+
+@inline_kernel
+def update_row(
+    base: int, rule: Any, row: int, scratch: int, scale: float, square_sum: np.float32
+) -> bool:
+    """Apply the gradient `scratch * scale`, and return whether the results are in range.
+
+    `square_sum` is the sum of squared gradients of the whole row if the shard has only some of its
+    columns, and negative otherwise.
+    """
+    column_count = rule.column_count
+    weights = base + rule.weights + 4 * row * column_count
+    state = base + rule.state + 4 * row * rule.state_width
+    optimizer = BUFFER_MEAN if row >= rule.buffer_row_start else rule.optimizer
+    step_size = np.float32(-1) if optimizer == BUFFER_MEAN else rule.step_size
+    epsilon, grid = rule.step_epsilon, rule.grid
+    largest_state = largest_weight = simd.broadcast(0, np.int32)
+    if optimizer == ROWWISE_ADAGRAD:
+        if square_sum < 0:
+            square_sum = sum_row_squares(scratch, column_count, scale)
+        moment = simd.load_scalar(state, np.float32) + square_sum / np.float32(rule.table_width)
+        simd.store(state, moment)
+        largest_state = simd.reinterpret(simd.broadcast(abs(moment), np.float32), np.int32)
+        step_size /= np.sqrt(moment) + epsilon
+    reciprocal = np.float32(1) / grid
+    for column in range(0, column_count, LANE_COUNT):
+        count = column_count - column
+        direction = load_gradient(scratch, column, scale)
+        if optimizer == ADAGRAD or optimizer == ADAM:  # noqa: SIM109 (Numba compiles `in` slowly)
+            address = state + 4 * column
+            squares = direction * direction
+            if optimizer == ADAM:
+                first = simd.load_prefix(address, np.float32, count)
+                direction = first + (direction - first) * (1.0 - rule.beta1)
+                simd.store_prefix(address, direction, count)
+                address += 4 * column_count
+                second = simd.load_prefix(address, np.float32, count)
+                second += (squares - second) * (1.0 - rule.beta2)
+            else:
+                second = simd.load_prefix(address, np.float32, count) + squares
+            simd.store_prefix(address, second, count)
+            second_bits = simd.reinterpret(simd.absolute(second), np.int32)
+            largest_state = simd.maximum(largest_state, second_bits)
+            direction /= simd.square_root(second) + epsilon
+        values = simd.load_prefix(weights + 4 * column, np.float32, count) - direction * step_size
+        if grid:
+            values = simd.round_to_even(values * reciprocal) * grid + 0.0
+        simd.store_prefix(weights + 4 * column, values, count)
+        value_bits = simd.reinterpret(simd.absolute(values), np.int32)
+        largest_weight = simd.maximum(largest_weight, value_bits)
+    # As integers, the bits of NaN compare above those of infinity and of every finite value.
+    weight_excess = largest_weight - simd.reinterpret(rule.weight_limit, np.int32)
+    state_excess = largest_state - FLOAT32_INFINITY_BITS
+    return simd.reduce_maximum(simd.maximum(weight_excess, state_excess)) < 0
+
+
+def build_range_error(layout: TableLayout, step: int) -> NumericError:
+    subject = "the dense model" if layout.name == DENSE_TABLE_NAME else f"table {layout.name!r}"
+    limit = f", or a weight of magnitude {layout.weight_limit:g} or more" * bool(layout.weight_grid)
+    return NumericError(
+        f"step {step}: the update of {subject} produced NaN or infinity{limit}; "
+        "lower the learning rate or normalize the dense features"
+    )
+
+
+@kernel
+def update_summed_rows(
+    rules: NDArray[Any],
+    rows: NDArray[np.int64],
+    gradient_sums: NDArray[np.float64],
+    scale: float,
+    scratch_array: NDArray[np.float64],
+) -> bool:
+    rule, scratch = rules[0], simd.get_address(scratch_array)
+    is_in_range = True
+    for index in range(len(rows)):
+        prefetch_row(0, rule, rows[min(index + ROW_PREFETCH_DISTANCE, len(rows) - 1)])
+        address = simd.get_address(gradient_sums) + 8 * index * rule.column_count
+        add_vector(scratch, address, np.int64(FLOAT64_HEADER), rule.column_count, np.bool_(True))
+        is_in_range &= update_row(np.int64(0), rule, rows[index], scratch, scale, np.float32(-1))
+    return is_in_range
+
+
+def apply_row_gradients(
+    layout: TableLayout,
+    step: int,
+    sample_count: int,
+    warmup_steps: int,
+    weights: NDArray[np.float32],
+    state: NDArray[np.float32],
+    rows: NDArray[np.int64],
+    gradient_sums: NDArray[np.float64],
+    is_buffer: bool = False,
+    adam_step_offset: int = 0,
+) -> None:
+    """Update the distinct `rows` of C-contiguous arrays with `gradient_sums / sample_count`."""
+    buffer_row_start = 0 if is_buffer else len(weights)
+    rule = build_update_rule(
+        layout,
+        weights.ctypes.data,
+        state.ctypes.data,
+        layout.width,
+        buffer_row_start,
+        adam_step_offset,
+    )
+    rules = np.array([rule], UPDATE_RULE)
+    set_step_sizes(rules, step, warmup_steps)
+    scratch = np.empty(layout.width + LANE_COUNT)
+    if not update_summed_rows(rules, rows, gradient_sums, 1 / sample_count, scratch):
+        raise build_range_error(layout, step)

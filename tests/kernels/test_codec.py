@@ -1,0 +1,58 @@
+import numba
+import numpy as np
+import pytest
+
+from shardembed.kernels import codec, simd
+
+
+@numba.njit
+def encode_and_decode(scratch, encoded, decoded, width, is_packed):
+    address = simd.get_address(encoded)
+    header = codec.encode_vector(simd.get_address(scratch), address, width, is_packed)
+    codec.add_vector(simd.get_address(decoded), address, header, width, True)
+    return codec.get_encoded_size(header, width)
+
+
+def measure_round_trip(values, is_packed=True):
+    """Assert that `values` decode unchanged and that no other byte is written. Return the size."""
+    width = len(values)
+    scratch, decoded = np.zeros(width + 16), np.ones(width + 16)
+    scratch[:width] = values
+    encoded = np.full(8 * width + 64, 0xA5, np.uint8)
+    size = encode_and_decode(scratch, encoded, decoded, width, is_packed)
+    np.testing.assert_array_equal(decoded[:width], values)
+    assert not decoded[width : -(-width // 16) * 16].any()
+    assert size <= 8 * width
+    assert (encoded[size:] == 0xA5).all()
+    return size
+
+
+@pytest.mark.parametrize("width", [1, 3, 16, 17, 100, 128, 1280])
+@pytest.mark.parametrize("is_packed", [True, False])
+def test_every_bit_count_is_lossless(width, is_packed):
+    rng = np.random.default_rng(width)
+    for bit_count in range(1, 54):
+        for exponent in (-600, -140, -31, 0, 90):
+            integers = rng.integers(-(2**bit_count), 2**bit_count, width)
+            integers[0] = rng.choice([-(2**bit_count), 2**bit_count - 1, integers[0]])
+            measure_round_trip(np.ldexp(integers.astype(np.float64), exponent), is_packed)
+
+
+@pytest.mark.parametrize("bit_count", range(24, 53))
+def test_size_follows_the_bit_count(bit_count):
+    integers = np.random.default_rng(0).integers(0, 2 ** (bit_count - 1), 128) | 1
+    integers[5] = 1 - 2 ** (bit_count - 1)
+    assert measure_round_trip(integers * 2.0**-40) == 16 * bit_count
+
+
+@pytest.mark.parametrize("outlier", [0.0, 1e-30, 1e-300, 1e30, np.inf, np.nan])
+def test_values_without_a_common_grid_are_lossless(outlier):
+    for values in (np.zeros(128), np.ones(128), np.random.default_rng(0).normal(size=128)):
+        values[7] = outlier
+        measure_round_trip(values)
+
+
+def test_float32_values_never_grow():
+    values = np.random.default_rng(0).normal(size=128).astype(np.float32)
+    values[0] = 1e-20
+    assert measure_round_trip(values) == measure_round_trip(values, is_packed=False) == 512
