@@ -81,7 +81,7 @@ class EmbeddedStore:
             self._is_closed = True
             self._disconnect_process()
 
-    def _call_database(self, method: str, *arguments: object) -> Any:
+    def _call_database(self, method: str, *arguments: Any) -> Any:
         deadline = time.monotonic() + self._timeout
         while True:
             error, result = self._send_request(marshal.dumps((method, arguments)))

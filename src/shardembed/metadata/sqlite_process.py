@@ -13,6 +13,7 @@ import sqlite3
 import sys
 import time
 from collections.abc import Iterator
+from typing import Any
 
 SCHEMA = """
 BEGIN IMMEDIATE;
@@ -131,7 +132,7 @@ def serve_requests(path: str, timeout: float) -> None:
     with contextlib.suppress(EOFError, ConnectionError):
         while True:
             method, arguments = marshal.load(sys.stdin.buffer)
-            reply: tuple[tuple[int, str] | None, object]
+            reply: Any
             try:
                 database = database or Database(path, timeout)
                 database.expire_leases()

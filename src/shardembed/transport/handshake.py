@@ -1,0 +1,111 @@
+"""Mutual authentication by challenge and response. The token is never sent.
+
+server: MAGIC, nonce
+client: MAGIC, nonce, signed Hello
+server: signed Verdict
+"""
+
+import hmac
+import secrets
+import socket
+import struct
+import time
+from collections.abc import Callable
+from typing import Literal, TypeVar
+
+import msgspec
+
+from shardembed.transport.frames import ProtocolError
+
+MAGIC = b"shardembed/1\n"
+NONCE_BYTES = 32
+# The length and the HMAC-SHA256 of the record that follows.
+RECORD_PREFIX = struct.Struct("<H32s")
+HANDSHAKE_TIMEOUT_SECONDS = 20.0
+
+Record = TypeVar("Record")
+
+
+class RefusedError(ProtocolError):
+    """The peer has another token, job or protocol version. A retry cannot succeed."""
+
+
+class Hello(msgspec.Struct, frozen=True):
+    job_id: str
+    # None opens an RPC connection. The other fields apply only to a mesh connection.
+    generation: str | None = None
+    source_index: int = 0
+    destination_index: int = 0
+    host_count: int = 0
+
+
+class Verdict(msgspec.Struct, frozen=True):
+    status: Literal["accepted", "retry", "refused"]
+    reason: str = ""
+
+
+class Handshake:
+    """One side of the handshake on `connection`. All receive calls share one deadline."""
+
+    def __init__(self, connection: socket.socket, token: str | None, timeout: float) -> None:
+        self._connection = connection
+        self._key = (token or "").encode()
+        self._deadline = time.monotonic() + timeout
+        self._nonces = b""
+
+    def request_connection(self, hello: Hello) -> None:
+        """Run the client's side. Raise RefusedError, or another OSError if a retry may succeed."""
+        client_nonce = secrets.token_bytes(NONCE_BYTES)
+        self._nonces = self._receive_nonce() + client_nonce
+        self._connection.sendall(MAGIC + client_nonce + self._encode_record(b"client", hello))
+        verdict = self._receive_record(b"server", Verdict)
+        if verdict.status != "accepted":
+            raise (ConnectionError if verdict.status == "retry" else RefusedError)(verdict.reason)
+
+    def answer_request(self, judge: Callable[[Hello], Verdict]) -> Hello | None:
+        """Run the server's side. Return the authenticated Hello if `judge` accepts it."""
+        server_nonce = secrets.token_bytes(NONCE_BYTES)
+        self._connection.sendall(MAGIC + server_nonce)
+        self._nonces = server_nonce + self._receive_nonce()
+        try:
+            hello = self._receive_record(b"client", Hello)
+        except RefusedError:
+            # A real signature would let an unauthenticated client test guessed tokens offline.
+            self._connection.sendall(bytes(RECORD_PREFIX.size))
+            raise
+        verdict = judge(hello)
+        self._connection.sendall(self._encode_record(b"server", verdict))
+        return hello if verdict.status == "accepted" else None
+
+    def _compute_signature(self, role: bytes, record: bytes) -> bytes:
+        return hmac.digest(self._key, role + self._nonces + record, "sha256")
+
+    def _encode_record(self, role: bytes, value: msgspec.Struct) -> bytes:
+        record = msgspec.msgpack.encode(value)
+        return RECORD_PREFIX.pack(len(record), self._compute_signature(role, record)) + record
+
+    def _receive_record(self, role: bytes, record_type: type[Record]) -> Record:
+        length, signature = RECORD_PREFIX.unpack(self._receive_bytes(RECORD_PREFIX.size))
+        record = self._receive_bytes(length)
+        if not hmac.compare_digest(signature, self._compute_signature(role, record)):
+            raise RefusedError("authentication failed: the two hosts have different tokens")
+        try:
+            return msgspec.msgpack.decode(record, type=record_type)
+        except (ValueError, msgspec.DecodeError) as error:
+            raise RefusedError(f"the handshake record is invalid: {error}") from error
+
+    def _receive_nonce(self) -> bytes:
+        if self._receive_bytes(len(MAGIC)) != MAGIC:
+            raise RefusedError("the peer is not a shardembed agent with the same protocol version")
+        return self._receive_bytes(NONCE_BYTES)
+
+    def _receive_bytes(self, byte_count: int) -> bytes:
+        data = b""
+        while len(data) < byte_count:
+            if (remaining_seconds := self._deadline - time.monotonic()) <= 0:
+                raise TimeoutError("the handshake timed out")
+            self._connection.settimeout(remaining_seconds)
+            if not (piece := self._connection.recv(byte_count - len(data))):
+                raise ConnectionResetError("the peer closed the connection during the handshake")
+            data += piece
+        return data

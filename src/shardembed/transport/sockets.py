@@ -1,0 +1,41 @@
+"""Addresses and the options that all TCP connections share."""
+
+import contextlib
+import socket
+from typing import Any
+
+from shardembed.errors import InvalidJobError
+
+KEEPALIVE_SECONDS = 30
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not (port.isascii() and port.isdigit()) or int(port) > 65535:
+        raise InvalidJobError(f"the address {address!r} is not HOST:PORT with a port up to 65535")
+    return host.removeprefix("[").removesuffix("]"), int(port)
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def resolve_address(address: str) -> tuple[socket.AddressFamily, Any]:
+    """Return the family and the socket address of `address`. IPv4 is preferred."""
+    candidates = socket.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
+    family, _, _, _, socket_address = min(candidates, key=lambda entry: entry[0] != socket.AF_INET)
+    return family, socket_address
+
+
+def configure_socket(connection: socket.socket) -> None:
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # Keepalive releases the idle connections of a host that lost power.
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
+
+
+def interrupt_socket(connection: socket.socket) -> None:
+    """Fail the calls of other threads on `connection`. Its owner still closes it."""
+    with contextlib.suppress(OSError):
+        connection.shutdown(socket.SHUT_RDWR)

@@ -1,0 +1,185 @@
+import contextlib
+import random
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from shardembed.errors import AbortedError, InvalidInputError, InvalidJobError, PeerError
+from shardembed.transport import server as server_module
+from shardembed.transport.calls import MAX_CALL_BYTES
+from shardembed.transport.frames import compute_stream_id, encode_header
+from shardembed.transport.handshake import MAGIC, NONCE_BYTES, Handshake, Hello
+from shardembed.transport.rpc import RpcClient
+from shardembed.transport.server import Server
+from shardembed.transport.sockets import parse_address
+from tests.support.mesh import JOB_ID, TIMEOUT_SECONDS, TOKEN, start_servers
+
+
+class ShortfallError(InvalidJobError):
+    def __init__(self, shortfall_bytes, host_count):
+        super().__init__(f"{shortfall_bytes} bytes on {host_count} hosts")
+        self.shortfall_bytes = shortfall_bytes
+
+
+def echo_request(header, payload):
+    return header, payload
+
+
+@pytest.fixture
+def server():
+    with start_servers(1) as (server,):
+        server.register_method("echo", echo_request)
+        yield server
+
+
+@pytest.fixture
+def client():
+    with contextlib.closing(RpcClient(JOB_ID, TOKEN)) as client:
+        yield client
+
+
+def open_connection(server):
+    return socket.create_connection(parse_address(server.address), TIMEOUT_SECONDS)
+
+
+def read_until_closed(connection):
+    data = b""
+    with contextlib.suppress(ConnectionResetError):
+        while piece := connection.recv(4096):
+            data += piece
+    return data
+
+
+def test_concurrent_calls_return_their_own_replies(server, client):
+    def check_call(index):
+        payload = np.random.default_rng(index).random((index % 5 * 50_000, 2))
+        header, reply = client.call(server.address, "echo", b"%d" % index, payload)
+        assert (header, bytes(reply)) == (b"%d" % index, payload.tobytes())
+        return 2 * payload.nbytes
+
+    with ThreadPoolExecutor(8) as executor:
+        payload_bytes = sum(executor.map(check_call, range(40)))
+    assert payload_bytes < client.get_transferred_bytes() < payload_bytes * 1.01
+
+
+@pytest.mark.parametrize(
+    "error", [InvalidInputError("row 7"), PeerError("lost", 3), ShortfallError(10, 2)]
+)
+def test_error_of_a_handler_is_raised_at_the_caller(server, client, error):
+    def raise_error(header, payload):
+        raise error
+
+    server.register_method("fail", raise_error)
+    with pytest.raises(type(error)) as raised:
+        client.call(server.address, "fail", b"")
+    assert (str(raised.value), vars(raised.value)) == (str(error), vars(error))
+
+
+def test_other_failures_of_a_handler_are_peer_errors(server, client):
+    server.register_method("divide", lambda header, payload: 1 / 0)
+    with pytest.raises(PeerError, match="ZeroDivisionError"):
+        client.call(server.address, "divide", b"")
+    with pytest.raises(PeerError, match="no method missing"):
+        client.call(server.address, "missing", b"")
+
+
+def test_late_reply_does_not_answer_the_next_call(server, client):
+    may_reply = threading.Event()
+    server.register_method("wait", lambda header, payload: (may_reply.wait(), (b"late", b""))[1])
+    with pytest.raises(PeerError, match="no progress"):
+        client.call(server.address, "wait", b"", timeout=0.2)
+    may_reply.set()
+    assert client.call(server.address, "echo", b"next")[0] == b"next"
+
+
+def test_close_aborts_calls(server, client):
+    may_reply = threading.Event()
+    server.register_method("close", lambda *_: (client.close(), may_reply.wait(), (b"", b""))[2])
+    for method in ("close", "echo"):
+        with pytest.raises(AbortedError):
+            client.call(server.address, method, b"")
+    may_reply.set()
+
+
+def test_client_reconnects_to_a_restarted_server(server, client):
+    client.call(server.address, "echo", b"")
+    server.close()
+    with contextlib.closing(Server(server.address, JOB_ID, TOKEN)) as restarted:
+        restarted.register_method("echo", echo_request)
+        assert client.call(server.address, "echo", b"again")[0] == b"again"
+
+
+@pytest.mark.parametrize(
+    ("job_id", "token", "reason"),
+    [(JOB_ID, "other", "tokens"), (JOB_ID, None, "tokens"), ("other", TOKEN, "runs job")],
+)
+def test_client_with_another_token_or_job_is_refused(server, job_id, token, reason):
+    with pytest.raises(PeerError, match=reason):
+        RpcClient(job_id, token).call(server.address, "echo", b"")
+
+
+@pytest.mark.parametrize(
+    ("address", "token", "reason"),
+    [
+        ("0.0.0.0:0", None, "token is required"),
+        ("0.0.0.0:0", "", "token is required"),
+        ("0.0.0.0:0", TOKEN, "host name or IP address"),
+        ("127.0.0.1", TOKEN, "HOST:PORT"),
+        ("127.0.0.1:70000", TOKEN, "HOST:PORT"),
+    ],
+)
+def test_invalid_listening_address_is_refused(address, token, reason):
+    with pytest.raises(InvalidJobError, match=reason):
+        Server(address, JOB_ID, token)
+
+
+def test_port_in_use_is_reported(server):
+    with pytest.raises(InvalidJobError, match="cannot listen"):
+        Server(server.address, JOB_ID, TOKEN)
+
+
+def test_recorded_handshake_has_no_token_and_is_valid_only_once(server):
+    recording = bytearray()
+
+    class RecordingSocket(socket.socket):
+        def sendall(self, data):
+            recording.extend(data)
+            super().sendall(data)
+
+    with RecordingSocket(fileno=open_connection(server).detach()) as connection:
+        Handshake(connection, TOKEN, TIMEOUT_SECONDS).request_connection(Hello(JOB_ID))
+    assert TOKEN.encode() not in recording
+    with open_connection(server) as connection:
+        connection.sendall(recording)
+        assert set(read_until_closed(connection)[len(MAGIC) + NONCE_BYTES :]) == {0}
+
+
+def test_server_continues_after_malformed_input(server, client):
+    generator = random.Random(1)
+    stream_id = compute_stream_id(JOB_ID, "")
+    oversized_header = encode_header(stream_id, 0, 0, 0, 0, False, 1, MAX_CALL_BYTES + 1, 0, 0)
+    for index in range(90):
+        with open_connection(server) as connection:
+            data = generator.randbytes(generator.randrange(300))
+            if index % 3 == 1:
+                data = MAGIC + data
+            elif index % 3 == 2:
+                Handshake(connection, TOKEN, TIMEOUT_SECONDS).request_connection(Hello(JOB_ID))
+                data = generator.choice([data, oversized_header])
+            with contextlib.suppress(OSError):
+                connection.sendall(data)
+                if data is not oversized_header:
+                    connection.shutdown(socket.SHUT_WR)
+            read_until_closed(connection)
+    assert client.call(server.address, "echo", b"alive")[0] == b"alive"
+
+
+def test_idle_unauthenticated_connections_do_not_block_clients(server, client, monkeypatch):
+    monkeypatch.setattr(server_module, "MAX_HANDSHAKE_COUNT", 4)
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(server)) for _ in range(10)]
+        assert client.call(server.address, "echo", b"alive")[0] == b"alive"
+        assert len(read_until_closed(connections[0])) <= len(MAGIC) + NONCE_BYTES
