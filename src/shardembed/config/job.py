@@ -41,7 +41,7 @@ class DataConfig(Section, frozen=True, kw_only=True):
     shuffle_buffer_size: PositiveInt = 32768
     format: Literal["auto", "parquet", "csv", "tsv"] = "auto"
     delimiter: str | None = None
-    header: bool = True
+    header: bool | None = None
     quoting: bool = True
     column_names: tuple[str, ...] = ()
     list_separator: str | None = None
@@ -49,6 +49,10 @@ class DataConfig(Section, frozen=True, kw_only=True):
     @property
     def label_names(self) -> tuple[str, ...]:
         return (self.label,) if isinstance(self.label, str) else self.label
+
+    @property
+    def has_header(self) -> bool:
+        return not self.column_names if self.header is None else self.header
 
 
 class TrainingConfig(Section, frozen=True, kw_only=True):

@@ -133,7 +133,7 @@ def validate_data(data: DataConfig) -> None:
         data.eval is None or data.eval_fraction is None,
         "Set only one of data.eval and data.eval_fraction.",
     )
-    require(data.header or data.column_names, "data.header = false requires data.column_names.")
+    require(data.has_header or data.column_names, "data.header = false requires data.column_names.")
     for key in ("delimiter", "list_separator"):
         value = getattr(data, key)
         require(

@@ -1,12 +1,13 @@
 """Decoded samples."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
+from shardembed.config.job import Job
 from shardembed.errors import InvalidInputError
 from shardembed.kernels.bags import append_bags, gather_bags, slice_bags
 
@@ -31,6 +32,17 @@ class SampleBatch(NamedTuple):
     @property
     def sample_count(self) -> int:
         return len(self.labels)
+
+
+def create_empty_batch(job: Job) -> SampleBatch:
+    return SampleBatch(
+        labels=np.empty((0, len(job.data.label_names)), np.float32),
+        sample_weights=np.empty(0, np.float32),
+        dense=np.empty((0, len(job.data.dense_features)), np.float32),
+        offsets=np.zeros(1, np.int32),
+        ids=np.empty(0, np.int64),
+        id_weights=np.empty(0, np.float32),
+    )
 
 
 def allocate_array(length: int, dtype: DTypeLike) -> NDArray:
@@ -101,3 +113,27 @@ def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
         ids,
         id_weights,
     )
+
+
+def rebatch_samples(batches: Iterable[SampleBatch], batch_size: int) -> Iterator[SampleBatch]:
+    """Yield the same samples in batches of `batch_size`. Only the last one may be smaller."""
+    parts: list[SampleBatch] = []
+    missing_count = batch_size
+
+    def take_parts() -> SampleBatch:
+        batch = concatenate_batches(parts)
+        parts.clear()
+        return batch
+
+    for batch in batches:
+        start = 0
+        while start < batch.sample_count:
+            count = min(missing_count, batch.sample_count - start)
+            is_whole = count == batch.sample_count
+            parts.append(batch if is_whole else slice_batch(batch, start, start + count))
+            start, missing_count = start + count, missing_count - count
+            if not missing_count:
+                yield take_parts()
+                missing_count = batch_size
+    if parts:
+        yield take_parts()

@@ -1,0 +1,325 @@
+"""Conversion of Arrow data to validated sample batches."""
+
+import ctypes
+from collections import Counter
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from shardembed.config.job import MAX_BAG_LENGTH, Feature, Job
+from shardembed.config.suggestions import suggest_name
+from shardembed.data import columns
+from shardembed.data.batch import (
+    SampleBatch,
+    allocate_bags,
+    concatenate_batches,
+    create_empty_batch,
+)
+from shardembed.data.columns import InvalidValueError, format_value
+from shardembed.errors import InvalidInputError
+from shardembed.kernels import arrow_bags
+from shardembed.kernels.keys import apply_signed_log1p
+
+get_capsule_pointer = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctypes.c_char_p)(
+    ("PyCapsule_GetPointer", ctypes.pythonapi)
+)
+
+Conversion = Callable[[pa.Array], pa.Array]
+
+
+class RawRows(NamedTuple):
+    """Rows as the reader of a file returns them."""
+
+    batch: pa.RecordBatch
+    source: str
+    first_row: int = 0
+    # The line number of each row of a text file. None for typed input.
+    line_numbers: NDArray[np.int64] | None = None
+
+    def describe_error(self, index: int, subject: str, problem: str) -> InvalidInputError:
+        line = "" if self.line_numbers is None else f" (line {self.line_numbers[index]})"
+        return InvalidInputError(
+            f"{self.source}, row {self.first_row + index}{line}, {subject}: {problem}."
+        )
+
+
+class SchemaPlan(NamedTuple):
+    """How to decode one schema. Converted columns are appended to the record batch."""
+
+    schema: pa.Schema
+    is_text: bool
+    conversions: list[tuple[str, Conversion]]
+    number_indices: list[int]
+    feature_indices: list[int]
+
+
+def check_columns(required: Sequence[str], available: Sequence[str], source: str) -> None:
+    """Raise InvalidInputError unless each required column occurs exactly once."""
+    counts = Counter(available)
+    for name in required:
+        if counts[name] == 0:
+            unused = [other for other in available if other not in required] or available
+            raise InvalidInputError(
+                f"{source} has no column {name!r}. {suggest_name(name, unused)}"
+            )
+        if counts[name] > 1:
+            raise InvalidInputError(f"{source} has {counts[name]} columns named {name!r}.")
+
+
+def check_schema(job: Job, schema: pa.Schema, source: str, has_labels: bool) -> None:
+    """Raise InvalidInputError if a column of `job` is missing or has an unsupported type."""
+    names = job.get_column_names(has_labels)
+    check_columns(names, schema.names, source)
+    scalar_names = {*job.data.label_names, job.data.sample_weight, *job.data.dense_features}
+    for name in names:
+        data_type = schema.field(name).type
+        is_scalar = name in scalar_names
+        if not columns.is_convertible(
+            data_type if is_scalar else columns.get_element_type(data_type)
+        ):
+            expected = "a number" if is_scalar else "a number, a string or a list of them"
+            raise InvalidInputError(
+                f"{source}: column {name!r} has type {data_type}, but must hold {expected}."
+            )
+
+
+def get_integer_format(data_type: pa.DataType) -> int:
+    """Return the format of the integers, or of the list or string offsets, of `data_type`."""
+    if pa.types.is_integer(data_type):
+        return data_type.byte_width * (-1 if pa.types.is_signed_integer(data_type) else 1)
+    return -4 if pa.types.is_list(data_type) or data_type in (pa.string(), pa.binary()) else -8
+
+
+class SampleDecoder:
+    """Decodes record batches for one job. Work per column is done once per distinct schema."""
+
+    def __init__(self, job: Job, has_labels: bool = True) -> None:
+        self.job = job
+        self.has_labels = has_labels
+        data = job.data
+        weight_names = [data.sample_weight] if data.sample_weight else []
+        target_names = [*data.label_names, *weight_names] if has_labels else []
+        self.number_names = [*data.dense_features, *target_names]
+        self.weighted_features = [
+            (index, feature) for index, feature in enumerate(job.features) if feature.weight_column
+        ]
+        self.plan: SchemaPlan | None = None
+        self.descriptors: NDArray | None = None
+
+    def decode(self, rows: RawRows) -> SampleBatch:
+        """Raise InvalidInputError with the file, row, column and value of an invalid entry."""
+        schema, is_text = rows.batch.schema, rows.line_numbers is not None
+        plan = self.plan
+        if plan is None or plan.is_text != is_text or not plan.schema.equals(schema):
+            plan = self.plan = self.plan_schema(schema, is_text, rows.source)
+            self.descriptors = None
+        if not rows.batch.num_rows:
+            return create_empty_batch(self.job)
+        batch = rows.batch
+        if plan.conversions:
+            arrays = [convert_column(rows, name, convert) for name, convert in plan.conversions]
+            names = [*schema.names, *(name for name, _ in plan.conversions)]
+            batch = pa.record_batch([*batch.columns, *arrays], names)
+        if self.descriptors is None:
+            self.descriptors = self.describe_features(batch.schema, plan.feature_indices)
+        numbers = self.decode_numbers(rows, batch.select(plan.number_indices))
+        return SampleBatch(*numbers, *self.decode_bags(rows, batch, self.descriptors))
+
+    def plan_schema(self, schema: pa.Schema, is_text: bool, source: str) -> SchemaPlan:
+        check_schema(self.job, schema, source, self.has_labels)
+        plan = SchemaPlan(schema, is_text, [], [], [])
+        separator = self.job.data.list_separator
+        is_text = is_text or separator is not None or self.job.data.format in ("csv", "tsv")
+
+        def select_column(name: str, conversion: Conversion | None) -> int:
+            if conversion is None:
+                return schema.get_field_index(name)
+            plan.conversions.append((name, conversion))
+            return len(schema) + len(plan.conversions) - 1
+
+        def convert_bags(values: pa.Array, is_hashed: bool) -> pa.Array:
+            convert = partial(columns.convert_ids, is_text=is_text, is_hashed=is_hashed)
+            return columns.convert_elements(columns.split_text(values, separator), convert)
+
+        for name in self.number_names:
+            is_native = columns.is_native_number(schema.field(name).type)
+            plan.number_indices.append(
+                select_column(name, None if is_native else columns.convert_numbers)
+            )
+        for feature in self.job.features:
+            data_type = schema.field(feature.name).type
+            element_type = data_type.value_type if columns.is_list(data_type) else data_type
+            is_native = pa.types.is_integer(element_type) or (
+                columns.is_string(element_type) and not is_text
+            )
+            conversion = partial(convert_bags, is_hashed=self.job.tables[feature.table_index].hash)
+            plan.feature_indices.append(
+                select_column(feature.name, None if is_native else conversion)
+            )
+        return plan
+
+    def describe_features(self, schema: pa.Schema, column_indices: list[int]) -> NDArray:
+        descriptors = []
+        for feature, column_index in zip(self.job.features, column_indices, strict=True):
+            table = self.job.tables[feature.table_index]
+            data_type = schema.field(column_index).type
+            element_type = columns.get_element_type(data_type)
+            descriptors.append(
+                (
+                    column_index,
+                    get_integer_format(data_type) if columns.is_list(data_type) else 0,
+                    get_integer_format(element_type),
+                    not pa.types.is_integer(element_type),
+                    table.hash,
+                    feature.weight_column is not None,
+                    table.num_embeddings,
+                    feature.max_length or 0,
+                )
+            )
+        return np.array(descriptors, arrow_bags.FEATURE_DTYPE)
+
+    def decode_numbers(
+        self, rows: RawRows, batch: pa.RecordBatch
+    ) -> tuple[NDArray[np.float32], NDArray[np.float32], NDArray[np.float32]]:
+        """Return the labels, sample weights and dense features."""
+        data, sample_count = self.job.data, rows.batch.num_rows
+        values = np.empty((sample_count, 0), np.float32)
+        if batch.num_columns:
+            with np.errstate(over="ignore"):
+                values = batch.to_tensor(null_to_nan=True).to_numpy().astype(np.float32)
+        dense_count, label_count = len(data.dense_features), len(data.label_names)
+
+        def require(is_valid: NDArray[np.bool_], first_column: int, expected: str) -> None:
+            if not is_valid.all():
+                index, column = (int(position) for position in np.argwhere(~is_valid)[0])
+                name = self.number_names[first_column + column]
+                value = format_value(rows.batch[name][index].as_py())
+                raise rows.describe_error(index, f"column {name!r}", f"{value} is not {expected}")
+
+        if not np.isfinite(values).all():
+            for column in range(dense_count):
+                if batch[column].null_count:
+                    values[batch[column].is_null().to_numpy(zero_copy_only=False), column] = 0
+            require(np.isfinite(values), 0, "a finite float32 number")
+        dense = np.ascontiguousarray(values[:, :dense_count])
+        if data.dense_transform == "signed_log1p":
+            apply_signed_log1p(dense.reshape(-1))
+        labels = np.zeros((sample_count, label_count), np.float32)
+        weights = np.ones(sample_count, np.float32)
+        if self.has_labels:
+            labels[:] = values[:, dense_count : dense_count + label_count]
+            if self.job.model.loss is None:
+                require((labels >= 0) & (labels <= 1), dense_count, "a label between 0 and 1")
+            if data.sample_weight:
+                weights[:] = values[:, -1]
+                require(weights[:, None] >= 0, dense_count + label_count, "a weight of 0 or more")
+        return labels, weights, dense
+
+    def decode_bags(
+        self, rows: RawRows, batch: pa.RecordBatch, descriptors: NDArray
+    ) -> tuple[NDArray[np.int32], NDArray[np.int64], NDArray[np.float32]]:
+        sample_count = batch.num_rows
+        capsules = batch.__arrow_c_array__()  # They own the structs until this method returns.
+        address = get_capsule_pointer(capsules[1], b"arrow_array")
+        offsets, ids, id_weights = allocate_bags(
+            len(descriptors) * sample_count,
+            arrow_bags.count_elements(address, descriptors, sample_count),
+            bool(self.weighted_features),
+        )
+        status, feature_index, index, value = arrow_bags.convert_bags(
+            address, descriptors, sample_count, offsets, ids, id_weights
+        )
+        if status != arrow_bags.SUCCESS:
+            feature = self.job.features[feature_index]
+            problem = self.describe_bag_problem(
+                status, feature, rows.batch[feature.name][index], value
+            )
+            raise rows.describe_error(index, f"feature {feature.name!r}", problem)
+        for feature_index, feature in self.weighted_features:
+            bounds = offsets[feature_index * sample_count : (feature_index + 1) * sample_count + 1]
+            self.gather_weights(rows, feature, np.diff(bounds), id_weights[bounds[0] : bounds[-1]])
+        return offsets, ids[: offsets[-1]], id_weights[: offsets[-1]]
+
+    def describe_bag_problem(
+        self, status: int, feature: Feature, cell: pa.Scalar, value: int
+    ) -> str:
+        if status == arrow_bags.BAG_TOO_LONG:
+            return (
+                f"the bag has {value} IDs, more than the limit of {MAX_BAG_LENGTH}. "
+                "Set max_length to truncate it"
+            )
+        table = self.job.tables[feature.table_index]
+        valid_range = f"the range [0, {table.num_embeddings}) of table {table.name!r}"
+        if status == arrow_bags.NOT_AN_INTEGER:
+            return (
+                f"{format_value(cell.as_py())} is not an integer in {valid_range}. "
+                "Set hash = true for other IDs, or data.list_separator for lists"
+            )
+        if columns.get_element_type(cell.type) == pa.uint64():
+            value %= 2**64
+        return f"ID {value} is outside {valid_range}. Raise num_embeddings or set hash = true"
+
+    def gather_weights(
+        self, rows: RawRows, feature: Feature, bag_lengths: NDArray, weights: NDArray[np.float32]
+    ) -> None:
+        """Replace each entry of `weights`, the index of an ID in its list, by the ID's weight."""
+        name, separator = str(feature.weight_column), self.job.data.list_separator
+
+        def convert(values: pa.Array) -> pa.Array:
+            values = columns.split_text(values, separator)
+            return columns.convert_elements(values, columns.convert_numbers)
+
+        values = convert_column(rows, name, convert)
+        counts = count_list_elements(values)
+        id_counts = count_list_elements(columns.split_text(rows.batch[feature.name], separator))
+        if len(mismatches := np.flatnonzero((counts != id_counts) & (bag_lengths > 0))):
+            index = int(mismatches[0])
+            problem = f"{counts[index]} weights for {id_counts[index]} IDs of {feature.name!r}"
+            raise rows.describe_error(index, f"column {name!r}", problem)
+        elements = values.flatten() if columns.is_list(values.type) else values.drop_null()
+        samples = np.repeat(np.arange(len(counts)), bag_lengths)
+        positions = (np.cumsum(counts) - counts)[samples] + weights.astype(np.int64)
+        with np.errstate(over="ignore"):
+            weights[:] = elements.to_numpy(zero_copy_only=False)[positions]
+        if len(invalid := np.flatnonzero(~np.isfinite(weights))):
+            value = format_value(elements[positions[invalid[0]]].as_py())
+            problem = f"{value} is not a finite float32 number"
+            raise rows.describe_error(int(samples[invalid[0]]), f"column {name!r}", problem)
+
+
+def count_list_elements(values: pa.Array) -> NDArray[np.int64]:
+    """Return the length of each list. A scalar counts as 1, and null as 0."""
+    counts = pc.list_value_length(values) if columns.is_any_list(values.type) else values.is_valid()
+    return counts.cast(pa.int64()).fill_null(0).to_numpy()
+
+
+def convert_column(rows: RawRows, name: str, convert: Conversion) -> pa.Array:
+    try:
+        return convert(rows.batch[name])
+    except InvalidValueError as error:
+        raise rows.describe_error(error.index, f"column {name!r}", str(error)) from None
+
+
+def decode_table(
+    job: Job,
+    table: pa.Table | pa.RecordBatch,
+    source: str = "The input",
+    first_row: int = 0,
+    has_labels: bool = True,
+) -> SampleBatch:
+    """Decode all rows of `table`. Errors name `source` and count rows from `first_row`.
+
+    Without `has_labels`, label and sample weight columns are not read: labels are 0, weights 1.
+    """
+    check_schema(job, table.schema, source, has_labels)
+    decoder = SampleDecoder(job, has_labels)
+    batches = [create_empty_batch(job)]
+    for batch in pa.table(table).select(job.get_column_names(has_labels)).to_batches():
+        batches.append(decoder.decode(RawRows(batch, source, first_row)))
+        first_row += batch.num_rows
+    return concatenate_batches(batches)

@@ -1,0 +1,203 @@
+"""One host's share of the input: it decodes segments in turn, for the hosts that train on them."""
+
+import heapq
+import threading
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.data.batch import SampleBatch, permute_batch, rebatch_samples, slice_batch
+from shardembed.data.listing import Listing, Split
+from shardembed.data.pieces import Buffer, PieceCodec
+from shardembed.data.schedule import Run, StepSchedule, draw_permutation
+from shardembed.data.segments import FileReader
+from shardembed.errors import AbortedError
+from shardembed.faults import reach_fault_point
+
+# Decoding pauses while either limit is exceeded, unless the next step needs it.
+MAX_BUFFERED_BYTES = 32 << 20
+MAX_LOOKAHEAD_STEPS = 256
+
+
+class HostFeed:
+    """Turn `t` of the schedule is decoded by host `t % host_count`, in a background thread."""
+
+    def __init__(
+        self,
+        job: Job,
+        listing: Listing,
+        split: Split,
+        host_index: int,
+        host_count: int,
+        start_step: int,
+    ) -> None:
+        self.schedule = StepSchedule(job, listing, split)
+        self.host_index = host_index
+        self.host_count = host_count
+        self.start_step = start_step
+        self.shuffle_buffer_size = job.data.shuffle_buffer_size
+        self.codec = PieceCodec(job)
+        self.reader = FileReader.create_for_listing(job, listing)
+        self.condition = threading.Condition()
+        # The following attributes are guarded by `condition`.
+        self.fragments: dict[int, list[tuple[int, NDArray[np.uint8]]]] = defaultdict(list)
+        self.buffered_bytes = 0
+        self.next_step = start_step
+        self.first_incomplete_step = start_step
+        self.error: Exception | None = None
+        self.is_closed = False
+        self.thread = threading.Thread(target=self.run_decoder, name="feed", daemon=True)
+        self.thread.start()
+
+    def get_source_hosts(self, step: int) -> list[int]:
+        """Return the hosts, possibly this one too, that have a piece of `step` for this host."""
+        start, stop = self.schedule.get_host_range(step, self.host_index, self.host_count)
+        runs = self.schedule.get_runs(step, start, stop)
+        return sorted({run.turn % self.host_count for run in runs})
+
+    def read_pieces(self, step: int) -> dict[int, Buffer]:
+        """Return this host's pieces of `step` by destination host. Call it for each step in order.
+
+        An input error is raised at the first step that needs the batch of rows with the error.
+        """
+        with self.condition:
+            self.condition.wait_for(
+                lambda: self.is_closed or self.error or step < self.first_incomplete_step
+            )
+            if self.is_closed:
+                raise AbortedError("The input feed was closed.")
+            if self.error and step >= self.first_incomplete_step:
+                raise self.error
+            fragments = self.fragments.pop(step, [])
+            self.buffered_bytes -= sum(len(fragment) for _, fragment in fragments)
+            self.next_step = step + 1
+            if self.may_decode():
+                self.condition.notify_all()
+        pieces = defaultdict(list)
+        for host_index, fragment in fragments:
+            pieces[host_index].append(fragment)
+        return {
+            host_index: memoryview(parts[0] if len(parts) == 1 else np.concatenate(parts))
+            for host_index, parts in pieces.items()
+        }
+
+    def assemble_batch(self, step: int, pieces: Mapping[int, Buffer]) -> SampleBatch:
+        """Return a copy of this host's samples of `step`, from the pieces by source host."""
+        start, stop = self.schedule.get_host_range(step, self.host_index, self.host_count)
+        return self.codec.decode_pieces(pieces.values(), start, stop)
+
+    def close(self) -> None:
+        """Make `read_pieces` raise AbortedError. The thread ends after its current read."""
+        with self.condition:
+            self.is_closed = True
+            self.fragments.clear()
+            self.condition.notify_all()
+
+    def may_decode(self) -> bool:
+        distance = self.first_incomplete_step - self.next_step
+        has_capacity = self.buffered_bytes < MAX_BUFFERED_BYTES and distance < MAX_LOOKAHEAD_STEPS
+        return distance <= 0 or has_capacity
+
+    def run_decoder(self) -> None:
+        try:
+            for step in self.decode_turns():
+                with self.condition:
+                    self.first_incomplete_step = step
+                    self.condition.notify_all()
+                    self.condition.wait_for(lambda: self.is_closed or self.may_decode())
+                    if self.is_closed:
+                        return
+            error = None
+        except Exception as caught_error:
+            error = caught_error
+        with self.condition:
+            self.error = error
+            if error is None:
+                self.first_incomplete_step = self.schedule.step_count
+            self.condition.notify_all()
+
+    def decode_turns(self) -> Iterator[int]:
+        """Decode this host's turns, and yield the earliest incomplete step before each read."""
+        schedule = self.schedule
+        if self.start_step >= schedule.step_count:
+            return
+        turn = schedule.get_first_turn(self.start_step)
+        turn += (self.host_index - turn) % self.host_count
+        # (next step, turn, decoder) of the open segments, which belong to at most two windows.
+        decoders: list[tuple[int, int, Iterator[int]]] = []
+        while True:
+            first_step = max(schedule.get_turn_steps(turn).start, self.start_step)
+            if first_step < (decoders[0][0] if decoders else schedule.step_count):
+                step, decoded_turn, decoder = first_step, turn, self.decode_segment(turn)
+                turn += self.host_count
+            elif decoders:
+                step, decoded_turn, decoder = heapq.heappop(decoders)
+                yield step
+            else:
+                return
+            if (next_step := next(decoder, None)) is not None:
+                heapq.heappush(decoders, (next_step, decoded_turn, decoder))
+
+    def iterate_runs(self, turn: int) -> Iterator[tuple[int, int, Run]]:
+        """Yield the step and destination host of each part of the segment of `turn`."""
+        steps = self.schedule.get_turn_steps(turn)
+        for step in range(
+            max(steps.start, self.start_step), min(steps.stop, self.schedule.step_count)
+        ):
+            for run in self.schedule.get_window_runs(step, turn):
+                if run.turn == turn:
+                    for host_index, part in self.schedule.split_run(step, run, self.host_count):
+                        yield step, host_index, part
+
+    def decode_segment(self, turn: int) -> Iterator[int]:
+        """Encode the fragments of `turn`, and yield the step that needs each read before it."""
+        batches = batch = None
+        batch_start = batch_stop = 0
+        for step, host_index, run in self.iterate_runs(turn):
+            start = run.start
+            if batches is None:
+                batches, batch_stop = self.read_segment(turn, start), start
+            while start < run.stop:
+                if batch is None or start == batch_stop:
+                    batch = None  # Only compact fragments stay in memory while this waits.
+                    yield step
+                    reach_fault_point("feed_read", step=step, host_index=self.host_index)
+                    batch = next(batches)
+                    batch_start, batch_stop = batch_stop, batch_stop + batch.sample_count
+                stop = min(run.stop, batch_stop)
+                fragment = self.codec.encode_fragment(
+                    batch, start - batch_start, stop - batch_start, run.position + start - run.start
+                )
+                with self.condition:
+                    self.fragments[step].append((host_index, fragment))
+                    self.buffered_bytes += len(fragment)
+                start = stop
+
+    def read_segment(self, turn: int, start: int) -> Iterator[SampleBatch]:
+        """Return the samples of `turn` from `start` on, in the order in which steps take them."""
+        schedule = self.schedule
+        index = schedule.get_segment_index(turn)
+        file_index, row_start, row_count = (int(column[index]) for column in schedule.segments)
+        buffer_size = self.shuffle_buffer_size if schedule.is_shuffled else 1
+        buffer_index, skipped_count = divmod(start, buffer_size)
+        batches = self.reader.read_batches(
+            schedule.listing.files[file_index],
+            row_start + start - skipped_count,
+            row_start + row_count,
+        )
+        if not schedule.is_shuffled:
+            return batches
+
+        def shuffle_batch(batch: SampleBatch) -> SampleBatch:
+            nonlocal buffer_index, skipped_count
+            order = draw_permutation(batch.sample_count, schedule.seed, turn, buffer_index, 1)
+            batch = permute_batch(batch, order)
+            if skipped_count:
+                batch = slice_batch(batch, skipped_count, batch.sample_count)
+            buffer_index, skipped_count = buffer_index + 1, 0
+            return batch
+
+        return map(shuffle_batch, rebatch_samples(batches, buffer_size))

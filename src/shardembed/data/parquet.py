@@ -1,0 +1,101 @@
+"""Listing and reading Parquet files."""
+
+import bisect
+import itertools
+from collections.abc import Iterator
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import xxhash
+
+from shardembed.data.decode import RawRows
+from shardembed.data.filesystem import resolve_filesystem
+from shardembed.errors import InvalidInputError
+
+MAGIC = b"PAR1"
+TRAILER_BYTES = 8
+# Smaller row groups are merged into one segment, because each segment has a fixed cost per column.
+MIN_SEGMENT_ROW_COUNT = 4096
+MAX_BATCH_ROW_COUNT = 8192
+MAX_BATCH_BYTES = 64 << 20
+# Larger reads are streamed through one buffer per column, so that memory does not grow with them.
+MAX_PREBUFFERED_BYTES = 128 << 20
+MIN_STREAM_BUFFER_BYTES = 64 << 10
+
+
+class ParquetSource:
+    """The footer of a Parquet file. The file is open only during a read."""
+
+    def __init__(self, url: str) -> None:
+        self.url = url
+        self.filesystem, self.path = resolve_filesystem(url)
+        with self.filesystem.open_input_file(self.path) as file:
+            self.size = file.size()
+            footer = self.read_footer(file)
+        self.checksum = xxhash.xxh3_64_intdigest(footer)
+        self.metadata = pq.read_metadata(pa.BufferReader(footer))
+        groups = [self.metadata.row_group(index) for index in range(self.metadata.num_row_groups)]
+        self.group_starts = list(
+            itertools.accumulate((group.num_rows for group in groups), initial=0)
+        )
+        self.group_byte_counts = [group.total_byte_size for group in groups]
+
+    def read_footer(self, file: pa.NativeFile) -> bytes:
+        trailer = file.read_at(TRAILER_BYTES, max(0, self.size - TRAILER_BYTES))
+        length = int.from_bytes(trailer[:4], "little") + TRAILER_BYTES
+        if trailer[4:] != MAGIC or length > self.size:
+            raise InvalidInputError(
+                f"{self.url} does not end with a Parquet footer. It is truncated or encrypted, or "
+                'has another format: set data.format to "csv" or "tsv" for text.'
+            )
+        return file.read_at(length, self.size - length)
+
+    def get_schema(self) -> pa.Schema:
+        return self.metadata.schema.to_arrow_schema()
+
+    def get_segment_row_counts(self) -> list[int]:
+        row_counts = []
+        start = 0
+        for stop in self.group_starts:
+            if stop - start >= MIN_SEGMENT_ROW_COUNT or start < stop == self.group_starts[-1]:
+                row_counts.append(stop - start)
+                start = stop
+        return row_counts
+
+    def find_leaf_columns(self, names: list[str]) -> list[int]:
+        """Return the Parquet column indices of the top-level columns `names`."""
+        reader = pq.ParquetReader()
+        reader.open(pa.BufferReader(b""), metadata=self.metadata)
+        selected = set(names)
+        return [index for index, path in enumerate(reader.column_paths) if path[0] in selected]
+
+    def read_rows(self, leaf_columns: list[int], start: int, stop: int) -> Iterator[RawRows]:
+        """Yield rows `start` to `stop`, decoding only the row groups that contain them."""
+        first = bisect.bisect_right(self.group_starts, start) - 1
+        last = bisect.bisect_left(self.group_starts, stop)
+        row = self.group_starts[first]
+        row_count = self.group_starts[last] - row
+        byte_count = max(1, sum(self.group_byte_counts[first:last]))
+        batch_size = min(MAX_BATCH_ROW_COUNT, stop - row, MAX_BATCH_BYTES * row_count // byte_count)
+        is_streamed = byte_count > MAX_PREBUFFERED_BYTES
+        buffer_bytes = max(MIN_STREAM_BUFFER_BYTES, MAX_BATCH_BYTES // 2 // len(leaf_columns))
+        with self.filesystem.open_input_file(self.path) as file:
+            reader = pq.ParquetReader()
+            reader.open(
+                file,
+                metadata=self.metadata,
+                buffer_size=buffer_bytes if is_streamed else 0,
+                pre_buffer=not is_streamed and self.filesystem.type_name != "local",
+                page_checksum_verification=True,
+            )
+            for batch in reader.iter_batches(
+                max(1, batch_size), list(range(first, last)), leaf_columns, use_threads=False
+            ):
+                first_row, row = row, row + batch.num_rows
+                if row > start:
+                    if first_row < start or row > stop:
+                        batch = batch[max(0, start - first_row) : stop - first_row]
+                    yield RawRows(batch, self.url, max(first_row, start))
+                if row >= stop:
+                    return
+        raise InvalidInputError(f"{self.url} ends at row {row}, before the end in its footer.")

@@ -1,0 +1,119 @@
+"""The encoding of the samples that one host decodes for another.
+
+A piece is a concatenation of fragments. A fragment holds consecutive samples of one step: a header,
+the float32 labels, sample weights and dense features, and the bags of `kernels.fragments`.
+"""
+
+import struct
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.data.batch import SampleBatch, allocate_bags
+from shardembed.errors import PeerError
+from shardembed.kernels.fragments import pack_bags, unpack_bags
+
+Buffer = bytes | bytearray | memoryview | NDArray[np.uint8]
+
+# Byte count, position in the step, sample count, ID count.
+FRAGMENT_HEADER = struct.Struct("<qqqq")
+
+
+class Fragment(NamedTuple):
+    position: int
+    sample_count: int
+    id_count: int
+    content: NDArray[np.uint8]
+
+
+class PieceCodec:
+    def __init__(self, job: Job) -> None:
+        tables, features = job.tables, job.features
+        self.id_widths = np.array(
+            [(tables[feature.table_index].num_embeddings - 1).bit_length() for feature in features]
+        )
+        self.has_weights = np.array([feature.weight_column is not None for feature in features])
+        self.has_id_weights = bool(self.has_weights.any())
+        self.label_count = len(job.data.label_names)
+        self.dense_start = self.label_count + (job.data.sample_weight is not None)
+        self.float_count = self.dense_start + len(job.data.dense_features)
+
+    def get_prefix_bytes(self, sample_count: int) -> int:
+        return FRAGMENT_HEADER.size + 4 * self.float_count * sample_count
+
+    def view_floats(self, content: NDArray[np.uint8], sample_count: int) -> NDArray[np.float32]:
+        shape = (sample_count, self.float_count)
+        return np.ndarray(shape, np.float32, content.data, FRAGMENT_HEADER.size)
+
+    def encode_fragment(
+        self, batch: SampleBatch, start: int, stop: int, position: int
+    ) -> NDArray[np.uint8]:
+        """Encode samples `start` to `stop` of `batch`, which belong at `position` in their step."""
+        content, id_count = pack_bags(
+            batch.offsets,
+            batch.ids,
+            batch.id_weights,
+            self.id_widths,
+            self.has_weights,
+            start,
+            stop,
+            self.get_prefix_bytes(stop - start),
+        )
+        FRAGMENT_HEADER.pack_into(content.data, 0, len(content), position, stop - start, id_count)
+        floats = self.view_floats(content, stop - start)
+        floats[:, : self.label_count] = batch.labels[start:stop]
+        floats[:, self.label_count : self.dense_start] = batch.sample_weights[start:stop, None]
+        floats[:, self.dense_start :] = batch.dense[start:stop]
+        return content
+
+    def split_piece(self, piece: Buffer) -> Iterable[Fragment]:
+        content = np.frombuffer(piece, np.uint8)
+        while len(content):
+            header = content[: FRAGMENT_HEADER.size].tobytes().ljust(FRAGMENT_HEADER.size, b"\0")
+            byte_count, position, sample_count, id_count = FRAGMENT_HEADER.unpack(header)
+            if sample_count <= 0 or not self.get_prefix_bytes(sample_count) < byte_count <= len(
+                content
+            ):
+                raise PeerError(f"A fragment of {sample_count} samples has {len(content)} bytes.")
+            yield Fragment(position, sample_count, id_count, content[:byte_count])
+            content = content[byte_count:]
+
+    def decode_pieces(self, pieces: Iterable[Buffer], start: int, stop: int) -> SampleBatch:
+        """Return the samples of `pieces`, which must cover positions `start` to `stop` once."""
+        fragments = [fragment for piece in pieces for fragment in self.split_piece(piece)]
+        fragments.sort(key=lambda fragment: fragment.position)
+        positions = [fragment.position for fragment in fragments]
+        stops = [fragment.position + fragment.sample_count for fragment in fragments]
+        if [*positions, stop] != [start, *stops]:
+            raise PeerError(
+                f"Expected samples {start} to {stop} of a step, but received "
+                f"{list(zip(positions, stops, strict=True))}."
+            )
+        offsets, ids, id_weights = allocate_bags(
+            len(self.id_widths) * (stop - start),
+            sum(fragment.id_count for fragment in fragments),
+            self.has_id_weights,
+        )
+        floats = np.empty((stop - start, self.float_count), np.float32)
+        addresses, sample_counts = np.empty((2, len(fragments)), np.int64)
+        for index, (position, count, _, content) in enumerate(fragments):
+            floats[position - start : position - start + count] = self.view_floats(content, count)
+            addresses[index] = content.ctypes.data + self.get_prefix_bytes(count)
+            sample_counts[index] = count
+        unpack_bags(
+            addresses, sample_counts, self.id_widths, self.has_weights, offsets, ids, id_weights
+        )
+        has_sample_weights = self.dense_start > self.label_count
+        return SampleBatch(
+            floats[:, : self.label_count].copy(),
+            floats[:, self.label_count].copy()
+            if has_sample_weights
+            else np.ones(stop - start, np.float32),
+            floats[:, self.dense_start :].copy(),
+            offsets,
+            ids,
+            id_weights,
+        )

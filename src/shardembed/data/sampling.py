@@ -1,0 +1,53 @@
+"""A deterministic sample of the input, for statistics."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from shardembed.config.job import Job
+from shardembed.data.batch import SampleBatch, concatenate_batches
+from shardembed.data.listing import Listing
+from shardembed.data.segments import FileReader, build_segments
+
+MAX_PART_COUNT = 16
+SAMPLING_THREAD_COUNT = 4
+
+
+def read_sample_batches(job: Job, listing: Listing, sample_count: int) -> list[SampleBatch]:
+    """Return `sample_count` distinct samples, or all, as runs of consecutive rows in file order.
+
+    The runs are evenly spaced over the input, and each is moved back to the beginning of a segment
+    where possible, so that few rows are decoded only to be skipped.
+    """
+    total_count = listing.sample_count
+    sample_count = min(sample_count, total_count)
+    part_count = min(MAX_PART_COUNT, sample_count)
+    segments = build_segments(listing)
+    segment_starts = np.cumsum(segments.row_counts) - segments.row_counts
+
+    def find_segment(position: int) -> int:
+        return int(segment_starts.searchsorted(position, "right")) - 1
+
+    ranges: list[list[int]] = []
+    stop = 0
+    for part in range(part_count):
+        # Positions among the samples and among the remaining rows keep the ranges disjoint.
+        first, last = (index * sample_count // part_count for index in (part, part + 1))
+        position = first + part * (total_count - sample_count) // part_count
+        start = max(stop, int(segment_starts[find_segment(position)]))
+        if not ranges or start > stop:
+            ranges.append([start, start])
+        ranges[-1][1] = stop = start + last - first
+
+    def read_range(bounds: list[int]) -> SampleBatch:
+        reader = FileReader.create_for_listing(job, listing)
+        batches = []
+        for index in range(find_segment(bounds[0]), find_segment(bounds[1] - 1) + 1):
+            file_index, row_start, row_count = (int(column[index]) for column in segments)
+            start, stop = np.clip(bounds - segment_starts[index], 0, row_count) + row_start
+            batches.append(reader.read_batches(listing.files[file_index], int(start), int(stop)))
+        return concatenate_batches(list(itertools.chain.from_iterable(batches)))
+
+    with ThreadPoolExecutor(SAMPLING_THREAD_COUNT, "sampling") as executor:
+        return list(executor.map(read_range, ranges))

@@ -1,0 +1,205 @@
+"""Listing and reading CSV and TSV files."""
+
+import csv
+import io
+import re
+import sys
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv as arrow_csv
+import xxhash
+from numpy.typing import NDArray
+
+from shardembed.config.job import DataConfig
+from shardembed.data.columns import format_value
+from shardembed.data.decode import RawRows, check_columns
+from shardembed.data.files import (
+    TextBlock,
+    create_changed_file_error,
+    get_compression,
+    get_file_format,
+)
+from shardembed.data.filesystem import resolve_filesystem
+from shardembed.errors import InvalidInputError
+from shardembed.kernels.records import scan_records
+
+# Blocks are the segments of an uncompressed file, so this size is part of the shuffled order.
+BLOCK_BYTES = 4 << 20
+MAX_RECORD_BYTES = 32 << 20
+UTF8_BYTE_ORDER_MARK = b"\xef\xbb\xbf"
+FIELD_COUNT_ERROR_PATTERN = re.compile(r"Row #(\d+): Expected \d+ columns, got (\d+): (.*)")
+UNSUPPORTED_SIGNATURES = {
+    (b"\xff\xfe", b"\xfe\xff"): "is UTF-16 text. Save it as UTF-8",
+    (b"PK\x03\x04", b"\xfd7zXZ"): "is a ZIP, XZ or Excel file. Use plain text, gzip or zstd",
+    (b"\x1f\x8b",): "is compressed with gzip. Give it the extension .gz",
+    (b"PAR1\x15",): 'is a Parquet file. Set data.format = "parquet"',
+}
+
+
+class TextSource:
+    """A delimited text file, read in blocks of complete records."""
+
+    def __init__(self, url: str, data: DataConfig) -> None:
+        self.url = url
+        self.data = data
+        self.filesystem, self.path = resolve_filesystem(url)
+        self.compression = get_compression(url)
+        self.delimiter = data.delimiter or ("\t" if get_file_format(data, url) == "tsv" else ",")
+
+    def open_stream(self) -> pa.NativeFile:
+        if self.compression:
+            return self.filesystem.open_input_stream(self.path, compression=self.compression)
+        return self.filesystem.open_input_file(self.path)
+
+    def scan(
+        self, text: bytearray, max_record_count: int = sys.maxsize, is_erasing: bool = False
+    ) -> tuple[NDArray[np.int32], int, int]:
+        delimiter, array = ord(self.delimiter), np.frombuffer(text, np.uint8)
+        return scan_records(array, delimiter, self.data.quoting, max_record_count, is_erasing)
+
+    def list_blocks(self, column_names: list[str]) -> list[TextBlock]:
+        """Read the whole file once, and check that it has the columns `column_names`."""
+        with self.open_stream() as stream:
+            text = bytearray()
+            is_at_end = extend_text(text, stream)
+            header = self.take_header(text, column_names)
+            blocks = [header]
+            while True:
+                record_lines, byte_count, line_count = self.scan(text)
+                if byte_count:
+                    checksum = xxhash.xxh3_64_intdigest(memoryview(text)[:byte_count])
+                    blocks.append(TextBlock(byte_count, line_count, len(record_lines), checksum))
+                    del text[:byte_count]
+                if is_at_end or len(text) > MAX_RECORD_BYTES:
+                    break
+                is_at_end = extend_text(text, stream)
+        if text:
+            raise self.describe_open_record(1 + sum(block.line_count for block in blocks))
+        return blocks
+
+    def take_header(self, text: bytearray, column_names: list[str]) -> TextBlock:
+        """Remove the byte order mark and the header from the beginning of the file's `text`."""
+        for signatures, problem in UNSUPPORTED_SIGNATURES.items():
+            if text.startswith(signatures):
+                raise InvalidInputError(f"{self.url} {problem}.")
+        byte_count = len(UTF8_BYTE_ORDER_MARK) if text.startswith(UTF8_BYTE_ORDER_MARK) else 0
+        line_count = 0
+        if self.data.has_header:
+            record_lines, header_bytes, line_count = self.scan(text[byte_count:], 1)
+            byte_count += header_bytes
+            if len(record_lines):
+                self.check_header(self.parse_header(text[:byte_count]), column_names)
+            elif byte_count < len(text) or byte_count >= BLOCK_BYTES:
+                raise self.describe_open_record(1 + line_count)
+        checksum = xxhash.xxh3_64_intdigest(text[:byte_count])
+        del text[:byte_count]
+        return TextBlock(byte_count, line_count, 0, checksum)
+
+    def describe_open_record(self, line: int) -> InvalidInputError:
+        return InvalidInputError(
+            f"{self.url}, line {line}: a quote is not closed, or the record is longer than "
+            f"{MAX_RECORD_BYTES} bytes. Set data.quoting = false if quotes are ordinary characters."
+        )
+
+    def parse_header(self, text: bytearray) -> list[str]:
+        if self.data.column_names:
+            return list(self.data.column_names)
+        text = text.removeprefix(UTF8_BYTE_ORDER_MARK)
+        self.scan(text, is_erasing=True)
+        records = csv.reader(
+            io.StringIO(text.decode(errors="replace").lstrip("\n"), newline=""),
+            delimiter=self.delimiter,
+            quoting=csv.QUOTE_MINIMAL if self.data.quoting else csv.QUOTE_NONE,
+        )
+        try:
+            return [name.strip() for name in next(records)]
+        except csv.Error as error:
+            raise InvalidInputError(f"{self.url} has an invalid header: {error}.") from None
+
+    def check_header(self, names: list[str], column_names: list[str]) -> None:
+        try:
+            check_columns(column_names, names, self.url)
+        except InvalidInputError as error:
+            if set(names) & set(column_names):
+                raise
+            raise InvalidInputError(
+                f"{error} The first line must be a header delimited by {self.delimiter!r}. "
+                "Otherwise set data.delimiter or data.column_names, or remove the lines above it."
+            ) from None
+
+    def read_rows(
+        self, blocks: Sequence[TextBlock], column_names: list[str], start: int, stop: int
+    ) -> Iterator[RawRows]:
+        """Yield rows `start` to `stop` as strings, parsing only the blocks that contain them."""
+        with self.open_stream() as stream:
+            names = self.parse_header(self.read_block(stream, blocks[0]))
+            row, line, position = 0, 1 + blocks[0].line_count, blocks[0].byte_count
+            for block in blocks[1:]:
+                if row >= stop:
+                    return
+                if block.row_count and row + block.row_count > start:
+                    if not self.compression:
+                        stream.seek(position)
+                    text = self.read_block(stream, block)
+                    lines = self.scan(text, is_erasing=True)[0].astype(np.int64) + line
+                    batch = self.parse_block(text, names, column_names, lines)
+                    rows = slice(max(0, start - row), stop - row)
+                    yield RawRows(batch[rows], self.url, max(row, start), lines[rows])
+                elif self.compression:
+                    stream.read_buffer(block.byte_count)
+                row += block.row_count
+                line += block.line_count
+                position += block.byte_count
+
+    def read_block(self, stream: pa.NativeFile, block: TextBlock) -> bytearray:
+        # The listing may have added a line feed to the last block. One more ends a trailing "\r".
+        text = bytearray(stream.read(block.byte_count)).ljust(block.byte_count + 1, b"\n")
+        if xxhash.xxh3_64_intdigest(memoryview(text)[:-1]) != block.checksum:
+            raise create_changed_file_error(self.url)
+        return text
+
+    def parse_block(
+        self, text: bytearray, names: list[str], column_names: list[str], lines: NDArray[np.int64]
+    ) -> pa.RecordBatch:
+        try:
+            table = arrow_csv.read_csv(
+                pa.BufferReader(text),
+                arrow_csv.ReadOptions(use_threads=False, block_size=len(text), column_names=names),
+                arrow_csv.ParseOptions(
+                    delimiter=self.delimiter,
+                    quote_char='"' if self.data.quoting else False,
+                    newlines_in_values=True,
+                ),
+                arrow_csv.ConvertOptions(
+                    include_columns=column_names,
+                    # No type inference: it would read the ID 623049e6 as a float.
+                    column_types=dict.fromkeys(column_names, pa.binary()),
+                    null_values=[""],
+                    strings_can_be_null=True,
+                ),
+            )
+        except pa.ArrowInvalid as error:
+            if not (match := FIELD_COUNT_ERROR_PATTERN.search(str(error))):
+                raise
+            raise InvalidInputError(
+                f"{self.url}, line {lines[int(match[1]) - 1]}: expected {len(names)} fields "
+                f"delimited by {self.delimiter!r}, found {match[2]}: {format_value(match[3])}."
+            ) from None
+        if table.num_rows != len(lines):
+            raise InvalidInputError(
+                f"{self.url} has {table.num_rows} records from line {lines[0]} on, where "
+                f"{len(lines)} were listed. Check its quotes, or set data.quoting = false."
+            )
+        return table.combine_chunks().to_batches()[0]
+
+
+def extend_text(text: bytearray, stream: pa.NativeFile) -> bool:
+    """Append the next bytes of `stream`. At its end, complete the last line and return True."""
+    more = stream.read(BLOCK_BYTES)
+    text += more
+    is_at_end = len(more) < BLOCK_BYTES
+    if is_at_end and text and not text.endswith(b"\n"):
+        text += b"\n"
+    return is_at_end

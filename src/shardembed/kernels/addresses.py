@@ -1,0 +1,31 @@
+"""Access to memory by address, for buffers that Arrow or the transport owns."""
+
+from typing import Any
+
+import numpy as np
+from numba import carray, types
+from numba.extending import intrinsic
+from numpy.typing import NDArray
+
+from shardembed.kernels.compilation import inline_kernel
+from shardembed.kernels.simd import load_scalar
+
+
+@intrinsic
+def convert_to_pointer(typing_context: Any, address: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.inttoptr(arguments[0], context.get_value_type(types.voidptr))
+
+    return types.voidptr(types.int64), generate
+
+
+@inline_kernel
+def load_word(address: int) -> int:
+    """Return the int64 at `address`, which need not be aligned."""
+    return load_scalar(address, np.int64)
+
+
+@inline_kernel
+def view_memory(address: int, length: int, dtype: Any) -> NDArray:
+    """Return an array at `address`. It does not keep the memory alive."""
+    return carray(convert_to_pointer(address), length, dtype)

@@ -1,0 +1,154 @@
+"""The bit-packed form in which consecutive samples wait in memory and cross between hosts.
+
+After a prefix that the caller fills, each feature has 3 bytes with its shortest bag length and the
+bit width of the differences from it, these differences, its IDs at the bit width of its table, and
+its float32 weights if it has any. Each section begins at a byte boundary.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.kernels.addresses import load_word, view_memory
+from shardembed.kernels.bags import copy_values
+from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.simd import get_address, store
+
+FEATURE_HEADER_BYTES = 3
+# Sections are read and written in 8-byte words, which may extend past their end.
+PADDING_BYTES = 8
+
+
+@inline_kernel
+def count_bytes(count: int, width: int) -> int:
+    return (count * width + 7) >> 3
+
+
+@inline_kernel
+def pack_values(values: NDArray[np.int64], width: int, address: int) -> int:
+    """Write `values` at `width` bits each, and return the address after them."""
+    word = bit_count = 0
+    cursor = address
+    for index in range(len(values) if width else 0):
+        word |= values[index] << bit_count
+        bit_count += width
+        store(cursor, word)
+        cursor += bit_count >> 3
+        word >>= bit_count & 56
+        bit_count &= 7
+    return address + count_bytes(len(values), width)
+
+
+@inline_kernel
+def unpack_value(address: int, index: int, width: int) -> int:
+    bit = index * width
+    return (load_word(address + (bit >> 3)) >> (bit & 7)) & ((1 << width) - 1)
+
+
+@inline_kernel
+def pack_lengths(bounds: NDArray[np.int32], shortest: int, width: int, address: int) -> int:
+    count = len(bounds) - 1
+    word = bit_count = 0
+    cursor = address
+    for index in range(count if width else 0):
+        word |= (np.int64(bounds[index + 1]) - bounds[index] - shortest) << bit_count
+        bit_count += width
+        store(cursor, word)
+        cursor += bit_count >> 3
+        word >>= bit_count & 56
+        bit_count &= 7
+    return address + count_bytes(count, width)
+
+
+@inline_kernel
+def unpack_lengths(
+    address: int, shortest: int, width: int, cursor: int, stops: NDArray[np.int32]
+) -> int:
+    """Write the end offset of each bag, counting from `cursor`, and return the last one."""
+    for index in range(len(stops)):
+        cursor += shortest + unpack_value(address, index, width)
+        stops[index] = cursor
+    return cursor
+
+
+@kernel
+def pack_bags(
+    offsets: NDArray[np.int32],
+    ids: NDArray[np.int64],
+    id_weights: NDArray[np.float32],
+    id_widths: NDArray[np.int64],
+    has_weights: NDArray[np.bool_],
+    start: int,
+    stop: int,
+    prefix_bytes: int,
+) -> tuple[NDArray[np.uint8], int]:
+    """Return the fragment of samples `start` to `stop`, a multiple of 8 bytes, and its ID count."""
+    feature_count = len(id_widths)
+    sample_count = (len(offsets) - 1) // feature_count
+    headers = np.empty(feature_count, np.int64)
+    byte_count = prefix_bytes + feature_count * FEATURE_HEADER_BYTES + PADDING_BYTES
+    id_count = 0
+    for feature in range(feature_count):
+        bounds = offsets[feature * sample_count + start : feature * sample_count + stop + 1]
+        shortest = longest = np.int32(bounds[1] - bounds[0])
+        for index in range(len(bounds) - 1):
+            length = np.int32(bounds[index + 1] - bounds[index])
+            shortest, longest = min(shortest, length), max(longest, length)
+        width = 0
+        while (longest - shortest) >> width:
+            width += 1
+        headers[feature] = np.int64(shortest) << 8 | width
+        count = bounds[-1] - bounds[0]
+        byte_count += count_bytes(stop - start, width) + count_bytes(count, id_widths[feature])
+        byte_count += 4 * count * has_weights[feature]
+        id_count += count
+    fragment = np.empty((byte_count + 7) & -8, np.uint8)
+    fragment[byte_count - PADDING_BYTES :] = 0
+    address = get_address(fragment) + prefix_bytes
+    for feature in range(feature_count):
+        bounds = offsets[feature * sample_count + start : feature * sample_count + stop + 1]
+        header = headers[feature]
+        store(address, header)
+        address = pack_lengths(bounds, header >> 8, header & 255, address + FEATURE_HEADER_BYTES)
+        address = pack_values(ids[bounds[0] : bounds[-1]], id_widths[feature], address)
+        if has_weights[feature]:
+            weights = id_weights[bounds[0] : bounds[-1]].view(np.uint8)
+            copy_values(weights, view_memory(address, len(weights), np.uint8))
+            address += len(weights)
+    return fragment, id_count
+
+
+@kernel
+def unpack_bags(
+    addresses: NDArray[np.int64],
+    sample_counts: NDArray[np.int64],
+    id_widths: NDArray[np.int64],
+    has_weights: NDArray[np.bool_],
+    offsets: NDArray[np.int32],
+    ids: NDArray[np.int64],
+    id_weights: NDArray[np.float32],
+) -> None:
+    """Concatenate the fragments whose first features are at `addresses`, which are advanced."""
+    offsets[0] = bag = cursor = 0
+    for feature in range(len(id_widths)):
+        id_width = id_widths[feature]
+        for fragment in range(len(addresses)):
+            address, sample_count = addresses[fragment], sample_counts[fragment]
+            header = load_word(address)
+            shortest, width = (header >> 8) & 0xFFFF, header & 255
+            address += FEATURE_HEADER_BYTES
+            stops = offsets[bag + 1 : bag + 1 + sample_count]
+            stop = unpack_lengths(address, shortest, width, cursor, stops)
+            address += count_bytes(sample_count, width)
+            output = ids[cursor:stop]
+            for index in range(len(output)):
+                output[index] = unpack_value(address, index, id_width)
+            address += count_bytes(len(output), id_width)
+            if has_weights[feature]:
+                weights = id_weights[cursor:stop].view(np.uint8)
+                copy_values(view_memory(address, len(weights), np.uint8), weights)
+                address += len(weights)
+            elif len(id_weights):
+                id_weights[cursor:stop] = 1.0
+            addresses[fragment] = address
+            bag += sample_count
+            cursor = stop
