@@ -5,7 +5,13 @@ import sys
 import typer
 
 from shardembed.cli.console import error_console
+from shardembed.cli.evaluate import run_evaluate
+from shardembed.cli.generate import run_generate
+from shardembed.cli.import_torchrec import run_import_torchrec
+from shardembed.cli.predict import run_predict
 from shardembed.cli.reference import run_reference
+from shardembed.cli.report import run_report
+from shardembed.cli.validate import run_validate
 from shardembed.errors import ShardembedError
 
 app = typer.Typer(
@@ -17,6 +23,12 @@ app = typer.Typer(
 )
 app.callback()(lambda: None)
 app.command("reference")(run_reference)
+app.command("generate")(run_generate)
+app.command("evaluate")(run_evaluate)
+app.command("predict")(run_predict)
+app.command("validate")(run_validate)
+app.command("report")(run_report)
+app.command("import-torchrec")(run_import_torchrec)
 
 
 def main() -> None:
