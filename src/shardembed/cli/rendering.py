@@ -45,7 +45,7 @@ def format_deadline(status: JobStatus) -> str | None:
 
 def format_progress_line(status: JobStatus) -> str:
     is_training = status.phase == "training"
-    fields = [
+    fields: list[object] = [
         format_phase(status),
         status.step_count and f"step {status.step:,}/{status.step_count:,}",
         status.committed_step is not None and f"committed {status.committed_step:,}",

@@ -106,9 +106,6 @@ class ExportDirectory:
         )
         return {entry.base_name: entry.size for entry in entries if entry.is_file}
 
-    def has_file(self, name: str) -> bool:
-        return bool(self.filesystem.get_file_info(self.get_path(name)).is_file)
-
     def read_index(self) -> ExportIndex:
         """Raise InvalidExportError unless the directory has a valid index."""
         url = self.get_url(INDEX_FILE_NAME)

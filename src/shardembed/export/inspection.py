@@ -4,7 +4,7 @@ import os
 from typing import Any
 
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError
+from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError, PartInfo
 from shardembed.export.publication import get_export_id
 from shardembed.export.reader import TableReader, create_table_readers, verify_part
 from shardembed.export.threads import map_in_threads
@@ -53,16 +53,13 @@ def describe_export(url: str | os.PathLike[str]) -> dict[str, Any]:
     }
 
 
-def verify_checksums(directory: ExportDirectory, index: ExportIndex, includes_state: bool) -> None:
+def verify_weights(directory: ExportDirectory, index: ExportIndex) -> None:
     """Raise InvalidExportError, naming the file and the byte range, if a checksum differs."""
-    dense = index.dense_file
-    directory.read_verified(dense.name, 0, dense.prefix_byte_count, dense.prefix_checksum)
-    list(
-        map_in_threads(
-            lambda part: sum(verify_part(directory, index.tables, part, includes_state)),
-            index.parts,
-        )
-    )
+
+    def verify_weight_file(part: PartInfo) -> int:
+        return sum(verify_part(directory, index.tables, part, includes_state=False))
+
+    sum(map_in_threads(verify_weight_file, index.parts))
 
 
 def compute_digest(directory: ExportDirectory, index: ExportIndex) -> str:

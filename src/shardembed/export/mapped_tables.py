@@ -11,14 +11,17 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import VALUE_BYTES
+from shardembed.export.index import VALUE_BYTES, InvalidExportError
 from shardembed.export.reader import TableReader
 from shardembed.kernels import simd
-from shardembed.kernels.compilation import kernel
+from shardembed.kernels.codec import prefetch_range
+from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.gradients import FeatureArrays
+from shardembed.kernels.reference import pool_rows
 from shardembed.kernels.rows import multiply_modulo
+from shardembed.models.vectors import ReusableBuffer
 
 PREFETCH_ROW_COUNT = 16
-MAX_PREFETCH_BYTES = 1024
 
 
 class TableAddresses(NamedTuple):
@@ -35,86 +38,63 @@ class TableAddresses(NamedTuple):
     piece_addresses: NDArray[np.int64]
 
 
+@inline_kernel
+def get_segment_address(tables: TableAddresses, group: int, position: int) -> int:
+    """Return the address of one group's columns of the row at `position`."""
+    piece = tables.piece_offsets[group]
+    remaining_count = tables.piece_offsets[group + 1] - piece
+    while remaining_count > 1:  # A binary search without unpredictable branches.
+        half = remaining_count >> 1
+        piece += half * (tables.piece_position_starts[piece + half] <= position)
+        remaining_count -= half
+    row = position - tables.piece_position_starts[piece]
+    return tables.piece_addresses[piece] + row * tables.group_widths[group] * VALUE_BYTES
+
+
 @kernel
 def locate_rows(
     tables: TableAddresses,
     feature_tables: NDArray[np.int64],
     id_offsets: NDArray[np.int64],
     ids: NDArray[np.int64],
+    scratch: NDArray[np.float32],
 ) -> NDArray[np.int64]:
-    """Return the address and size of each row segment, by feature, column group and ID."""
-    count = 0
-    for feature, table in enumerate(feature_tables):
-        group_count = tables.group_offsets[table + 1] - tables.group_offsets[table]
-        count += group_count * (id_offsets[feature + 1] - id_offsets[feature])
-    segments = np.empty((count, 2), np.int64)
-    count = 0
+    """Return the address of each ID's row. Rows split by columns are assembled in `scratch`."""
+    addresses = np.empty(len(ids), np.int64)
+    scratch_address = simd.get_address(scratch)
     for feature, table in enumerate(feature_tables):
         multiplier, row_count = tables.row_multipliers[table], tables.row_counts[table]
-        for group in range(tables.group_offsets[table], tables.group_offsets[table + 1]):
-            row_bytes = tables.group_widths[group] * VALUE_BYTES
-            for index in range(id_offsets[feature], id_offsets[feature + 1]):
+        first_group, last_group = tables.group_offsets[table], tables.group_offsets[table + 1]
+        start, stop = id_offsets[feature], id_offsets[feature + 1]
+        row_bytes = tables.widths[table] * VALUE_BYTES
+        is_split = last_group - first_group > 1
+        for group in range(first_group, last_group):
+            for index in range(start, stop):
                 position = multiply_modulo(ids[index], multiplier, row_count)
-                piece = tables.piece_offsets[group]
-                remaining = tables.piece_offsets[group + 1] - piece
-                while remaining > 1:
-                    half = remaining >> 1
-                    piece += half * (tables.piece_position_starts[piece + half] <= position)
-                    remaining -= half
-                row = position - tables.piece_position_starts[piece]
-                segments[count, 0] = tables.piece_addresses[piece] + row * row_bytes
-                segments[count, 1] = row_bytes
-                count += 1
-    return segments
-
-
-@kernel
-def sum_rows(
-    tables: TableAddresses,
-    feature_tables: NDArray[np.int64],
-    is_per_id: NDArray[np.bool_],
-    offsets: NDArray[np.int32],
-    segments: NDArray[np.int64],
-    output: NDArray[np.float32],
-) -> int:
-    """Write one exact sum per non-empty bag, or one row per ID. Return the number of values."""
-    sample_count = (len(offsets) - 1) // len(feature_tables)
-    cursor = prefetch_cursor = feature_start = feature_stop = 0
-    for feature, table in enumerate(feature_tables):
-        first_bag = feature * sample_count
-        for group in range(tables.group_offsets[table], tables.group_offsets[table + 1]):
+                addresses[index] = get_segment_address(tables, group, position)
             width = tables.group_widths[group]
-            feature_stop = feature_start
-            for bag in range(first_bag, first_bag + sample_count):
-                bag_stop = cursor + offsets[bag + 1] - offsets[bag]
-                while cursor < bag_stop:
-                    stop = cursor + 1 if is_per_id[feature] else bag_stop
-                    while prefetch_cursor < min(stop + PREFETCH_ROW_COUNT, len(segments)):
-                        byte_count = min(segments[prefetch_cursor, 1], MAX_PREFETCH_BYTES)
-                        for line in range(0, byte_count, simd.CACHE_LINE_BYTES):
-                            simd.prefetch(segments[prefetch_cursor, 0] + line)
-                        prefetch_cursor += 1
-                    value_index = feature_stop + tables.group_column_starts[group]
-                    target = simd.get_address(output) + value_index * VALUE_BYTES
-                    for column in range(0, width, simd.LANE_COUNT):
-                        shift, lane_count = column * VALUE_BYTES, width - column
-                        total = simd.broadcast(0.0, np.float64)
-                        for index in range(cursor, stop):
-                            address = segments[index, 0] + shift
-                            values = simd.load_prefix(address, np.float32, lane_count)
-                            total += simd.convert(values, np.float64)
-                        rounded = simd.convert(total, np.float32)
-                        simd.store_prefix(target + shift, rounded, lane_count)
-                    feature_stop += tables.widths[table]
-                    cursor = stop
-        feature_start = feature_stop
-    return feature_stop
+            target = scratch_address + tables.group_column_starts[group] * VALUE_BYTES
+            for index in range(start, stop if is_split else start):
+                upcoming = min(index + PREFETCH_ROW_COUNT, stop - 1)
+                prefetch_range(addresses[upcoming], width * VALUE_BYTES)
+                for column in range(0, width, simd.LANE_COUNT):
+                    offset = column * VALUE_BYTES
+                    values = simd.load_prefix(addresses[index] + offset, np.float32, width - column)
+                    simd.store_prefix(target + offset, values, width - column)
+                target += row_bytes
+        for index in range(start, stop if is_split else start):
+            addresses[index] = scratch_address
+            scratch_address += row_bytes
+    return addresses
 
 
 def map_file(path: str, is_random_access: bool) -> pa.Buffer:
     """Unlike `mmap.mmap`, Arrow keeps no descriptor open, so thousands of files can be mapped."""
-    with pa.memory_map(path) as file:
-        buffer = file.read_buffer()
+    try:
+        with pa.memory_map(path) as file:
+            buffer = file.read_buffer()
+    except OSError as error:
+        raise InvalidExportError(f"cannot map {path}: {error}") from error
     if is_random_access:
         address, size = ctypes.c_void_p(buffer.address), ctypes.c_size_t(buffer.size)
         ctypes.CDLL(None).madvise(address, size, mmap.MADV_RANDOM)
@@ -152,28 +132,20 @@ class MappedTables:
             np.array([piece.position_start for _, piece in pieces], np.int64),
             np.array(addresses, np.int64),
         )
+        self._scratch_buffer, self._vector_buffer = ReusableBuffer(), ReusableBuffer()
 
     def pool_bags(
-        self,
-        feature_tables: NDArray[np.int64],
-        is_per_id: NDArray[np.bool_],
-        offsets: NDArray[np.int32],
-        ids: NDArray[np.int64],
-        output: NDArray[np.float32],
+        self, features: FeatureArrays, offsets: NDArray[np.int32], ids: NDArray[np.int64]
     ) -> NDArray[np.float32]:
-        """Return the vectors of a non-empty batch, as a prefix of `output`.
+        """Return memory that begins with the vectors of a non-empty batch of valid `ids`.
 
-        `ids` must be valid rows, and `output` must have room for one row per ID.
+        It is overwritten by the next call.
         """
-        sample_count = (len(offsets) - 1) // len(feature_tables)
+        sample_count = (len(offsets) - 1) // len(features.widths)
         id_offsets = offsets[::sample_count].astype(np.int64)
-        segments = locate_rows(self._addresses, feature_tables, id_offsets, ids)
-        count = sum_rows(self._addresses, feature_tables, is_per_id, offsets, segments, output)
-        return output[:count]
-
-    def read_rows(self, table_index: int, row_ids: NDArray[np.int64]) -> NDArray[np.float32]:
-        """`row_ids` must be valid rows."""
-        output = np.empty((len(row_ids), self._addresses.widths[table_index]), np.float32)
-        offsets = np.array([0, len(row_ids)], np.int32)
-        self.pool_bags(np.array([table_index]), np.array([True]), offsets, row_ids, output.ravel())
-        return output
+        max_value_count = int(np.diff(id_offsets) @ features.widths)
+        scratch = self._scratch_buffer.get_array(max_value_count)
+        addresses = locate_rows(self._addresses, features.table_indices, id_offsets, ids, scratch)
+        vectors = self._vector_buffer.get_array(max_value_count)
+        pool_rows(addresses, offsets, sample_count, features, vectors, np.empty_like(addresses))
+        return vectors

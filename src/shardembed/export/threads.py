@@ -2,7 +2,7 @@
 
 import os
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import TypeVar
 
@@ -19,7 +19,7 @@ def get_core_count() -> int:
 
 def map_bounded(
     executor: Executor, function: Callable[[Item], Result], items: Iterable[Item], max_pending: int
-) -> Iterator[Result]:
+) -> Generator[Result, None, None]:
     """Like `executor.map`, which before Python 3.14 consumes all of `items` at once."""
     pending: deque[Future[Result]] = deque()
     try:

@@ -15,10 +15,10 @@ from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
 from shardembed.export.reader import TableReader, create_table_readers
-from shardembed.export.rows import Region, RowChunk, Rows
+from shardembed.export.rounding import round_chunk
+from shardembed.export.rows import Region, RowChunk
 from shardembed.export.threads import map_in_threads
-from shardembed.kernels.compilation import kernel
-from shardembed.kernels.rows import initialize_rows, permute_rows
+from shardembed.kernels.rows import permute_rows
 from shardembed.models.layout import DenseLayout, DenseTensor
 
 Action = Literal["loaded", "grown", "initialized", "unused"]
@@ -37,39 +37,22 @@ class WarmStartReport(Struct, frozen=True):
     entries: tuple[WarmStartEntry, ...]
 
     def format_lines(self) -> list[str]:
-        """Return the totals, then one line for each entry that was not loaded unchanged."""
-        counts = Counter((entry.kind, entry.action) for entry in self.entries)
-        totals = ", ".join(
-            f"{count} {kind}{'s' * (count != 1)} {action}"
-            for (kind, action), count in counts.items()
-            if kind != "optimizer state"
-        )
-        return [f"Warm start from {self.path}: {totals}"] + [
-            f"  {entry.kind} {entry.name!r} {entry.action}: {entry.detail}"
-            for entry in self.entries
-            if entry.action != "loaded"
-        ]
+        return format_entries(f"Warm start from {self.path}", self.entries)
 
 
-@kernel
-def round_loaded_rows(
-    weights: Rows, state: Rows, seeded: Rows, grid: float, limit: float
-) -> NDArray[np.int8]:
-    """Round `weights` in place. Return per row: 0 if seeded, 1 if changed, -1 if out of range."""
-    result = np.empty(len(weights), np.int8)
-    inverse_grid = 1.0 / grid
-    for index in range(len(weights)):
-        row, seeded_row, state_row = weights[index], seeded[index], state[index]
-        is_changed, is_valid = False, True
-        for column in range(len(row)):
-            value = np.float32(np.rint(row[column] * inverse_grid) * grid + 0.0)
-            is_valid &= abs(float(value)) < limit
-            is_changed |= value != seeded_row[column]
-            row[column] = value
-        for column in range(len(state_row)):
-            is_changed |= state_row[column] != 0
-        result[index] = is_changed if is_valid else -1
-    return result
+def format_entries(title: str, entries: Sequence[WarmStartEntry]) -> list[str]:
+    """Return the totals, then one line for each entry that was not loaded unchanged."""
+    counts = Counter((entry.kind, entry.action) for entry in entries)
+    totals = ", ".join(
+        f"{count} {kind}{'s' * (count != 1)} {action}"
+        for (kind, action), count in counts.items()
+        if kind != "optimizer state"
+    )
+    return [f"{title}: {totals}"] + [
+        f"  {entry.kind} {entry.name!r} {entry.action}: {entry.detail}"
+        for entry in entries
+        if entry.action != "loaded"
+    ]
 
 
 def compare_table(table: TableConfig, stored: TableConfig | None) -> WarmStartEntry:
@@ -229,18 +212,8 @@ class WarmStart:
             state = np.zeros((stop - start, layout.get_state_width(weights.shape[1])), np.float32)
         chunk = RowChunk(region.table_index, region.column_start, row_ids, weights, state)
         chunk = filter_chunk(chunk, is_selected)
-        seeded = np.empty_like(chunk.weights)
-        initialize_rows(layout, chunk.row_ids, region.column_start, seeded)
-        flags = round_loaded_rows(
-            chunk.weights, chunk.state, seeded, layout.weight_grid, layout.weight_limit
-        )
-        if flags.min() < 0:
-            raise InvalidJobError(
-                f"warm_start: row {chunk.row_ids[flags.argmin()]} of table {layout.name!r} has the "
-                f"magnitude {np.abs(chunk.weights[flags.argmin()]).max():g}, but the limit is "
-                f"{layout.weight_limit:g}, which is proportional to the table's initializer_scale"
-            )
-        return filter_chunk(chunk, flags > 0) if flags.any() else None
+        is_changed = round_chunk(layout, chunk, self._directory.url)
+        return filter_chunk(chunk, is_changed) if is_changed.any() else None
 
     def _iterate_dense_chunks(self, region: Region) -> Iterator[RowChunk]:
         layout = self._layouts[-1]

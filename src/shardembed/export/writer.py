@@ -24,7 +24,6 @@ from shardembed.export.index import (
     ExportError,
     ExportIndex,
     FileInfo,
-    FormatHeader,
     InvalidExportError,
     PartInfo,
     find_inconsistency,
@@ -58,32 +57,31 @@ def translate_write_errors(output_url: str) -> Iterator[None]:
         raise ExportError(f"cannot write the export to {output_url}: {error}") from error
 
 
-def check_output(output_url: str) -> None:
-    """Raise InvalidJobError unless an export can be written to `output_url`."""
+def check_writable(url: str, setting: str) -> None:
+    """Raise InvalidJobError, naming `setting`, unless files can be created and deleted at `url`."""
     try:
-        directory = ExportDirectory(output_url)
+        directory = ExportDirectory(url)
         directory.create()
         probe_name = get_file_name(create_attempt_id(), "probe.pending")
         directory.write_file(probe_name, b"")
         directory.delete(probe_name)
-        if directory.has_file(INDEX_FILE_NAME):
-            check_replaceable_index(directory)
     except OSError as error:
-        raise InvalidJobError(f"output {output_url} is not writable: {error}") from error
+        raise InvalidJobError(f"{setting} {url} is not writable: {error}") from error
 
 
-def check_replaceable_index(directory: ExportDirectory) -> None:
-    """Refuse to overwrite a `model.json` that another program wrote."""
-    with directory.filesystem.open_input_file(directory.get_path(INDEX_FILE_NAME)) as file:
-        content = file.read()
-    with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-        if msgspec.json.decode(content, type=FormatHeader).format == FORMAT_NAME:
-            return
-    if not any(name.endswith("-dense.safetensors") for name in directory.list_files()):
-        raise InvalidJobError(
-            f"output {directory.url} has a {INDEX_FILE_NAME} that is not the index of an export; "
-            "choose another output directory"
-        )
+def check_output(output_url: str) -> None:
+    """Raise InvalidJobError unless an export can be written without overwriting foreign files."""
+    check_writable(output_url, "output")
+    directory = ExportDirectory(output_url)
+    names = directory.list_files()
+    if INDEX_FILE_NAME in names and not any(map(get_export_id, names)):
+        try:
+            directory.read_index()
+        except InvalidExportError as error:
+            raise InvalidJobError(
+                f"output {output_url} has a {INDEX_FILE_NAME} that is not the index of an export; "
+                "choose another output directory"
+            ) from error
 
 
 def write_part(

@@ -1,0 +1,79 @@
+"""The values that the report template shows."""
+
+import jinja2
+
+from shardembed.cli.html_report import charts
+from shardembed.cli.rendering import format_duration, format_timestamp
+from shardembed.cluster.history import STEP_PARTS, JobHistory
+
+PART_TITLES = dict(zip(STEP_PARTS, ("Read", "Compute", "Exchange", "Commit"), strict=True))
+MAX_HOST_ROW_COUNT = 64
+MAX_COMMIT_ROW_COUNT = 200
+
+
+def format_value(value: object) -> str:
+    if isinstance(value, float):
+        return f"{value:,.0f}" if abs(value) >= 1000 else f"{value:.4g}"
+    if isinstance(value, int):
+        return f"{value:,}"
+    return "n/a" if value is None else str(value)
+
+
+def get_host_milliseconds(history: JobHistory) -> list[tuple[str, list[float]]]:
+    """Return each host's time per step part. Hosts that wait least for others come first."""
+    hosts = {
+        name: {part: 1000 * (means.get_mean(f"{part}_seconds") or 0) for part in STEP_PARTS}
+        for name, means in history.means_by_host.items()
+    }
+    names = sorted(hosts, key=lambda name: hosts[name]["exchange_wait"] - sum(hosts[name].values()))
+    return [(name, list(hosts[name].values())) for name in names if any(hosts[name].values())]
+
+
+def render_page(history: JobHistory, title: str) -> str:
+    duration_seconds = max(history.stop_time - history.start_time, 1.0)
+    breakdown = {
+        part_title: [(x, 1000 * y) for x, y in history.get_series(f"{part}_seconds")]
+        for part, part_title in PART_TITLES.items()
+    }
+    commits = sorted(history.commits.values(), key=lambda event: event.time)
+    committed_steps = [(event.time - history.start_time, event.step or 0) for event in commits]
+    chart_series = (
+        ("Training loss", {"Loss": history.get_series("train_loss")}, False),
+        ("Samples per second", {"Throughput": history.get_series("samples_per_second")}, True),
+        ("Step breakdown in milliseconds, mean over hosts", breakdown, True),
+        ("Committed step", {"Step": committed_steps}, True),
+    )
+    interruptions = history.get_interruptions()
+    hosts = get_host_milliseconds(history)
+    environment = jinja2.Environment(
+        loader=jinja2.PackageLoader(__package__, "."),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
+    )
+    environment.filters.update(
+        value=format_value,
+        duration=format_duration,
+        timestamp=format_timestamp,
+        x_coordinate=lambda time: charts.get_x_coordinate(
+            time - history.start_time, duration_seconds
+        ),
+    )
+    return environment.get_template("template.html").render(
+        title=title,
+        history=history,
+        plot_width=charts.PLOT_WIDTH,
+        plot_height=charts.PLOT_HEIGHT,
+        charts=[
+            (chart_title, charts.build_chart(series, duration_seconds, includes_zero))
+            for chart_title, series, includes_zero in chart_series
+        ],
+        part_titles=PART_TITLES.values(),
+        hosts=hosts[:MAX_HOST_ROW_COUNT],
+        host_count=len(hosts),
+        max_host_milliseconds=max((sum(parts) for _, parts in hosts), default=0),
+        commits=commits[-MAX_COMMIT_ROW_COUNT:],
+        commit_count=len(commits),
+        interruptions=interruptions,
+    )

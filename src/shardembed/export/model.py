@@ -1,0 +1,238 @@
+"""A trained model, loaded from an export for lookups and predictions."""
+
+import contextlib
+import os
+import tempfile
+import threading
+from collections.abc import Iterator
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.fs
+from numpy.typing import NDArray
+
+from shardembed.config.job import DataConfig, Job, TableConfig
+from shardembed.config.suggestions import suggest_name
+from shardembed.data.batch import SampleBatch, slice_batch
+from shardembed.data.decode import decode_table
+from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.index import ExportIndex, InvalidExportError
+from shardembed.export.inspection import verify_weights
+from shardembed.export.mapped_tables import MappedTables
+from shardembed.export.reader import create_table_readers
+from shardembed.export.threads import map_in_threads
+from shardembed.kernels.gradients import FeatureArrays, build_feature_arrays
+from shardembed.models.layout import DenseLayout
+from shardembed.models.vectors import index_engine_vectors
+
+if TYPE_CHECKING:
+    import torch
+
+    from shardembed.models.runner import DenseRunner
+
+# The rows that are decoded or copied at once, which bounds the memory used besides the result.
+CHUNK_ROW_COUNT = 8192
+
+
+class ExportedModel:
+    """Embedding tables are memory-mapped. Methods are thread-safe, and run one call at a time.
+
+    PyTorch and the code of `model.factory` are imported when the dense model is first used.
+    """
+
+    def __init__(self, directory: ExportDirectory, index: ExportIndex) -> None:
+        """`directory` is local. It is not accessed after this call."""
+        self.job = index.job
+        self.summary = index.summary
+        self.label_names = index.job.data.label_names
+        *table_readers, dense_reader = create_table_readers(directory, index.tables, index.parts)
+        self._tables = MappedTables(directory, table_readers)
+        self._table_indices = {table.name: number for number, table in enumerate(self.job.tables)}
+        self._features = build_feature_arrays(self.job)
+        self._dense_layout = index.dense_layout
+        self._dense_values = dense_reader.read_table()
+        self._lock = threading.Lock()
+
+    @property
+    def dense_module(self) -> "torch.nn.Module":
+        """The dense model with its trained tensors, in evaluation mode."""
+        with self._lock:
+            return self._runner.module
+
+    def read_rows(self, table_name: str, ids: Any, *, hash_ids: bool = True) -> NDArray[np.float32]:
+        """Return the vectors of a sequence of IDs, with the shape [len(ids), embedding_dim].
+
+        A table with `hash = true` hashes `ids` as in training. With `hash_ids=False` they are row
+        indices instead.
+        """
+        if (table_index := self._table_indices.get(table_name)) is None:
+            hint = suggest_name(table_name, self._table_indices)
+            raise InvalidInputError(f"The export has no table {table_name!r}. {hint}")
+        table = self.job.tables[table_index]
+        row_ids = convert_to_row_ids(table, ids, table.hash and hash_ids)
+        width = table.embedding_dim
+        features = FeatureArrays(np.array([table_index]), np.array([width]), np.array([True]))
+        output = np.empty((len(row_ids), width), np.float32)
+        with self._lock:
+            for start in range(0, len(row_ids), CHUNK_ROW_COUNT):
+                chunk = row_ids[start : start + CHUNK_ROW_COUNT]
+                values = self._tables.pool_bags(
+                    features, np.array([0, len(chunk)], np.int32), chunk
+                )
+                output[start : start + len(chunk)] = values[: len(chunk) * width].reshape(-1, width)
+        return output
+
+    def predict(self, table: Any) -> NDArray[np.float32]:
+        """Return probabilities, with the shape [rows] for one label or [rows, labels] for several.
+
+        `table` is an Arrow table, or a value that `pyarrow.table` accepts, with the job's feature
+        columns. Hashing, truncation and transforms are applied as in training.
+        """
+        table = pa.table(table)
+        logits = np.empty((table.num_rows, len(self.label_names)), np.float32)
+        for start in range(0, table.num_rows, CHUNK_ROW_COUNT):
+            rows = table.slice(start, CHUNK_ROW_COUNT)
+            batch = decode_table(self.job, rows, first_row=start, has_labels=False)
+            logits[start : start + rows.num_rows] = self.predict_logits(batch)
+        return compute_probabilities(logits[:, 0] if len(self.label_names) == 1 else logits)
+
+    def predict_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
+        """Return [sample_count, label_count], in micro-batches of the size used in training."""
+        logits = np.empty((batch.sample_count, len(self.label_names)), np.float32)
+        size = self.job.training.micro_batch_size
+        with self._lock, isolate_torch_state():
+            runner = self._runner
+            for start in range(0, batch.sample_count, size):
+                part = slice_batch(batch, start, start + size)
+                vectors = self._tables.pool_bags(self._features, part.offsets, part.ids)
+                value_count = index_engine_vectors(runner.spec, part).value_starts[-1]
+                logits[start : start + size] = runner.predict_logits(part, vectors[:value_count])
+        return logits
+
+    @cached_property
+    def _runner(self) -> "DenseRunner":
+        from shardembed.models.module_state import allocate_dense_values
+        from shardembed.models.runner import DenseRunner
+
+        with isolate_torch_state():
+            runner = DenseRunner(self.job)
+        values = allocate_dense_values(runner.layout.row_count)
+        check_same_tensors(self._dense_layout, runner.layout)
+        stored_tensors = {tensor.name: tensor for tensor in self._dense_layout.tensors}
+        for tensor in runner.layout.tensors:
+            tensor.write(values, stored_tensors[tensor.name].read(self._dense_values))
+        runner.bind_values(values)
+        runner.module.eval()
+        return runner
+
+
+@contextlib.contextmanager
+def isolate_torch_state() -> Iterator[None]:
+    """Use one thread as in training, then restore the caller's thread count and random state."""
+    import torch
+
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(1)
+    try:
+        with torch.random.fork_rng(devices=[]):
+            yield
+    finally:
+        torch.set_num_threads(thread_count)
+
+
+def check_same_tensors(stored: DenseLayout, current: DenseLayout) -> None:
+    stored_types, current_types = (
+        {tensor.name: f"{tensor.dtype}{list(tensor.shape)}" for tensor in layout.tensors}
+        for layout in (stored, current)
+    )
+    for name in stored_types | current_types:
+        if stored_types.get(name) != current_types.get(name):
+            raise InvalidJobError(
+                f"the model code has changed since the export: tensor {name!r} is "
+                f"{current_types.get(name, 'missing')} in the code, but "
+                f"{stored_types.get(name, 'missing')} in the export"
+            )
+
+
+def convert_to_row_ids(table: TableConfig, ids: Any, is_hashed: bool) -> NDArray[np.int64]:
+    """Validate or hash `ids` with the decoder that training uses."""
+    if not isinstance(ids, pa.Array | pa.ChunkedArray):
+        try:
+            ids = pa.array(np.asarray(ids) if hasattr(ids, "__array__") else ids)
+        except (pa.ArrowException, OverflowError, TypeError) as error:
+            raise InvalidInputError(f"ids must be a sequence of IDs: {error}") from None
+    if ids.null_count or pa.types.is_nested(ids.type):
+        raise InvalidInputError(
+            f"ids must be a flat sequence without nulls, but has the type {ids.type} and "
+            f"{ids.null_count} nulls"
+        )
+    if len(ids) == 0:
+        return np.empty(0, np.int64)
+    table = msgspec.structs.replace(
+        table, hash=is_hashed, feature_names=("ids",), features={}, pooling="sum"
+    )
+    job = Job(data=DataConfig(train=()), tables=(table,))
+    row_ids = decode_table(job, pa.table({"ids": ids}), "read_rows", has_labels=False).ids
+    if len(row_ids) != len(ids):
+        raise InvalidInputError(f"{len(ids) - len(row_ids)} of the ids are missing values")
+    return row_ids
+
+
+def compute_probabilities(logits: NDArray[np.float32]) -> NDArray[np.float32]:
+    return np.exp(-np.logaddexp(0, -logits.astype(np.float64))).astype(np.float32)
+
+
+def download_weights(source: ExportDirectory, index: ExportIndex, path: str) -> None:
+    def download_file(name: str) -> None:
+        with (
+            source.filesystem.open_input_stream(source.get_path(name)) as stream,
+            pyarrow.fs.LocalFileSystem().open_output_stream(f"{path}/{name}") as output,
+        ):
+            output.upload(stream, buffer_size=2**24)
+
+    list(map_in_threads(download_file, [part.weight_file.name for part in index.parts]))
+
+
+@contextlib.contextmanager
+def open_export(
+    url: str | os.PathLike[str],
+    code_directory: str | os.PathLike[str] | None = None,
+    verify_checksums: bool = True,
+) -> Iterator[tuple[ExportDirectory, ExportIndex]]:
+    """Yield a local directory with the weight files, which for a URL is a temporary copy."""
+    directory = ExportDirectory(url)
+    index = directory.read_index()
+    if code_directory is not None:
+        job = msgspec.structs.replace(index.job, base_directory=os.path.abspath(code_directory))
+        index = msgspec.structs.replace(index, job=job)
+    with contextlib.ExitStack() as stack:
+        try:
+            directory.check_file_sizes([part.weight_file for part in index.parts])
+            if not directory.is_local:
+                path = stack.enter_context(tempfile.TemporaryDirectory(prefix="shardembed-"))
+                download_weights(directory, index, path)
+                directory = ExportDirectory(path)
+        except OSError as error:
+            raise InvalidExportError(f"cannot load {os.fspath(url)}: {error}") from error
+        if verify_checksums:
+            verify_weights(directory, index)
+        yield directory, index
+
+
+def load_model(
+    url: str | os.PathLike[str],
+    *,
+    code_directory: str | os.PathLike[str] | None = None,
+    verify_checksums: bool = True,
+) -> ExportedModel:
+    """Load the export in a directory or at a URL. Files of optimizer state are not needed.
+
+    `code_directory` replaces the directory of the job file in the search for `model.factory`.
+    `verify_checksums=False` skips one sequential read of all weights.
+    """
+    with open_export(url, code_directory, verify_checksums) as (directory, index):
+        return ExportedModel(directory, index)

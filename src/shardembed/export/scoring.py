@@ -1,0 +1,197 @@
+"""Predictions for files, streamed through worker processes that share one mapped export."""
+
+import contextlib
+import functools
+import itertools
+import multiprocessing
+import multiprocessing.forkserver
+import os
+import signal
+import threading
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.config.loader import apply_override, expand_column_names, resolve_path
+from shardembed.config.validation import validate_job
+from shardembed.data.decode import check_columns
+from shardembed.data.files import InputFile
+from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files
+from shardembed.data.segments import FileReader, build_segments
+from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.index import ExportIndex
+from shardembed.export.model import ExportedModel, open_export
+from shardembed.export.threads import get_core_count, map_bounded
+from shardembed.models.environment import get_worker_environment
+from shardembed.models.metrics import EvaluationResult, MetricAccumulator
+
+# The keys of [data] that describe files. The others are part of the model.
+FORMAT_KEYS = ("format", "delimiter", "header", "quoting", "column_names", "list_separator")
+# Fewer rows do not repay the start of a process, or decoding the beginning of a segment again.
+MIN_TASK_ROW_COUNT = 4096
+
+
+class ScoringRequest(NamedTuple):
+    export_url: str
+    # Files, directories, globs or URLs. If empty, the evaluation data of the export's job.
+    paths: Sequence[str]
+    has_labels: bool
+    kept_columns: Sequence[str] = ()
+    overrides: Sequence[str] = ()
+    code_directory: str | None = None
+    worker_count: int | None = None
+
+
+class ScoredRows(NamedTuple):
+    label_names: tuple[str, ...]
+    logits: NDArray[np.float32]
+    labels: NDArray[np.float32]
+    sample_weights: NDArray[np.float32]
+    kept_columns: pa.Table
+
+
+class Task(NamedTuple):
+    file: InputFile
+    start: int
+    stop: int
+
+
+class Scorer:
+    """The state of one worker process."""
+
+    def __init__(
+        self, path: str, index: ExportIndex, patterns: Sequence[str], request: ScoringRequest
+    ) -> None:
+        self._path, self._index = path, index
+        self._kept_names = list(request.kept_columns)
+        self._reader = FileReader(index.job, patterns, request.has_labels)
+        names = dict.fromkeys([*self._reader.column_names, *self._kept_names])
+        self._reader.column_names = list(names)
+
+    @functools.cached_property
+    def model(self) -> ExportedModel:
+        """Loaded by the first task, because a pool does not report errors of its initializer."""
+        return ExportedModel(ExportDirectory(self._path), self._index)
+
+    def score_rows(self, task: Task) -> list[ScoredRows]:
+        results = []
+        for rows in self._reader.read_raw_rows(*task):
+            check_columns(self._kept_names, rows.batch.schema.names, rows.source)
+            batch = self._reader.decoder.decode(rows)
+            kept_columns = pa.table({name: rows.batch[name] for name in self._kept_names})
+            logits = self.model.predict_logits(batch)
+            results.append(
+                ScoredRows(
+                    self.model.label_names, logits, batch.labels, batch.sample_weights, kept_columns
+                )
+            )
+        return results
+
+
+worker_scorer: Scorer
+
+
+def initialize_worker(
+    path: str, index: ExportIndex, patterns: Sequence[str], request: ScoringRequest
+) -> None:
+    global worker_scorer
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+    worker_scorer = Scorer(path, index, patterns, request)
+
+
+def exit_with_parent() -> None:
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(1)
+
+
+def run_task(task: Task) -> list[ScoredRows]:
+    return worker_scorer.score_rows(task)
+
+
+def override_format(job: Job, overrides: Sequence[str]) -> Job:
+    document = msgspec.json.decode(msgspec.json.encode(job))
+    for override in overrides:
+        if override.partition("=")[0].strip() not in [f"data.{key}" for key in FORMAT_KEYS]:
+            raise InvalidJobError(
+                f"--set {override!r}: only these keys of [data] can differ from training: "
+                + ", ".join(FORMAT_KEYS)
+            )
+        apply_override(document, override)
+    expand_column_names(document)
+    try:
+        job = msgspec.convert(document, Job)
+    except msgspec.ValidationError as error:
+        raise InvalidJobError(f"--set: {error}") from None
+    validate_job(job)
+    return job
+
+
+def list_input(job: Job, request: ScoringRequest) -> tuple[Sequence[str], Listing]:
+    """Return the patterns and the files that match them."""
+    if not request.paths:
+        listing = list_dataset(job, "eval")
+        if not listing.files:
+            raise InvalidInputError(
+                "The export's job has no evaluation data: name the input files."
+            )
+        return get_patterns(job, listing.source_key), listing
+    patterns = [resolve_path(path, os.getcwd()) for path in request.paths]
+    files = list_files(job, patterns, request.has_labels)
+    if not (row_count := sum(file.row_count for file in files)):
+        raise InvalidInputError(f"{', '.join(patterns)} has no rows.")
+    return patterns, Listing("eval", files, 0, row_count, fingerprint="")
+
+
+def create_tasks(listing: Listing, worker_count: int) -> Iterator[Task]:
+    """Yield one task per segment, or several if a segment exceeds half of a worker's share."""
+    max_row_count = max(MIN_TASK_ROW_COUNT, listing.sample_count // (2 * worker_count))
+    columns = (column.tolist() for column in build_segments(listing))
+    for file_index, start, row_count in zip(*columns, strict=True):
+        task_count = min(worker_count, -(-row_count // max_row_count))
+        bounds = [start + row_count * index // task_count for index in range(task_count + 1)]
+        for task_start, task_stop in itertools.pairwise(bounds):
+            yield Task(listing.files[file_index], task_start, task_stop)
+
+
+def score_files(request: ScoringRequest) -> Iterator[ScoredRows]:
+    """Yield the results for all input rows in order. This sets the environment of the workers."""
+    job = override_format(ExportDirectory(request.export_url).read_index().job, request.overrides)
+    os.environ.update(get_worker_environment(job))
+    # The server imports PyTorch once for all workers, while this process verifies the export.
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([__name__, "shardembed.models.runner"])
+    multiprocessing.forkserver.ensure_running()
+    patterns, listing = list_input(job, request)
+    worker_count = min(
+        request.worker_count or get_core_count(), -(-listing.sample_count // MIN_TASK_ROW_COUNT)
+    )
+    with open_export(request.export_url, request.code_directory) as (directory, index):
+        index = msgspec.structs.replace(index, job=override_format(index.job, request.overrides))
+        arguments = (directory.path, index, patterns, request)
+        with ProcessPoolExecutor(worker_count, context, initialize_worker, arguments) as executor:
+            tasks = create_tasks(listing, worker_count)
+            results = map_bounded(executor, run_task, tasks, max_pending=3 * worker_count)
+            try:
+                with contextlib.closing(results):
+                    yield from itertools.chain.from_iterable(results)
+            except BrokenProcessPool as error:
+                raise ShardembedError(f"a worker process exited: {error}") from error
+
+
+def evaluate_files(request: ScoringRequest) -> EvaluationResult:
+    results = score_files(request)
+    first = next(results)
+    metrics = MetricAccumulator(first.label_names)
+    for rows in itertools.chain([first], results):
+        metrics.add(rows.logits, rows.labels, rows.sample_weights)
+    return metrics.get_result()
