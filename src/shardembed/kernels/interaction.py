@@ -1,4 +1,4 @@
-"""Kernels over the flat vectors of a micro-batch: indexing, pooling and the DeepFM term."""
+"""Kernels over the flat vectors of a micro-batch: indexing, copying and weighting."""
 
 from typing import NamedTuple
 
@@ -110,56 +110,3 @@ def apply_pooling_weights(
                         output[column] /= np.float32(length)
                 vector_start += width
                 pooled_start += width * is_last
-
-
-@kernel
-def sum_feature_groups(
-    values: NDArray[np.float32],
-    vector_starts: NDArray[np.int64],
-    sample_indices: NDArray[np.int32],
-    group_count: int,
-    group_sums: NDArray[np.float32],
-    totals: NDArray[np.float32],
-    interactions: NDArray[np.float32],
-) -> None:
-    sample_count, width = totals.shape
-    squares = np.zeros((sample_count, width), np.float32)
-    totals[:] = 0
-    for group in range(group_count):
-        group_sums[:, group * width : (group + 1) * width] = 0
-        for feature in range(group, len(vector_starts) - 1, group_count):
-            for index in range(vector_starts[feature], vector_starts[feature + 1]):
-                vector = values[index * width :]
-                sums = group_sums[sample_indices[index]][group * width :]
-                square = squares[sample_indices[index]]
-                for column in range(width):
-                    sums[column] += vector[column]
-                    square[column] += vector[column] * vector[column]
-        totals += group_sums[:, group * width : (group + 1) * width]
-    for sample in range(sample_count):
-        total = 0.0
-        for column in range(width):
-            total += np.float64(totals[sample, column]) ** 2 - squares[sample, column]
-        interactions[sample] = 0.5 * total
-
-
-@kernel
-def compute_group_gradients(
-    values: NDArray[np.float32],
-    vector_starts: NDArray[np.int64],
-    sample_indices: NDArray[np.int32],
-    group_count: int,
-    group_gradients: NDArray[np.float32],
-    totals: NDArray[np.float32],
-    interaction_gradients: NDArray[np.float32],
-    gradients: NDArray[np.float32],
-) -> None:
-    width = totals.shape[1]
-    for feature in range(len(vector_starts) - 1):
-        for index in range(vector_starts[feature], vector_starts[feature + 1]):
-            sample = sample_indices[index]
-            vector, output = values[index * width :], gradients[index * width :]
-            shared, total = group_gradients[sample][feature % group_count * width :], totals[sample]
-            factor = interaction_gradients[sample]
-            for column in range(width):
-                output[column] = shared[column] + factor * (total[column] - vector[column])

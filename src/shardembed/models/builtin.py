@@ -1,12 +1,14 @@
 """The built-in dense models. Each returns logits of shape [sample_count, label_count]."""
 
+from collections.abc import Sequence
+from itertools import pairwise
+
 import torch
 from torch import Tensor, nn
 
 from shardembed.config.job import ModelConfig
 from shardembed.errors import InvalidJobError
-from shardembed.models.embedding_batch import GRADIENT_TRIGGER, EmbeddingBatch
-from shardembed.models.layers import FactorizationMachine, Perceptron
+from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.specification import ModelSpec
 
 
@@ -29,6 +31,14 @@ def get_common_width(spec: ModelSpec, model_name: str) -> int:
                 f'{feature.embedding_dim}; "mlp" and "dcn_v2" accept mixed dimensions'
             )
     return first.embedding_dim
+
+
+class Perceptron(nn.Sequential):
+    """Linear and ReLU for each hidden size, then Linear."""
+
+    def __init__(self, sizes: Sequence[int]) -> None:
+        layers = [layer for pair in pairwise(sizes) for layer in (nn.Linear(*pair), nn.ReLU())]
+        super().__init__(*layers[:-1])
 
 
 class MultilayerPerceptron(nn.Module):
@@ -55,10 +65,13 @@ class DeepFM(nn.Module):
         self.mlp = Perceptron([input_width, *config.hidden_sizes, spec.label_count])
 
     def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
-        inputs, interactions = FactorizationMachine.apply(
-            GRADIENT_TRIGGER, dense, embeddings.flat_vectors, self.group_count
-        )
-        return self.mlp(inputs) + interactions[:, None]
+        vectors, samples, features = embeddings.get_bags()
+        groups = samples * self.group_count + features % self.group_count
+        sums = torch.zeros(len(dense) * self.group_count, vectors.shape[1])
+        sums = sums.index_add(0, groups, vectors).unflatten(0, (len(dense), -1))
+        squares = torch.zeros(len(dense)).index_add(0, samples, vectors.square().sum(1))
+        interactions = 0.5 * (sums.sum(1).square().sum(1) - squares)
+        return self.mlp(torch.cat([sums.flatten(1), dense], dim=1)) + interactions[:, None]
 
 
 class DLRM(nn.Module):

@@ -1,6 +1,10 @@
 """Environment variables of a process that runs the dense model. Does not import torch."""
 
+import os
+import sys
+
 from shardembed.config.job import Job
+from shardembed.errors import InvalidJobError
 
 SINGLE_THREAD_VARIABLES = {
     "OMP_NUM_THREADS": "1",
@@ -27,3 +31,15 @@ def get_arithmetic_environment(job: Job) -> dict[str, str]:
 def get_worker_environment(job: Job) -> dict[str, str]:
     """Return the variables to add to the environment of a worker process before it starts."""
     return SINGLE_THREAD_VARIABLES | ALLOCATOR_VARIABLES | get_arithmetic_environment(job)
+
+
+def apply_arithmetic_environment(job: Job) -> None:
+    """Make this process compute the same bits as a worker, before it imports torch."""
+    variables = get_arithmetic_environment(job)
+    if "torch" in sys.modules and not variables.items() <= os.environ.items():
+        assignments = " ".join(f"{name}={value}" for name, value in variables.items())
+        raise InvalidJobError(
+            "training.portable_arithmetic cannot take effect, because this process has already "
+            f"imported torch; start it with {assignments}"
+        )
+    os.environ.update(variables)

@@ -2,12 +2,14 @@
 
 from collections.abc import Callable, Mapping
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
-from torch.nn.functional import binary_cross_entropy_with_logits
 
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
+from shardembed.kernels.dense_gradients import compute_cross_entropy
 
 # (outputs by name, labels by name) -> the loss of each sample.
 LossFunction = Callable[[dict[str, Tensor], dict[str, Tensor]], Tensor]
@@ -43,19 +45,43 @@ def extract_logits(outputs: object, label_names: tuple[str, ...], sample_count: 
     return torch.cat(columns, dim=1)
 
 
-def compute_loss_sum(
+def compute_custom_loss(
+    outputs: object, batch: SampleBatch, label_names: tuple[str, ...], loss_function: LossFunction
+) -> Tensor:
+    """Return the sum of each sample's loss times its weight."""
+    logits = extract_logits(outputs, label_names, batch.sample_count)
+    named_outputs = dict(outputs) if isinstance(outputs, Mapping) else {}
+    named_outputs.update(zip(label_names, logits.unbind(1), strict=True))
+    labels = dict(zip(label_names, map(torch.tensor, batch.labels.T), strict=True))
+    subject = 'the result of model.loss, which must use reduction="none",'
+    losses = check_shape(loss_function(named_outputs, labels), (batch.sample_count, 1), subject)
+    return (losses * torch.tensor(batch.sample_weights[:, None])).sum()
+
+
+def compute_default_loss(
+    logits: NDArray[np.float32], batch: SampleBatch
+) -> tuple[float, NDArray[np.float32]]:
+    """Return the summed binary cross-entropy of all labels, and its gradient for `logits`."""
+    gradients = np.empty(logits.shape, np.float32)
+    logits = np.ascontiguousarray(logits)
+    return compute_cross_entropy(logits, batch.labels, batch.sample_weights, gradients), gradients
+
+
+def backpropagate_loss(
     outputs: object,
     batch: SampleBatch,
     label_names: tuple[str, ...],
     loss_function: LossFunction | None,
-) -> Tensor:
-    """Return the sum of each sample's loss times its weight."""
-    logits = extract_logits(outputs, label_names, batch.sample_count)
-    labels, weights = torch.tensor(batch.labels), torch.tensor(batch.sample_weights[:, None])
+) -> float:
+    """Run autograd from the loss of `outputs`, and return the loss."""
     if loss_function is None:
-        return binary_cross_entropy_with_logits(logits, labels, weights, reduction="sum")
-    named_outputs = dict(outputs) if isinstance(outputs, Mapping) else {}
-    named_outputs.update(zip(label_names, logits.unbind(1), strict=True))
-    losses = loss_function(named_outputs, dict(zip(label_names, labels.unbind(1), strict=True)))
-    subject = 'the result of model.loss, which must use reduction="none",'
-    return (check_shape(losses, (batch.sample_count, 1), subject) * weights).sum()
+        root = extract_logits(outputs, label_names, batch.sample_count)
+        loss_sum, gradients = compute_default_loss(root.detach().numpy(), batch)
+        # A scalar root avoids torch's shape check of `gradient`, which imports SymPy (0.4 s).
+        root = (root * torch.tensor(gradients)).sum()
+    else:
+        root = compute_custom_loss(outputs, batch, label_names, loss_function)
+        loss_sum = root.item()
+    if root.requires_grad:
+        root.backward()
+    return loss_sum

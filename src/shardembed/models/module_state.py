@@ -22,6 +22,12 @@ class NamedTensor(NamedTuple):
     kind: int
     is_stored_as_words: bool
 
+    @property
+    def is_view(self) -> bool:
+        """Whether the module can read this tensor directly from the dense table."""
+        is_float32 = self.tensor.dtype == torch.float32 and not self.is_stored_as_words
+        return is_float32 and isinstance(self.tensor, nn.Parameter)
+
 
 def allocate_dense_values(row_count: int) -> NDArray[np.float32]:
     return allocate_aligned(row_count * DENSE_ROW_WIDTH).reshape(row_count, DENSE_ROW_WIDTH)
@@ -63,7 +69,24 @@ def collect_tensors(module: nn.Module) -> list[NamedTensor]:
             tensors[id(tensor)].names.append(name)
         else:
             tensors[id(tensor)] = classify_tensor(name, tensor)
+    check_separate_memory(list(tensors.values()))
     return sorted(tensors.values(), key=lambda named: named.kind)
+
+
+def check_separate_memory(tensors: list[NamedTensor]) -> None:
+    """Refuse tensors that are tied through their storage, which the dense table would untie."""
+    storages: dict[int, list[NamedTensor]] = {}
+    for named in tensors:
+        others = storages.setdefault(named.tensor.untyped_storage().data_ptr(), [])
+        for other in others:
+            is_trained = TRAINED in (named.kind, other.kind)
+            arrays = named.tensor.detach().numpy(), other.tensor.detach().numpy()
+            if is_trained and np.shares_memory(*arrays):
+                raise InvalidJobError(
+                    f"model: {named.names[0]!r} and {other.names[0]!r} are different tensors that "
+                    "share memory; to tie them, assign one nn.Parameter to both attributes"
+                )
+        others.append(named)
 
 
 def build_layout(tensors: list[NamedTensor]) -> DenseLayout:
@@ -98,9 +121,7 @@ class ModuleState:
         self._copied = [
             (entry, named.tensor)
             for entry, named in zip(self.layout.tensors, self._tensors, strict=True)
-            if named.is_stored_as_words
-            or named.tensor.dtype != torch.float32
-            or not isinstance(named.tensor, nn.Parameter)
+            if not named.is_view
         ]
         self.values = allocate_dense_values(self.layout.row_count)
         for entry, named in zip(self.layout.tensors, self._tensors, strict=True):
@@ -117,11 +138,12 @@ class ModuleState:
         is_aligned = values.ctypes.data % ALIGNMENT_BYTES == 0
         if not (is_aligned and values.flags.c_contiguous and values.flags.writeable):
             self._aligned_values = allocate_dense_values(self.layout.row_count)
+        self.parameter_arrays = []
         for entry, named in zip(self.layout.tensors, self._tensors, strict=True):
-            if isinstance(named.tensor, nn.Parameter) and entry.dtype == "float32":
-                stored = entry.get_stored_values(self._aligned_values)
-                if not entry.is_stored_as_words:
-                    named.tensor.data = torch.from_numpy(stored).view(entry.shape)
+            if named.is_view:
+                array = entry.get_stored_values(self._aligned_values).reshape(entry.shape)
+                named.tensor.data = torch.from_numpy(array)
+                self.parameter_arrays.append(array)
         self.load_copies()
 
     def load_copies(self) -> None:

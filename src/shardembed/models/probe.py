@@ -17,6 +17,7 @@ from torch import Tensor, nn
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
 from shardembed.kernels.rows import write_initial_rows
+from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, read_normalized_sources
 from shardembed.models.vectors import index_engine_vectors
@@ -77,7 +78,7 @@ def hash_training_result(runner: "DenseRunner", probe: ProbeInput) -> dict[str, 
         "the gradient of the embeddings": hash_array(result.vector_gradients),
     }
     for tensor, gradient in zip(runner.layout.tensors, result.dense_gradients, strict=False):
-        hashes[f"the update of {tensor.name!r}"] = hash_array(gradient)
+        hashes[f"the update of {tensor.name!r}"] = hash_array(compute_gradient_values(gradient))
     return hashes
 
 
@@ -136,6 +137,13 @@ def check_repeatability(
             )
 
 
+def build_parameter_write_error(name: str) -> InvalidJobError:
+    return InvalidJobError(
+        f"the model writes to parameter {name!r} in its forward pass; only the optimizer may "
+        "change a parameter"
+    )
+
+
 def check_initialization(runner: "DenseRunner") -> None:
     repeated = type(runner)(runner.job)
     if repeated.layout != runner.layout or not np.array_equal(
@@ -171,10 +179,7 @@ def probe_model(runner: "DenseRunner", values: NDArray[np.float32]) -> str:
     if functions:  # The test suite covers the repeatability of the built-in models.
         for tensor in runner.layout.tensors:
             if hash_array(tensor.get_stored_values(values)) != initial_hashes[tensor.name]:
-                raise InvalidJobError(
-                    f"the model writes to parameter {tensor.name!r} in its forward pass; only the "
-                    "optimizer may change a parameter"
-                )
+                raise build_parameter_write_error(tensor.name)
         check_repeatability(runner, probe, result_hashes, logits)
         check_initialization(runner)
         functions += [type(layer) for layer in runner.module.modules()]

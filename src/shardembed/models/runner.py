@@ -12,14 +12,19 @@ from torch import Tensor
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
-from shardembed.errors import InvalidJobError
 from shardembed.kernels.dense_gradients import add_rounded_values, sum_squares
+from shardembed.models.compiled import (
+    CompiledPerceptron,
+    DenseGradient,
+    WeightGradient,
+    compute_gradient_values,
+)
 from shardembed.models.embedding_batch import EmbeddingBatch
-from shardembed.models.factory import build_module
+from shardembed.models.factory import build_compiled_model, build_module
 from shardembed.models.layout import ModelDescription
-from shardembed.models.loss import compute_loss_sum, extract_logits
+from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
 from shardembed.models.module_state import ModuleState, allocate_dense_values
-from shardembed.models.probe import probe_model
+from shardembed.models.probe import build_parameter_write_error, probe_model
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, report_model_errors
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
@@ -35,7 +40,7 @@ class MicroBatchResult(NamedTuple):
     loss_sum: float
     vector_gradients: NDArray[np.float32]
     # Flat, for each trained parameter and then each buffer. Empty for an unused parameter.
-    dense_gradients: list[NDArray[np.float32]]
+    dense_gradients: list[DenseGradient]
 
 
 class DenseRunner:
@@ -46,6 +51,7 @@ class DenseRunner:
         self.job = job
         self.spec = ModelSpec(job)
         self.module = build_module(job, self.spec)
+        self._compiled = build_compiled_model(job, self.module)
         self.loss_function = None
         if job.model.loss is not None:
             self.loss_function = import_function("model.loss", job.model.loss, job.base_directory)
@@ -99,30 +105,24 @@ class DenseRunner:
             raise ValueError(
                 f"gradient_output has shape {gradient_output.shape}, expected {vectors.shape}"
             )
-        elif self.job.model.factory and np.may_share_memory(vectors, gradient_output):
-            # Only the built-in models are known to read each vector before writing its gradient.
+        elif (self._compiled is None or self._compiled.retains_vectors) and np.may_share_memory(
+            vectors, gradient_output
+        ):
             vectors = self._input_buffer.get_array(len(vectors))
             vectors[:] = gradient_output
         pooled = PooledVectors(self.spec, batch, vectors, gradient_output, self._pooling_buffer)
         self._prepare_module(True, f"{step}/{micro_batch_index}")
-        parameters = self._state.parameters
-        versions = [parameter._version for parameter in parameters]
-        with report_model_errors(f"step {step}: the model"), torch.enable_grad():
-            outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
-            loss = compute_loss_sum(outputs, batch, self.spec.label_names, self.loss_function)
-            if loss.requires_grad:
-                loss.backward()
+        with report_model_errors(f"step {step}: the model"):
+            if self._compiled is None:
+                loss_sum, gradients = self._train_module(pooled)
+            else:
+                loss_sum, gradients = self._train_compiled_model(self._compiled, pooled)
         pooled.finish_gradients()
-        gradients = [take_gradient(parameter) for parameter in parameters]
-        for tensor, parameter, version in zip(
-            self.layout.tensors, parameters, versions, strict=False
-        ):
-            if parameter._version != version:
-                raise InvalidJobError(f"step {step}: the model writes to parameter {tensor.name!r}")
         if (max_norm := self.job.training.max_gradient_norm) is not None:
-            gradients = clip_gradients(gradient_output, gradients, max_norm, batch.sample_count)
+            arrays = list(map(compute_gradient_values, gradients))
+            gradients = [*clip_gradients(gradient_output, arrays, max_norm, batch.sample_count)]
         gradients += self._state.collect_buffer_changes()
-        return MicroBatchResult(loss.item(), gradient_output, gradients)
+        return MicroBatchResult(loss_sum, gradient_output, gradients)
 
     def accumulate_dense_gradients(
         self,
@@ -138,7 +138,10 @@ class DenseRunner:
         for index, gradient in enumerate(result.dense_gradients):
             tensor = self.layout.tensors[index]
             rows = sums[tensor.row_start : tensor.row_stop].reshape(-1)
-            magnitude = add_rounded_values(gradient, int(exponents[index]), rows)
+            if isinstance(gradient, WeightGradient):
+                magnitude = gradient.add_rounded(int(exponents[index]), rows)
+            else:
+                magnitude = add_rounded_values(gradient, int(exponents[index]), rows)
             magnitudes[index] = max(magnitudes[index], magnitude)
 
     def predict_logits(
@@ -149,9 +152,39 @@ class DenseRunner:
             return np.empty((0, self.spec.label_count), np.float32)
         pooled = PooledVectors(self.spec, batch, vectors, NO_VALUES, self._pooling_buffer)
         self._prepare_module(False, "evaluation")
+        if self._compiled is not None:
+            return self._compiled.run_forward(self._state.parameter_arrays, pooled)
         with report_model_errors("the model"), torch.no_grad():
             outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
         return extract_logits(outputs, self.spec.label_names, batch.sample_count).detach().numpy()
+
+    def _train_module(self, pooled: PooledVectors) -> tuple[float, list[DenseGradient]]:
+        parameters, batch = self._state.parameters, pooled.batch
+        versions = [parameter._version for parameter in parameters]
+        with torch.enable_grad():
+            outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
+            loss_sum = backpropagate_loss(outputs, batch, self.spec.label_names, self.loss_function)
+        for index, parameter in enumerate(parameters):
+            if parameter._version != versions[index]:
+                raise build_parameter_write_error(self.layout.tensors[index].name)
+        return loss_sum, [take_gradient(parameter) for parameter in parameters]
+
+    def _train_compiled_model(
+        self, model: CompiledPerceptron, pooled: PooledVectors
+    ) -> tuple[float, list[DenseGradient]]:
+        parameters, batch = self._state.parameter_arrays, pooled.batch
+        with np.errstate(all="ignore"):  # NaN and infinity are reported through the magnitudes.
+            logits = model.run_forward(parameters, pooled)
+            if self.loss_function is None:
+                loss_sum, logit_gradients = compute_default_loss(logits, batch)
+            else:
+                leaf = torch.tensor(logits, requires_grad=True)
+                leaf.grad = torch.zeros_like(leaf)
+                with torch.enable_grad():
+                    names = self.spec.label_names
+                    loss_sum = backpropagate_loss(leaf, batch, names, self.loss_function)
+                logit_gradients = leaf.grad.numpy()
+            return loss_sum, model.run_backward(parameters, pooled, logit_gradients)
 
     def _prepare_module(self, is_training: bool, random_stream: str) -> None:
         if self.module.training != is_training:

@@ -101,14 +101,10 @@ class PooledVectors:
             self._has_gradients = True
         return self._gradients
 
-    def get_writable_gradients(self) -> NDArray[np.float32]:
-        """Return an array that an operation overwrites and passes to `submit_gradients`."""
-        return np.empty_like(self._gradients) if self._has_gradients else self._gradients
-
-    def submit_gradients(self, gradients: NDArray[np.float32]) -> None:
-        if gradients is not self._gradients:
-            self._gradients += gradients
+    def get_unset_gradients(self) -> NDArray[np.float32]:
+        """Return the gradient of `values`, for the only operation that reads them to overwrite."""
         self._has_gradients = True
+        return self._gradients
 
     def finish_gradients(self) -> None:
         """Complete `gradient_output` after the backward pass."""
