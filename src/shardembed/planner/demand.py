@@ -1,0 +1,194 @@
+"""The accesses of one step to each table on a given cluster, before any sharding decision."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job, TableConfig
+from shardembed.config.tables import TableLayout
+from shardembed.planner.cluster import ClusterDescription
+from shardembed.planner.statistics import Statistics
+
+FloatArray = NDArray[np.float64]
+IntArray = NDArray[np.int64]
+BoolArray = NDArray[np.bool_]
+
+# The columns of an array of access counts. Each is per step and additive over disjoint rows.
+LOOKUPS = 0
+REQUESTS = 1  # Distinct pairs of a row and a requester.
+REPEATED_REQUESTS = 2  # Those with more than one lookup, whose gradient is a partial sum.
+UPDATES = 3  # Distinct rows.
+
+# Measured CPU speeds within this factor of the median count as equal to it.
+SPEED_NOISE_FACTOR = 2.0
+
+
+def get_plan_setting(job: Job, table: TableConfig, name: str) -> Any:
+    """Return the table's value of `sharding`, `scheme`, `route` or `hot_rows`, else the job's."""
+    value = getattr(table, name)
+    return getattr(job.plan, name) if value is None else value
+
+
+def pad_rows(rows: list[tuple[float, ...]]) -> FloatArray:
+    width = max(map(len, rows))
+    return np.array([row + (0.0,) * (width - len(row)) for row in rows]).reshape(len(rows), width)
+
+
+@dataclass(frozen=True, eq=False)
+class Demand:
+    """The inputs of the planner as arrays with one entry per embedding table, or per host."""
+
+    job: Job
+    layouts: tuple[TableLayout, ...]  # The last is that of the dense table.
+    statistics: Statistics
+    cluster: ClusterDescription
+
+    @property
+    def host_count(self) -> int:
+        return self.cluster.host_count
+
+    @property
+    def table_count(self) -> int:
+        return len(self.job.tables)
+
+    @property
+    def batch_size(self) -> int:
+        return max(1, min(self.job.training.batch_size, self.statistics.epoch_sample_count))
+
+    @property
+    def micro_batch_count(self) -> int:
+        return -(-self.batch_size // self.job.training.micro_batch_size)
+
+    @cached_property
+    def host_micro_batch_counts(self) -> IntArray:
+        return -np.diff(-np.arange(self.host_count + 1) * self.micro_batch_count // self.host_count)
+
+    @cached_property
+    def sample_shares(self) -> FloatArray:
+        """The fraction of each batch that each host trains on."""
+        stops = self.host_micro_batch_counts.cumsum() * self.job.training.micro_batch_size
+        return np.diff(np.minimum(stops, self.batch_size), prepend=0) / self.batch_size
+
+    @cached_property
+    def worker_counts(self) -> IntArray:
+        return np.array([host.worker_count for host in self.cluster.hosts])
+
+    @cached_property
+    def cpu_speeds(self) -> FloatArray:
+        speeds = np.array([host.cpu_speed for host in self.cluster.hosts])
+        median = np.median(speeds)
+        return np.where(
+            np.abs(np.log(speeds / median)) < np.log(SPEED_NOISE_FACTOR), median, speeds
+        )
+
+    @cached_property
+    def row_counts(self) -> IntArray:
+        return np.array([layout.row_count for layout in self.layouts[:-1]])
+
+    @cached_property
+    def widths(self) -> IntArray:
+        return np.array([layout.width for layout in self.layouts[:-1]])
+
+    @cached_property
+    def is_frozen(self) -> BoolArray:
+        return np.array([layout.is_frozen for layout in self.layouts[:-1]])
+
+    @cached_property
+    def is_direct(self) -> BoolArray:
+        routes = [get_plan_setting(self.job, table, "route") for table in self.job.tables]
+        return np.array(routes) == "direct"
+
+    @cached_property
+    def per_id_fractions(self) -> FloatArray:
+        tables = self.statistics.tables
+        return np.array([table.per_id_lookup_rate / (table.lookup_rate or 1) for table in tables])
+
+    @cached_property
+    def bag_counts(self) -> FloatArray:
+        """[table, length bucket]"""
+        return pad_rows([table.bag_rates for table in self.statistics.tables]) * self.batch_size
+
+    @cached_property
+    def bag_lengths(self) -> FloatArray:
+        return pad_rows([table.bag_lengths for table in self.statistics.tables])
+
+    @cached_property
+    def requester_counts(self) -> IntArray:
+        """The number of hosts, or of workers on the direct route, that deduplicate separately."""
+        worker_count = np.minimum(self.worker_counts, self.host_micro_batch_counts).sum()
+        return np.where(self.is_direct, worker_count, min(self.host_count, self.micro_batch_count))
+
+    @cached_property
+    def access_counts(self) -> FloatArray:
+        """[table, access count column]"""
+        lookups = np.array([table.lookup_rate for table in self.statistics.tables])
+        window_sizes = self.batch_size / self.requester_counts
+        distinct_counts = self.estimate_distinct_rows(window_sizes)
+        distinct_curves, single_curves = self.row_curves
+        single_fractions = self.interpolate_curves(
+            single_curves / np.maximum(distinct_curves, 1e-30), window_sizes
+        )
+        requests = distinct_counts * self.requester_counts
+        updates = self.estimate_distinct_rows(np.full(self.table_count, float(self.batch_size)))
+        columns = [lookups * self.batch_size, requests, requests * (1 - single_fractions), updates]
+        return np.stack(columns, axis=1)
+
+    @cached_property
+    def hot_row_starts(self) -> IntArray:
+        return np.cumsum([0] + [len(table.hot_rows) for table in self.statistics.tables])
+
+    @cached_property
+    def hot_access_counts(self) -> FloatArray:
+        """[hot row, access count column], for the hot rows of all tables in order."""
+        tables = self.statistics.tables
+        rates = np.concatenate([table.hot_lookup_rates for table in tables])
+        presences = np.concatenate([table.hot_presences for table in tables])
+        table_indices = np.repeat(np.arange(self.table_count), np.diff(self.hot_row_starts))
+        requester_counts = self.requester_counts[table_indices]
+        window_sizes = self.batch_size / requester_counts
+        requested = 1 - (1 - presences) ** window_sizes
+        single = window_sizes * presences * (1 - presences) ** np.maximum(window_sizes - 1, 0)
+        columns = [
+            rates * self.batch_size,
+            requested * requester_counts,
+            np.maximum(requested - single, 0) * requester_counts,
+            1 - (1 - presences) ** self.batch_size,
+        ]
+        counts = np.stack(columns, axis=1)
+        # These formulas assume independent samples. Correlated ones have fewer distinct rows.
+        totals = np.zeros_like(self.access_counts)
+        np.add.at(totals, table_indices, counts)
+        scales = np.minimum(self.access_counts / np.maximum(totals, 1e-30), 1)
+        return counts * scales[table_indices]
+
+    @cached_property
+    def row_curves(self) -> tuple[FloatArray, FloatArray]:
+        """The distinct and the single rows, as [table, window size]."""
+        return (
+            np.array([table.distinct_row_counts for table in self.statistics.tables]),
+            np.array([table.single_row_counts for table in self.statistics.tables]),
+        )
+
+    def interpolate_curves(self, curves: FloatArray, sample_counts: FloatArray) -> FloatArray:
+        """Evaluate each table's curve, linearly in the logarithm of its sample count."""
+        level_count = curves.shape[1]
+        log_sizes = np.log(self.statistics.window_sizes)
+        levels = np.interp(np.log(sample_counts), log_sizes, np.arange(level_count))
+        weights = np.maximum(1 - np.abs(levels[:, None] - np.arange(level_count)), 0)
+        return (curves * weights).sum(axis=1)
+
+    def estimate_distinct_rows(self, sample_counts: FloatArray) -> FloatArray:
+        """Return the distinct rows of each table in its count of consecutive samples."""
+        distinct_curves, single_curves = self.row_curves
+        log_curves = np.log(np.maximum(distinct_curves, 1e-30))
+        measured = np.exp(self.interpolate_curves(log_curves, sample_counts))
+        # Beyond the sample, continue as a power law that saturates at the row count. Its exponent
+        # is the fraction of rows that were seen once (the Good-Turing estimate of the slope).
+        exponents = single_curves[:, -1] / np.maximum(distinct_curves[:, -1], 1e-30)
+        ratios = np.maximum(sample_counts / self.statistics.window_sizes[-1], 1)
+        unseen_counts = np.maximum(self.row_counts - measured, 1e-9)
+        growth = measured * (ratios**exponents - 1)
+        return measured - unseen_counts * np.expm1(-growth / unseen_counts)

@@ -1,0 +1,355 @@
+"""The cost model: the predicted traffic, step time, memory and disk use of a plan."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+
+from shardembed.config.job import Route
+from shardembed.planner import memory
+from shardembed.planner.demand import LOOKUPS, Demand, FloatArray, IntArray
+from shardembed.planner.loads import (
+    REFERENCE_WIDTH,
+    VECTOR_HEADER_BYTES,
+    ShardLoads,
+    ShardShapes,
+    get_value_bits,
+)
+from shardembed.storage.plan import Plan
+
+# Interface bytes per payload byte: TCP/IP headers and acknowledgements.
+LINK_OVERHEAD_FACTOR = 1.005
+MESSAGE_HEADER_BYTES = 200
+SAMPLE_ID_BYTES = 4
+COMMIT_INTERVAL_SECONDS = (10, 15, 20, 30, 45, 60, 90, 120, 180, 300, 450, 600)
+MAX_COMMIT_COST_FRACTION = 0.05
+
+
+class HostEstimate(Struct, frozen=True):
+    """Byte counts of traffic, durations and access counts are per step."""
+
+    shard_count: int
+    shard_bytes: float
+    replica_bytes: float
+    buffer_bytes: float
+    snapshot_bytes: float
+    process_bytes: float
+    memory_bytes: float  # The sum of the five sizes above.
+    disk_bytes: float
+    sent_bytes: float  # Without commits.
+    received_bytes: float
+    reply_bytes: float  # Sent as an owner.
+    gradient_bytes: float  # Received as an owner.
+    commit_bytes: float  # Sent.
+    embedding_seconds: float  # Like `dense_seconds`, summed over the workers.
+    dense_seconds: float
+    lookup_count: float
+    request_count: float
+    served_row_count: float
+    updated_row_count: float
+
+
+class Estimate(Struct, frozen=True):
+    batch_size: int
+    step_seconds: float
+    # The link and the workers overlap, so these four add up to more than `step_seconds`.
+    link_seconds: float
+    compute_seconds: float
+    overhead_seconds: float  # Latency, messages and the step driver.
+    commit_seconds: float
+    commit_interval_seconds: float
+    exchange_bytes_per_sample: float
+    phase_bytes_per_sample: dict[str, float]
+    commit_bytes_per_sample: float
+    messages_per_step: int
+    max_host_memory_bytes: int
+    # The maximum over hosts divided by the mean.
+    reply_imbalance: float
+    gradient_imbalance: float
+    work_imbalance: float
+    hosts: tuple[HostEstimate, ...]
+
+
+class Phase(NamedTuple):
+    """The payload that each host exchanges in one kind of all-to-all per step."""
+
+    name: str
+    route: Route
+    sent_bytes: FloatArray
+    received_bytes: FloatArray
+    has_rounds: bool = False
+
+
+class StepTime(NamedTuple):
+    total_seconds: float
+    link_seconds: float
+    compute_seconds: float
+    overhead_seconds: float
+    message_count: int
+
+
+def compute_imbalance(values: FloatArray) -> float:
+    return float(values.max() / values.mean()) if values.any() else 1.0
+
+
+def get_peer_count(demand: Demand, route: Route) -> float:
+    """Return the messages that a host sends in one all-to-all."""
+    if route == "grid":
+        column_count = math.ceil(math.sqrt(demand.host_count))
+        return column_count + math.ceil(demand.host_count / column_count) - 2
+    frame_count = float(demand.worker_counts.mean()) ** 2 if route == "direct" else 1
+    return (demand.host_count - 1) * frame_count
+
+
+def get_hop_count(demand: Demand, route: Route) -> float:
+    """Return the mean number of links that a payload crosses."""
+    if route != "grid" or demand.host_count == 1:
+        return 1.0
+    return 2 - get_peer_count(demand, route) / (demand.host_count - 1)
+
+
+@dataclass(frozen=True, eq=False)
+class CostModel:
+    """The cost of `plan` for any round count. `shapes` and `loads` describe its shards."""
+
+    demand: Demand
+    plan: Plan
+    shard_hosts: IntArray
+    shapes: ShardShapes
+    loads: ShardLoads
+
+    def sum_by_host(self, values: FloatArray) -> FloatArray:
+        return np.bincount(self.shard_hosts, values, self.demand.host_count).astype(np.float64)
+
+    def split_by_direction(self, values: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return each host's remote traffic as an owner and as a requester."""
+        owned, shares = self.sum_by_host(values), self.demand.sample_shares
+        return owned * (1 - shares), (owned.sum() - owned) * shares
+
+    @cached_property
+    def phases(self) -> list[Phase]:
+        loads, phases = self.loads, self.list_control_phases()
+        routes = np.array([table.route for table in self.plan.tables])[self.shapes.table_indices]
+        for route in sorted({table.route for table in self.plan.tables[:-1]}):
+            mask = routes == route
+            owner_ids, requester_ids = self.split_by_direction(loads.id_bytes * mask)
+            owner_replies, requester_replies = self.split_by_direction(loads.reply_bytes * mask)
+            owner_sums, requester_sums = self.split_by_direction(loads.gradient_bytes * mask)
+            phases += [
+                Phase("ids", route, requester_ids, owner_ids),
+                Phase("replies", route, owner_replies, requester_replies, has_rounds=True),
+                Phase("gradients", route, requester_sums, owner_sums, has_rounds=True),
+            ]
+        return phases
+
+    def list_control_phases(self) -> list[Phase]:
+        demand, route = self.demand, self.plan.control_route
+        peer_count = demand.host_count - 1
+        dense_table, bits = self.plan.tables[-1], get_value_bits(self.plan.is_packed)
+        dense_rows = np.bincount(
+            dense_table.hosts, np.diff(dense_table.position_boundaries), demand.host_count
+        )
+        width = dense_table.column_boundaries[-1]
+        gradients = dense_rows * (VECTOR_HEADER_BYTES + bits.dense_gradient * width / 8)
+        parameters = dense_rows * (VECTOR_HEADER_BYTES + bits.dense_parameter * width / 8)
+        parameters = parameters + self.sum_by_host(self.loads.replica_update_bytes)
+        data = demand.job.data
+        sample_bytes = SAMPLE_ID_BYTES * demand.access_counts[:, LOOKUPS].sum() + (
+            demand.batch_size
+            * (len(demand.job.features) + 4 * (len(data.dense_features) + len(data.label_names)))
+        )
+        samples = sample_bytes * demand.sample_shares * peer_count / demand.host_count
+        phases = [
+            Phase("samples", route, np.full_like(samples, samples.mean()), samples),
+            Phase("parameters", route, parameters * peer_count, parameters.sum() - parameters),
+            Phase("dense_gradients", route, gradients.sum() - gradients, gradients * peer_count),
+        ]
+        if peer_count and self.loads.block_sum_bytes.any():
+            block_sums = self.sum_by_host(self.loads.block_sum_bytes)
+            phases.append(Phase("block_sums", route, block_sums, block_sums))
+        return phases
+
+    def count_messages(self, phase: Phase, round_count: int) -> float:
+        """Return the messages that one host sends in `phase`."""
+        if phase.name == "samples" and phase.route != "grid":  # One or two hosts send them.
+            return min(self.demand.host_count - 1, 1)
+        return get_peer_count(self.demand, phase.route) * (round_count if phase.has_rounds else 1)
+
+    def compute_link_bytes(self, phase: Phase, round_count: int) -> tuple[FloatArray, FloatArray]:
+        """Return the bytes that each host's interface sends and receives in `phase`."""
+        extra_bytes = (get_hop_count(self.demand, phase.route) - 1) * phase.sent_bytes.mean()
+        extra_bytes += MESSAGE_HEADER_BYTES * self.count_messages(phase, round_count)
+        return (
+            (phase.sent_bytes + extra_bytes) * LINK_OVERHEAD_FACTOR,
+            (phase.received_bytes + extra_bytes) * LINK_OVERHEAD_FACTOR,
+        )
+
+    @cached_property
+    def embedding_seconds(self) -> FloatArray:
+        requester_seconds = self.loads.requester_seconds.sum() * self.demand.sample_shares
+        owner_seconds = self.sum_by_host(self.loads.owner_seconds)
+        return (owner_seconds + requester_seconds) / self.demand.cpu_speeds
+
+    def compute_step_time(self, round_count: int) -> StepTime:
+        demand, link, kernels = self.demand, self.demand.cluster.link, self.demand.cluster.kernels
+        link_bytes = message_count = 0.0
+        socket_bytes = np.zeros(demand.host_count)
+        overhead_seconds = kernels.step_seconds + kernels.round_seconds * round_count
+        for phase in self.phases:
+            sent_bytes, received_bytes = self.compute_link_bytes(phase, round_count)
+            link_bytes += max(sent_bytes.max(), received_bytes.max())
+            socket_bytes += sent_bytes + received_bytes
+            message_count += self.count_messages(phase, round_count)
+            if demand.host_count > 1 and phase.name not in ("samples", "ids"):
+                overhead_seconds += link.latency_seconds * (2 if phase.route == "grid" else 1)
+        overhead_seconds += message_count * link.message_seconds
+        link_seconds = link_bytes / link.bytes_per_second
+
+        worker_counts, micro_batch_counts = demand.worker_counts, demand.host_micro_batch_counts
+        # A micro-batch runs on one worker, so fewer micro-batches than workers leave some idle.
+        busy_counts = np.clip(micro_batch_counts, 1, worker_counts)
+        other_seconds = (
+            socket_bytes * kernels.socket_byte_seconds
+            + demand.access_counts[:, LOOKUPS].sum() * kernels.input_seconds / demand.host_count
+        ) / demand.cpu_speeds
+        dense_seconds = compute_dense_seconds(demand)
+        compute_seconds = float(
+            (
+                (self.embedding_seconds + other_seconds) / worker_counts
+                + dense_seconds / busy_counts
+            ).max()
+        )
+        # The link idles at the step boundary, and the workers wait for the first round of replies
+        # and the last round of gradients.
+        boundary_seconds = float((self.embedding_seconds / worker_counts).max())
+        micro_batch_seconds = float((dense_seconds / np.maximum(micro_batch_counts, 1)).max())
+        pipeline_seconds = max(
+            link_seconds + boundary_seconds / round_count,
+            compute_seconds + link_seconds / round_count,
+            (link_seconds + boundary_seconds) / round_count + micro_batch_seconds,
+        )
+        return StepTime(
+            pipeline_seconds + overhead_seconds,
+            link_seconds,
+            compute_seconds,
+            overhead_seconds,
+            round(message_count * demand.host_count),
+        )
+
+    def estimate_commits(self, step_seconds: float) -> tuple[float, FloatArray]:
+        """Return the commit interval in steps, and each host's commit bytes per step."""
+        demand, config = self.demand, self.demand.job.commit
+        intervals = [seconds / step_seconds for seconds in COMMIT_INTERVAL_SECONDS]
+        if config.interval_steps is not None:
+            intervals = [config.interval_steps]
+        elif config.interval_seconds != "auto":
+            intervals = [config.interval_seconds / step_seconds]
+        budget = MAX_COMMIT_COST_FRACTION * step_seconds * demand.cluster.link.bytes_per_second
+        for interval in intervals:
+            step_count = max(interval, 1)
+            fractions = memory.compute_changed_fractions(demand, step_count * demand.batch_size)
+            changed = self.sum_by_host(
+                self.loads.value_bytes * fractions[self.shapes.table_indices]
+            )
+            file_bytes = changed * memory.COMMIT_PACKING_FACTOR
+            sent_bytes = file_bytes * memory.get_redundancy_factor(demand) / step_count
+            if sent_bytes.mean() <= budget:
+                break
+        return step_count, sent_bytes
+
+    def estimate_memory(self) -> dict[str, FloatArray]:
+        """Return the sizes that add up to each host's memory, by field of HostEstimate."""
+        demand, loads = self.demand, self.loads
+        shard_bytes = self.sum_by_host(loads.stored_bytes)
+        replica_bytes = memory.compute_replica_bytes(self.plan.tables[:-1])
+        return {
+            "shard_bytes": shard_bytes,
+            "replica_bytes": np.full(demand.host_count, float(replica_bytes)),
+            "buffer_bytes": self.sum_by_host(memory.compute_owner_buffer_bytes(loads))
+            + memory.compute_requester_buffer_bytes(demand, loads),
+            "snapshot_bytes": np.array([memory.get_snapshot_budget(size) for size in shard_bytes]),
+            "process_bytes": memory.compute_process_bytes(demand),
+        }
+
+    def build_estimate(self, round_count: int) -> Estimate:
+        demand, loads = self.demand, self.loads
+        step_time = self.compute_step_time(round_count)
+        interval_steps, commit_bytes = self.estimate_commits(step_time.total_seconds)
+        # Commit traffic has a low priority and first uses the time in which the link is idle.
+        commit_seconds = float(commit_bytes.max()) / demand.cluster.link.bytes_per_second
+        link_utilization = step_time.link_seconds / step_time.total_seconds
+        step_seconds = step_time.total_seconds + commit_seconds * link_utilization
+
+        phase_bytes: defaultdict[str, FloatArray] = defaultdict(
+            lambda: np.zeros((2, demand.host_count))
+        )
+        for phase in self.phases:
+            phase_bytes[phase.name] += self.compute_link_bytes(phase, round_count)
+        sent_bytes, received_bytes = np.sum(list(phase_bytes.values()), axis=0)
+        sizes = self.estimate_memory()
+        fractions = memory.compute_committed_fractions(demand)[self.shapes.table_indices]
+        columns = {
+            **sizes,
+            "memory_bytes": np.sum(list(sizes.values()), axis=0),
+            "shard_count": np.bincount(self.shard_hosts, minlength=demand.host_count),
+            "disk_bytes": memory.compute_disk_bytes(
+                demand, self.sum_by_host(loads.value_bytes * fractions)
+            ),
+            "sent_bytes": sent_bytes,
+            "received_bytes": received_bytes,
+            "reply_bytes": phase_bytes["replies"][0],
+            "gradient_bytes": phase_bytes["gradients"][1],
+            "commit_bytes": commit_bytes,
+            "embedding_seconds": self.embedding_seconds,
+            "dense_seconds": compute_dense_seconds(demand),
+            "lookup_count": demand.access_counts[:, LOOKUPS].sum() * demand.sample_shares,
+            "request_count": loads.request_counts.sum() * demand.sample_shares,
+            "served_row_count": self.sum_by_host(loads.served_row_counts),
+            "updated_row_count": self.sum_by_host(loads.updated_row_counts),
+        }
+        host_values = zip(*(column.tolist() for column in columns.values()), strict=True)
+        return Estimate(
+            batch_size=demand.batch_size,
+            step_seconds=float(step_seconds),
+            link_seconds=float(step_time.link_seconds),
+            compute_seconds=step_time.compute_seconds,
+            overhead_seconds=step_time.overhead_seconds,
+            commit_seconds=commit_seconds,
+            commit_interval_seconds=float(interval_steps * step_seconds),
+            exchange_bytes_per_sample=float(sent_bytes.sum()) / demand.batch_size,
+            phase_bytes_per_sample={
+                name: float(values[0].sum()) / demand.batch_size
+                for name, values in phase_bytes.items()
+            },
+            commit_bytes_per_sample=float(commit_bytes.sum()) / demand.batch_size,
+            messages_per_step=step_time.message_count,
+            max_host_memory_bytes=int(columns["memory_bytes"].max()),
+            reply_imbalance=compute_imbalance(columns["reply_bytes"]),
+            gradient_imbalance=compute_imbalance(columns["gradient_bytes"]),
+            work_imbalance=compute_imbalance(self.embedding_seconds / demand.worker_counts),
+            hosts=tuple(
+                HostEstimate(**dict(zip(columns, values, strict=True))) for values in host_values
+            ),
+        )
+
+
+def compute_dense_seconds(demand: Demand) -> FloatArray:
+    """Return the time of each host in the dense model, summed over its workers."""
+    kernels, layout = demand.cluster.kernels, demand.layouts[-1]
+    parameter_count = layout.row_count * layout.width
+    vector_counts = demand.bag_counts.sum(axis=1)
+    vector_counts += demand.access_counts[:, LOOKUPS] * demand.per_id_fractions
+    batch_seconds = (
+        kernels.model_vector_seconds * (vector_counts * demand.widths / REFERENCE_WIDTH).sum()
+        + kernels.model_parameter_seconds * parameter_count * demand.batch_size
+    )
+    micro_batch_seconds = (
+        kernels.micro_batch_seconds + kernels.micro_batch_parameter_seconds * parameter_count
+    )
+    return (
+        batch_seconds * demand.sample_shares + micro_batch_seconds * demand.host_micro_batch_counts
+    ) / demand.cpu_speeds

@@ -1,0 +1,98 @@
+"""The choice of routes, round count and packing for shards that have hosts."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from shardembed.config.job import Route
+from shardembed.planner.demand import Demand, get_plan_setting
+from shardembed.planner.estimate import CostModel, Estimate
+from shardembed.planner.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
+from shardembed.planner.options import divide_range
+from shardembed.storage.plan import Plan, TablePlan
+
+ROUND_COUNTS = (1, 2, 3, 4, 6, 8, 12, 16)
+# With fewer hosts a grid saves less than half of the messages.
+MIN_GRID_HOST_COUNT = 9
+# Messages per step on up to 64 hosts. Above that the limit grows with the number of host pairs.
+MESSAGE_LIMIT = 32_000
+MESSAGE_LIMIT_HOST_COUNT = 64
+
+
+class PlanResult(NamedTuple):
+    plan: Plan
+    estimate: Estimate
+
+
+def build_dense_table(demand: Demand, route: Route) -> TablePlan:
+    layout = demand.layouts[-1]
+    block_count = min(demand.host_count, layout.row_count)
+    return TablePlan(
+        position_boundaries=divide_range(layout.row_count, block_count),
+        column_boundaries=(0, layout.width),
+        hosts=divide_range(demand.host_count, block_count)[:-1],
+        route=route,
+        is_replicated=True,
+    )
+
+
+def list_routes(demand: Demand) -> list[tuple[Route, Route]]:
+    """Return the candidate pairs of the default route of tables and the control route."""
+    route = demand.job.plan.route
+    if route != "auto":
+        return [(route, route)]
+    if demand.host_count < MIN_GRID_HOST_COUNT:
+        return [("host", "host")]
+    return [("host", "host"), ("host", "grid"), ("grid", "grid")]
+
+
+def iterate_cost_models(demand: Demand, tables: Sequence[TablePlan]) -> Iterator[CostModel]:
+    job = demand.job
+    shapes, shard_hosts = build_shard_shapes(demand, tables), get_shard_hosts(tables)
+    forced_routes = [get_plan_setting(job, table, "route") for table in job.tables]
+    for is_packed in (True, False) if job.plan.packing == "auto" else (job.plan.packing,):
+        loads = compute_shard_loads(demand, shapes, is_packed)
+        for table_route, control_route in list_routes(demand):
+            routed_tables = (
+                replace(table, route=table_route if route == "auto" else route)
+                for table, route in zip(tables, forced_routes, strict=True)
+            )
+            plan = Plan(
+                host_count=demand.host_count,
+                tables=(*routed_tables, build_dense_table(demand, control_route)),
+                is_packed=is_packed,
+                control_route=control_route,
+            )
+            yield CostModel(demand, plan, shard_hosts, shapes, loads)
+
+
+def choose_exchange_settings(demand: Demand, tables: Sequence[TablePlan]) -> PlanResult:
+    """Return the fastest complete plan with the embedding shards of `tables`."""
+    round_counts = [
+        count for count in ROUND_COUNTS if count <= demand.host_micro_batch_counts.max()
+    ]
+    if demand.job.plan.round_count != "auto":
+        round_counts = [demand.job.plan.round_count]
+    message_limit = MESSAGE_LIMIT * max(1, demand.host_count / MESSAGE_LIMIT_HOST_COUNT) ** 2
+
+    def get_rank(candidate: tuple[CostModel, int]) -> tuple[bool, float]:
+        step_time = candidate[0].compute_step_time(candidate[1])
+        return step_time.message_count > message_limit, step_time.total_seconds
+
+    model, round_count = min(
+        ((model, count) for model in iterate_cost_models(demand, tables) for count in round_counts),
+        key=get_rank,
+    )
+    return PlanResult(
+        replace(model.plan, round_count=round_count), model.build_estimate(round_count)
+    )
+
+
+def estimate_plan(demand: Demand, plan: Plan) -> Estimate:
+    """Predict the cost of any valid plan."""
+    tables = plan.tables[:-1]
+    shapes = build_shard_shapes(demand, tables)
+    loads = compute_shard_loads(demand, shapes, plan.is_packed)
+    model = CostModel(demand, plan, get_shard_hosts(tables), shapes, loads)
+    return model.build_estimate(plan.round_count)

@@ -1,0 +1,141 @@
+"""The refusal of jobs whose tables do not fit into memory or onto the disks."""
+
+import bisect
+from typing import Literal
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardembed.errors import InvalidJobError
+from shardembed.planner import memory
+from shardembed.planner.cluster import format_byte_count
+from shardembed.planner.demand import Demand, get_plan_setting
+from shardembed.planner.estimate import Estimate
+from shardembed.planner.loads import ShardLoads
+from shardembed.planner.options import UNASSIGNED, OptionCosts
+from shardembed.planner.placement import Placement
+
+MAX_HOST_COUNT = 2**16
+# Shards cannot fill a host completely, and splitting a table adds bookkeeping.
+SUGGESTED_FILL_FRACTION = 0.9
+
+Resource = Literal["memory", "disk"]
+
+
+class InfeasiblePlanError(InvalidJobError):
+    """No plan fits. `required_host_count` is None if more hosts of the same size do not help."""
+
+    def __init__(
+        self,
+        message: str,
+        resource: Resource = "memory",
+        shortfall_bytes: int = 0,
+        required_host_count: int | None = None,
+    ) -> None:
+        super().__init__(message)
+        self.resource = resource
+        self.shortfall_bytes = shortfall_bytes
+        self.required_host_count = required_host_count
+
+
+def resize_cluster(demand: Demand, host_count: int) -> Demand:
+    """Add copies of the host with the least memory."""
+    hosts = demand.cluster.hosts
+    smallest_host = min(hosts, key=lambda host: host.memory_bytes)
+    cluster = replace(demand.cluster, hosts=hosts + (smallest_host,) * (host_count - len(hosts)))
+    return Demand(demand.job, demand.layouts, demand.statistics, cluster)
+
+
+def compute_memory_shortfall(
+    demand: Demand, loads: ShardLoads, replica_bytes: int, fill_fraction: float = 1.0
+) -> float:
+    """Return the memory that all hosts together lack. It is negative if the shards fit."""
+    capacities = memory.compute_shard_capacities(demand, loads, replica_bytes)
+    required_bytes = (loads.stored_bytes + memory.compute_owner_buffer_bytes(loads)).sum()
+    shortfall = required_bytes - fill_fraction * capacities.sum()
+    if capacities.min() < 0:
+        shortfall = max(shortfall, -capacities.clip(max=0).sum())
+    return float(shortfall * (1 + memory.SNAPSHOT_FRACTION))
+
+
+def create_memory_error(costs: OptionCosts, shortfall: float) -> InfeasiblePlanError:
+    demand, loads = costs.demand, costs.baseline_loads
+    replica_bytes = int(costs.replica_bytes[costs.baseline].sum())
+
+    def has_enough_memory(host_count: int) -> bool:
+        resized = resize_cluster(demand, host_count)
+        return compute_memory_shortfall(resized, loads, replica_bytes, SUGGESTED_FILL_FRACTION) <= 0
+
+    host_counts = range(demand.host_count + 1, MAX_HOST_COUNT)
+    index = bisect.bisect_left(host_counts, True, key=has_enough_memory)
+    host_count = host_counts[index] if index < len(host_counts) else None
+    reserved_bytes = replica_bytes + np.max(
+        memory.compute_process_bytes(demand) + memory.compute_requester_buffer_bytes(demand, loads)
+    )
+    remedy = (
+        f"Use {host_count} hosts of this size, or hosts with more memory."
+        if host_count
+        else "More hosts of this size do not help: use more memory or fewer workers per host."
+    )
+    total_bytes = sum(host.memory_bytes for host in demand.cluster.hosts)
+    return InfeasiblePlanError(
+        f"The job does not fit into the {format_byte_count(total_bytes)} of memory of "
+        f"{demand.host_count} host(s): the shortfall is {int(shortfall)} bytes "
+        f"({format_byte_count(shortfall)}). The tables need "
+        f"{format_byte_count(loads.stored_bytes.sum())} with optimizer state, commit snapshots "
+        f"{memory.SNAPSHOT_FRACTION:.0%} more, and each host up to "
+        f"{format_byte_count(reserved_bytes)} for processes, buffers and replicas. {remedy}",
+        "memory",
+        int(shortfall),
+        host_count,
+    )
+
+
+def check_total_memory(costs: OptionCosts) -> None:
+    replica_bytes = int(costs.replica_bytes[costs.baseline].sum())
+    shortfall = compute_memory_shortfall(costs.demand, costs.baseline_loads, replica_bytes)
+    if shortfall > 0:
+        raise create_memory_error(costs, shortfall)
+
+
+def create_placement_error(costs: OptionCosts, placement: Placement) -> InfeasiblePlanError:
+    """Explain why `placement` has unassigned shards."""
+    unassigned_bytes = np.where(placement.hosts == UNASSIGNED, placement.shard_bytes, 0)
+    shard = unassigned_bytes.argmax()
+    job = costs.demand.job
+    table = job.tables[placement.table_indices[shard]]
+    sharding = get_plan_setting(job, table, "sharding")
+    excess = (unassigned_bytes[shard] - placement.max_capacity) * (1 + memory.SNAPSHOT_FRACTION)
+    if excess <= 0 or sharding not in ("table_wise", "column_wise"):
+        return create_memory_error(costs, unassigned_bytes.sum())
+    return InfeasiblePlanError(
+        f"With sharding = {sharding!r}, table {table.name!r} has a shard of "
+        f"{format_byte_count(unassigned_bytes[shard])}, which fits on no host: the shortfall is "
+        f'{int(excess)} bytes ({format_byte_count(excess)}). Set sharding = "auto", or use hosts '
+        "with more memory.",
+        "memory",
+        int(excess),
+    )
+
+
+def find_disk_error(demand: Demand, estimate: Estimate) -> InfeasiblePlanError | None:
+    limits = np.array(
+        [np.inf if host.disk_bytes is None else host.disk_bytes for host in demand.cluster.hosts]
+    )
+    required = np.array([host.disk_bytes for host in estimate.hosts])
+    shortfall = float((required - limits).clip(0).sum())
+    if shortfall == 0:
+        return None
+    index = int((required - limits).argmax())
+    host_count = int(np.ceil(required.sum() / max(limits.min(), 1) / SUGGESTED_FILL_FRACTION))
+    host_count = max(host_count, demand.host_count + 1)
+    return InfeasiblePlanError(
+        f"The commits do not fit onto the disks: the shortfall is {int(shortfall)} bytes "
+        f"({format_byte_count(shortfall)}). Host {index} needs "
+        f"{format_byte_count(required[index])} for commit files, redundancy and compaction, and "
+        f"has {format_byte_count(limits[index])}. Use {host_count} hosts of this size, use larger "
+        "disks, or set commit.url.",
+        "disk",
+        int(shortfall),
+        host_count,
+    )

@@ -1,0 +1,196 @@
+"""The traffic, work and memory that a shard causes in one step."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH
+from shardembed.kernels.rows import permute_rows
+from shardembed.planner.demand import (
+    LOOKUPS,
+    REPEATED_REQUESTS,
+    REQUESTS,
+    UPDATES,
+    BoolArray,
+    Demand,
+    FloatArray,
+    IntArray,
+)
+from shardembed.storage.plan import TablePlan
+
+VECTOR_HEADER_BYTES = 2
+ID_BYTES = 4
+BLOCK_SUM_BYTES = 4
+# Dirty marks and digest terms, per row of each shard.
+BOOKKEEPING_BYTES = 16
+# The width for which KernelConstants are stated.
+REFERENCE_WIDTH = 128
+
+
+class ValueBits(NamedTuple):
+    """The mean size of one value on a link."""
+
+    weight: float
+    pooled: float
+    gradient: float
+    gradient_sum: float
+    dense_gradient: float
+    dense_parameter: float
+
+
+PACKED_BITS = ValueBits(26, 28, 24, 28, 36, 32)
+UNPACKED_BITS = ValueBits(32, 32, 32, 64, 64, 32)
+
+
+class ShardShapes(NamedTuple):
+    """Actual or candidate shards, one per array entry."""
+
+    table_indices: IntArray
+    is_pooled: BoolArray
+    row_counts: FloatArray
+    column_counts: FloatArray
+    column_block_counts: IntArray  # Of the table.
+    # [shard, access count column], for the rows without and with replicas.
+    sharded_counts: FloatArray
+    replicated_counts: FloatArray
+
+
+class ShardLoads(NamedTuple):
+    """Totals over all requesters, including the owner itself, with one entry per shard."""
+
+    reply_bytes: FloatArray
+    gradient_bytes: FloatArray
+    id_bytes: FloatArray
+    replica_update_bytes: FloatArray  # Sent to each other host.
+    block_sum_bytes: FloatArray  # Sent to the owners of the other column blocks together.
+    owner_seconds: FloatArray
+    requester_seconds: FloatArray
+    request_counts: FloatArray
+    served_row_counts: FloatArray
+    updated_row_counts: FloatArray
+    value_bytes: FloatArray  # Weights and optimizer state.
+    stored_bytes: FloatArray  # The same, with bookkeeping.
+
+
+def get_value_bits(is_packed: bool) -> ValueBits:
+    return PACKED_BITS if is_packed else UNPACKED_BITS
+
+
+def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) -> ShardLoads:
+    tables, columns = shapes.table_indices, shapes.column_counts
+    sharded, replicated = shapes.sharded_counts, shapes.replicated_counts
+    is_trained = ~demand.is_frozen[tables]
+
+    # A pooled bag needs a reply unless all of its IDs miss this shard.
+    lookup_shares = sharded[:, LOOKUPS] / np.maximum(demand.access_counts[tables, LOOKUPS], 1e-30)
+    miss_probabilities = np.maximum(1 - lookup_shares, 0)[:, None] ** demand.bag_lengths[tables]
+    bag_requests = (demand.bag_counts[tables] * (1 - miss_probabilities)).sum(1) * shapes.is_pooled
+    bag_lookups = sharded[:, LOOKUPS] * (1 - demand.per_id_fractions[tables]) * shapes.is_pooled
+    row_lookups = sharded[:, LOOKUPS] - bag_lookups
+    row_requests = np.minimum(sharded[:, REQUESTS], row_lookups)
+    repeated_requests = np.minimum(sharded[:, REPEATED_REQUESTS], row_requests)
+    reply_count = bag_requests + row_requests
+    served_rows = bag_lookups + row_requests
+
+    gradient_count = (reply_count + replicated[:, REQUESTS]) * is_trained
+    gradient_sum_count = (repeated_requests + replicated[:, REPEATED_REQUESTS]) * is_trained
+    gradient_rows = (served_rows + replicated[:, REQUESTS]) * is_trained
+    replica_updates = replicated[:, UPDATES] * is_trained
+    updates = sharded[:, UPDATES] * is_trained + replica_updates
+
+    bits = get_value_bits(is_packed)
+    weight, pooled, gradient, gradient_sum = (
+        VECTOR_HEADER_BYTES + value_bits * columns / 8 for value_bits in bits[:4]
+    )
+    layout = demand.layouts[0]
+    peer_counts = (shapes.column_block_counts - 1) * (layout.optimizer.name == "rowwise_adagrad")
+    block_sum_bytes = (
+        updates * peer_counts * BLOCK_SUM_BYTES * np.ceil(columns / COLUMN_BLOCK_WIDTH)
+    )
+
+    kernels = demand.cluster.kernels
+    fixed_fraction = kernels.width_independent_fraction
+    width_factors = fixed_fraction + (1 - fixed_fraction) * columns / REFERENCE_WIDTH
+    owner_seconds = width_factors * (
+        served_rows * kernels.read_seconds
+        + (reply_count + replica_updates) * kernels.encode_seconds
+        + gradient_count * kernels.decode_seconds
+        + gradient_rows * kernels.accumulate_seconds * np.where(peer_counts > 0, 2, 1)
+        + updates * kernels.update_seconds
+    ) + kernels.index_seconds * np.maximum(served_rows, gradient_rows)
+    addends = bag_requests + row_lookups + replicated[:, LOOKUPS]
+    requester_seconds = width_factors * (
+        addends * (kernels.read_seconds + kernels.accumulate_seconds * is_trained)
+        + (reply_count + replica_updates * (demand.host_count - 1)) * kernels.decode_seconds
+        + gradient_count * kernels.encode_seconds
+    ) + kernels.index_seconds * (sharded[:, LOOKUPS] + replicated[:, LOOKUPS])
+
+    fixed_state_width = layout.get_state_width(0)
+    state_widths = fixed_state_width + (layout.get_state_width(1) - fixed_state_width) * columns
+    value_bytes = shapes.row_counts * 4 * (columns + state_widths)
+    return ShardLoads(
+        reply_bytes=bag_requests * pooled + row_requests * weight,
+        gradient_bytes=gradient_count * gradient + gradient_sum_count * (gradient_sum - gradient),
+        id_bytes=ID_BYTES * np.maximum(served_rows, gradient_rows),
+        replica_update_bytes=replica_updates * (weight + ID_BYTES),
+        block_sum_bytes=block_sum_bytes,
+        owner_seconds=owner_seconds,
+        requester_seconds=requester_seconds,
+        request_counts=reply_count,
+        served_row_counts=served_rows,
+        updated_row_counts=updates,
+        value_bytes=value_bytes,
+        stored_bytes=value_bytes + shapes.row_counts * BOOKKEEPING_BYTES,
+    )
+
+
+def split_access_counts(demand: Demand, table_index: int, table: TablePlan) -> FloatArray:
+    """Return [sharded or replicated, row block, access count column].
+
+    Each hot row counts for the block that contains it. The rest is spread evenly over the rows.
+    """
+    counts = np.zeros((2, len(table.position_boundaries) - 1, UPDATES + 1))
+    if counts.shape[1] == 1 and not table.hot_rows:
+        counts[int(table.is_replicated), 0] = demand.access_counts[table_index]
+        return counts
+    row_count = table.position_boundaries[-1]
+    hot_rows = np.array(demand.statistics.tables[table_index].hot_rows, np.int64)
+    hot_counts = demand.hot_access_counts[slice(*demand.hot_row_starts[table_index:][:2])]
+    remainder = np.maximum(demand.access_counts[table_index] - hot_counts.sum(axis=0), 0)
+    fractions = np.diff(table.position_boundaries) / row_count
+    counts[int(table.is_replicated)] = fractions[:, None] * remainder
+    positions = permute_rows(hot_rows, table.row_multiplier, row_count)
+    row_blocks = np.searchsorted(table.position_boundaries, positions, side="right") - 1
+    has_replica = np.isin(hot_rows, table.hot_rows) | table.is_replicated
+    np.add.at(counts, (has_replica.astype(np.int64), row_blocks), hot_counts)
+    return counts
+
+
+def build_shard_shapes(demand: Demand, tables: Sequence[TablePlan]) -> ShardShapes:
+    """Describe the shards of the embedding tables, in the order of `Plan.iterate_shards`."""
+    row_counts: list[int] = []
+    column_counts: list[int] = []
+    access_counts = []
+    for table_index, table in enumerate(tables):
+        rows, columns = table.position_boundaries, table.column_boundaries
+        for row_block in range(len(rows) - 1):
+            row_counts += [rows[row_block + 1] - rows[row_block]] * table.column_block_count
+            column_counts += map(int.__sub__, columns[1:], columns)
+        counts = split_access_counts(demand, table_index, table)
+        access_counts.append(counts.repeat(table.column_block_count, axis=1))
+    table_indices = np.repeat(np.arange(len(tables)), [len(table.hosts) for table in tables])
+    sharded_counts, replicated_counts = np.concatenate(access_counts, axis=1)
+    return ShardShapes(
+        table_indices=table_indices,
+        is_pooled=np.array([table.scheme == "pooled" for table in tables])[table_indices],
+        row_counts=np.array(row_counts, np.float64),
+        column_counts=np.array(column_counts, np.float64),
+        column_block_counts=np.array([table.column_block_count for table in tables])[table_indices],
+        sharded_counts=sharded_counts,
+        replicated_counts=replicated_counts,
+    )
+
+
+def get_shard_hosts(tables: Sequence[TablePlan]) -> IntArray:
+    return np.array([host_index for table in tables for host_index in table.hosts], np.int64)

@@ -1,0 +1,114 @@
+"""The memory and disk space that a host needs."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from shardembed.planner.demand import LOOKUPS, Demand, FloatArray
+from shardembed.planner.loads import ShardLoads
+from shardembed.storage.plan import TablePlan
+
+AGENT_BYTES = 300 * 2**20
+WORKER_BYTES = 300 * 2**20
+# Per dense parameter: gradients and their float64 sums in each worker; the replica, received
+# sums and outgoing messages in each host.
+WORKER_PARAMETER_BYTES = 16
+HOST_PARAMETER_BYTES = 32
+# Decoded samples that are held ahead of the step.
+INPUT_SAMPLE_COUNT = 2**15
+INPUT_LOOKUP_BYTES = 24
+# Buffer bytes per byte of a step's replies and gradients.
+OWNER_BUFFER_FACTOR = 2.0
+REQUESTER_BUFFER_FACTOR = 3.0
+# About a fifth of the rows are updated before a commit has read them.
+SNAPSHOT_FRACTION = 1 / 4
+MIN_SNAPSHOT_BYTES = 2**24
+COMMIT_BUFFER_BYTES = 2**26
+# Files of incremental commits and of a running compaction, relative to one full commit.
+COMMIT_FILE_FACTOR = 3.0
+# File bytes per byte of weights and optimizer state.
+COMMIT_PACKING_FACTOR = 0.85
+MAX_DATA_STRIPE_COUNT = 8
+
+
+def get_snapshot_budget(shard_bytes: float) -> int:
+    """Return the size of a host's copy-on-write buffer."""
+    return max(int(shard_bytes * SNAPSHOT_FRACTION), MIN_SNAPSHOT_BYTES)
+
+
+def compute_process_bytes(demand: Demand) -> FloatArray:
+    """Return the memory of each host's interpreters, dense model and input."""
+    parameter_count = demand.layouts[-1].row_count * demand.layouts[-1].width
+    lookup_rate = demand.access_counts[:, LOOKUPS].sum() / demand.batch_size
+    input_sample_count = min(INPUT_SAMPLE_COUNT, demand.statistics.epoch_sample_count)
+    return (
+        AGENT_BYTES
+        + COMMIT_BUFFER_BYTES
+        + HOST_PARAMETER_BYTES * parameter_count
+        + INPUT_LOOKUP_BYTES * lookup_rate * input_sample_count
+        + demand.worker_counts * (WORKER_BYTES + WORKER_PARAMETER_BYTES * parameter_count)
+    )
+
+
+def compute_replica_bytes(tables: Sequence[TablePlan]) -> int:
+    """Return the size of the replicas of embedding rows, which every host holds."""
+    return sum(
+        4
+        * table.column_boundaries[-1]
+        * (table.position_boundaries[-1] if table.is_replicated else len(table.hot_rows))
+        for table in tables
+    )
+
+
+def compute_owner_buffer_bytes(loads: ShardLoads) -> FloatArray:
+    return OWNER_BUFFER_FACTOR * (loads.reply_bytes + loads.gradient_bytes)
+
+
+def compute_requester_buffer_bytes(demand: Demand, loads: ShardLoads) -> FloatArray:
+    vector_bytes = (loads.reply_bytes + loads.gradient_bytes).sum()
+    return REQUESTER_BUFFER_FACTOR * vector_bytes * demand.sample_shares
+
+
+def compute_shard_capacities(demand: Demand, loads: ShardLoads, replica_bytes: int) -> FloatArray:
+    """Return the memory that each host has for shards and their owner's buffers."""
+    free_bytes = (
+        np.array([host.memory_bytes for host in demand.cluster.hosts])
+        - compute_process_bytes(demand)
+        - compute_requester_buffer_bytes(demand, loads)
+        - replica_bytes
+    )
+    return np.minimum(free_bytes / (1 + SNAPSHOT_FRACTION), free_bytes - MIN_SNAPSHOT_BYTES)
+
+
+def get_redundancy_factor(demand: Demand) -> float:
+    """Return the bytes that a host sends per byte of its own commit files."""
+    if demand.job.commit.url is not None:
+        return 1.0
+    if demand.host_count < 3 or demand.job.commit.redundancy == "copies":
+        return min(demand.host_count - 1, 2)
+    return 1 + 1 / min(demand.host_count - 2, MAX_DATA_STRIPE_COUNT)
+
+
+def compute_committed_fractions(demand: Demand) -> FloatArray:
+    """Return the fraction of each table in the last commit. Seeded rows are not stored."""
+    if demand.job.warm_start is not None:
+        return np.ones(demand.table_count)
+    sample_count = demand.statistics.epoch_sample_count
+    if demand.job.training.max_steps is not None:
+        sample_count = min(sample_count, demand.job.training.max_steps * demand.batch_size)
+    return compute_changed_fractions(demand, sample_count)
+
+
+def compute_changed_fractions(demand: Demand, sample_count: float) -> FloatArray:
+    """Return the fraction of each table's rows that `sample_count` samples update."""
+    sample_count = max(1.0, min(sample_count, demand.statistics.epoch_sample_count))
+    distinct_counts = demand.estimate_distinct_rows(np.full(demand.table_count, sample_count))
+    return np.minimum(distinct_counts / demand.row_counts, 1) * ~demand.is_frozen
+
+
+def compute_disk_bytes(demand: Demand, committed_bytes: FloatArray) -> FloatArray:
+    """Return each host's disk use, given the size of its shards in a full commit."""
+    if demand.job.commit.url is not None:
+        return np.zeros_like(committed_bytes)
+    copy_bytes = get_redundancy_factor(demand) * committed_bytes.mean()
+    return COMMIT_FILE_FACTOR * COMMIT_PACKING_FACTOR * (committed_bytes + copy_bytes)

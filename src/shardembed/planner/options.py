@@ -1,0 +1,283 @@
+"""The ways to cut and exchange each table, and the choice among them."""
+
+import itertools
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from shardembed.config.job import Sharding
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH
+from shardembed.errors import InvalidJobError
+from shardembed.kernels.rows import choose_row_multiplier
+from shardembed.planner.demand import BoolArray, Demand, FloatArray, IntArray, get_plan_setting
+from shardembed.planner.estimate import compute_dense_seconds
+from shardembed.planner.loads import ShardLoads, ShardShapes, compute_shard_loads
+from shardembed.planner.memory import compute_shard_capacities
+from shardembed.storage.plan import TablePlan
+
+UNASSIGNED = -1
+ALL_ROWS = -1
+MAX_SHARD_ROW_COUNT = 2**31 - 1
+COLUMN_BLOCK_COUNTS = (1, 2, 3, 4, 8, 16)
+HOT_ROW_COUNTS = (0, 1, 8, 64, ALL_ROWS)
+# The share of the memory that is left by the shards that replicas may use unless they are forced.
+REPLICA_MEMORY_FRACTION = 0.25
+# A shard above this fraction of a host's mean load is split if that costs almost nothing.
+PREFERRED_SHARD_FRACTION = 0.15
+PREFERENCE_WEIGHT = 1e-3
+SHARD_COUNT_WEIGHT = 1e-6
+MEMORY_EXCESS_WEIGHT = 1e3
+# The lowest weight of the link or of the workers, so that the idle resource is not wasted.
+MIN_RESOURCE_WEIGHT = 0.1
+
+
+class Strategy(NamedTuple):
+    # A shard's load above this multiple of a host's mean load counts as step time.
+    max_shard_fraction: float
+    allows_column_splits: bool
+
+
+class Options(NamedTuple):
+    """Candidate cuts with equal blocks, one per array entry, ordered by table."""
+
+    table_indices: IntArray
+    is_pooled: BoolArray
+    row_block_counts: IntArray
+    column_block_counts: IntArray
+    hot_row_counts: IntArray  # ALL_ROWS for a replicated table.
+
+
+def get_sharding(table: TablePlan) -> Sharding:
+    if table.is_replicated:
+        return "replicated"
+    if table.column_block_count > 1:
+        return "row_column_wise" if len(table.position_boundaries) > 2 else "column_wise"
+    return "row_wise" if len(table.position_boundaries) > 2 else "table_wise"
+
+
+def get_settings(demand: Demand, name: str) -> np.ndarray:
+    """Return a setting of each table as a column of strings."""
+    job = demand.job
+    return np.array([str(get_plan_setting(job, table, name)) for table in job.tables])[:, None]
+
+
+def allows_row_splits(demand: Demand) -> BoolArray:
+    return ~np.isin(get_settings(demand, "sharding")[:, 0], ("table_wise", "column_wise"))
+
+
+def match_sharding(demand: Demand, row_blocks: IntArray, column_blocks: IntArray) -> BoolArray:
+    """Return which block counts, as [table, option], agree with the tables' `sharding`.
+
+    A forced split is omitted where it is impossible: with one host, row or block of columns.
+    """
+    sharding = get_settings(demand, "sharding")
+    has_peers = demand.host_count > 1
+    needs_rows = np.isin(sharding, ("row_wise", "row_column_wise")) & has_peers
+    needs_columns = np.isin(sharding, ("column_wise", "row_column_wise")) & has_peers
+    needs_rows &= demand.row_counts[:, None] > 1
+    needs_columns &= demand.widths[:, None] > COLUMN_BLOCK_WIDTH
+    return np.where(row_blocks > 1, allows_row_splits(demand)[:, None], ~needs_rows) & np.where(
+        column_blocks > 1, needs_columns | (sharding == "auto"), ~needs_columns
+    )
+
+
+def enumerate_options(demand: Demand, retained: Sequence[TablePlan | None] = ()) -> Options:
+    """List the options that the job allows. A table with a `retained` plan keeps its cut."""
+    host_count = demand.host_count
+    check_row_limits(demand)
+    row_choices = {min(base << shift, host_count) for base in (1, 3) for shift in range(20)}
+    column_choices = [count for count in COLUMN_BLOCK_COUNTS if count <= max(host_count, 1)]
+    choices = itertools.product((0, 1), sorted(row_choices), column_choices, HOT_ROW_COUNTS)
+    pooled, rows, columns, hot = np.tile(
+        np.array(list(choices)).T[:, None], (demand.table_count, 1)
+    )
+    row_counts = demand.row_counts[:, None]
+    is_valid = (rows * columns <= max(host_count, 4)) & (rows <= row_counts)
+    is_valid &= columns <= -(-demand.widths[:, None] // COLUMN_BLOCK_WIDTH)
+    rows = np.maximum(rows, -(-row_counts // MAX_SHARD_ROW_COUNT))
+    for table_index, table in enumerate(retained):
+        if table is not None:
+            is_valid[table_index] = rows[table_index] == rows[table_index, 0]
+            is_valid[table_index] &= columns[table_index] == 1
+            rows[table_index] = len(table.position_boundaries) - 1
+            columns[table_index] = table.column_block_count
+    is_valid &= match_sharding(demand, rows, columns)
+
+    sharding, scheme = get_settings(demand, "sharding"), get_settings(demand, "scheme")
+    hot_rows = get_settings(demand, "hot_rows")
+    is_replicated, is_hot_forced = sharding == "replicated", hot_rows != "auto"
+    is_auto = (sharding == "auto") & (scheme == "auto") & ~is_hot_forced & (host_count > 1)
+    known_counts = np.diff(demand.hot_row_starts)[:, None]
+    is_valid &= np.where(
+        hot == ALL_ROWS,
+        (is_replicated | is_auto) & (pooled == 0),
+        ~is_replicated
+        & (scheme != np.where(pooled, "dedup", "pooled"))
+        & ((hot == 0) | ((hot <= known_counts) & ~is_hot_forced & (host_count > 1))),
+    )
+    forced_counts = np.minimum(np.where(is_hot_forced, hot_rows, "0").astype(int), known_counts)
+    hot = np.where(hot == 0, forced_counts, hot)
+    return Options(
+        np.nonzero(is_valid)[0],
+        pooled[is_valid] == 1,
+        rows[is_valid],
+        columns[is_valid],
+        hot[is_valid],
+    )
+
+
+def check_row_limits(demand: Demand) -> None:
+    for index in np.flatnonzero(
+        (demand.row_counts > MAX_SHARD_ROW_COUNT) & ~allows_row_splits(demand)
+    ):
+        table = demand.job.tables[index]
+        raise InvalidJobError(
+            f"Table {table.name!r} has num_embeddings = {table.num_embeddings}, but with "
+            f"sharding = {get_plan_setting(demand.job, table, 'sharding')!r} it can have at "
+            f'most {MAX_SHARD_ROW_COUNT}. Set sharding = "auto".'
+        )
+
+
+@dataclass(frozen=True, eq=False)
+class OptionCosts:
+    """Prices options by their share of the step time, assuming a balanced placement."""
+
+    demand: Demand
+    options: Options
+
+    @cached_property
+    def loads(self) -> ShardLoads:
+        """The load of the widest shard of each option."""
+        demand, options = self.demand, self.options
+        tables = options.table_indices
+        hot_sums = np.pad(demand.hot_access_counts.cumsum(axis=0), ((1, 0), (0, 0)))
+        starts = demand.hot_row_starts[tables]
+        totals = demand.access_counts[tables]
+        replicated = hot_sums[starts + np.maximum(options.hot_row_counts, 0)] - hot_sums[starts]
+        replicated = np.where((options.hot_row_counts == ALL_ROWS)[:, None], totals, replicated)
+        block_counts = np.ceil(demand.widths[tables] / COLUMN_BLOCK_WIDTH)
+        widest = np.ceil(block_counts / options.column_block_counts) * COLUMN_BLOCK_WIDTH
+        shapes = ShardShapes(
+            table_indices=tables,
+            is_pooled=options.is_pooled,
+            row_counts=np.ceil(demand.row_counts[tables] / options.row_block_counts),
+            column_counts=np.minimum(widest, demand.widths[tables]),
+            column_block_counts=options.column_block_counts,
+            sharded_counts=np.maximum(totals - replicated, 0) / options.row_block_counts[:, None],
+            replicated_counts=replicated / options.row_block_counts[:, None],
+        )
+        return compute_shard_loads(demand, shapes, demand.job.plan.packing is not False)
+
+    @cached_property
+    def shard_counts(self) -> IntArray:
+        return self.options.row_block_counts * self.options.column_block_counts
+
+    @cached_property
+    def link_bytes(self) -> FloatArray:
+        """The bytes between hosts for one shard."""
+        loads, host_count = self.loads, self.demand.host_count
+        requested_bytes = loads.reply_bytes + loads.gradient_bytes + loads.id_bytes
+        peer_bytes = requested_bytes / host_count + loads.replica_update_bytes
+        return peer_bytes * (host_count - 1) + loads.block_sum_bytes
+
+    @cached_property
+    def replica_bytes(self) -> FloatArray:
+        tables, counts = self.options.table_indices, self.options.hot_row_counts
+        row_counts = np.where(counts == ALL_ROWS, self.demand.row_counts[tables], counts)
+        return 4.0 * row_counts * self.demand.widths[tables]
+
+    def select_cheapest(self, costs: FloatArray) -> IntArray:
+        """Return the index of each table's cheapest option."""
+        tables = self.options.table_indices
+        starts = np.searchsorted(tables, np.arange(self.demand.table_count))
+        is_cheapest = costs <= np.minimum.reduceat(costs, starts)[tables]
+        return np.minimum.reduceat(np.where(is_cheapest, np.arange(len(costs)), len(costs)), starts)
+
+    @cached_property
+    def baseline(self) -> IntArray:
+        """The options with the fewest bytes among those with the smallest replicas."""
+        total_bytes = (self.link_bytes + 1) * self.shard_counts
+        return self.select_cheapest(total_bytes + self.replica_bytes * total_bytes.max())
+
+    @cached_property
+    def baseline_loads(self) -> ShardLoads:
+        """The load of each whole table in the baseline."""
+        shard_counts = self.shard_counts[self.baseline]
+        return ShardLoads(*(values[self.baseline] * shard_counts for values in self.loads))
+
+    @cached_property
+    def link_weight(self) -> float:
+        """How far the link rather than the workers determines the step time, between 0 and 1."""
+        demand, loads = self.demand, self.baseline_loads
+        total_bytes = (self.link_bytes * self.shard_counts)[self.baseline].sum()
+        link_seconds = total_bytes / demand.host_count / demand.cluster.link.bytes_per_second
+        work_seconds = (loads.owner_seconds + loads.requester_seconds).sum()
+        work_seconds += compute_dense_seconds(demand).sum()
+        weight = 1 / (1 + (work_seconds / demand.worker_counts.sum() / (link_seconds + 1e-30)) ** 2)
+        return float(np.clip(weight, MIN_RESOURCE_WEIGHT, 1 - MIN_RESOURCE_WEIGHT))
+
+    def compute_costs(self, strategy: Strategy) -> FloatArray:
+        demand, loads, options = self.demand, self.loads, self.options
+        link_costs = self.link_weight * self.link_bytes / demand.cluster.link.bytes_per_second
+        work_price = (1 - self.link_weight) / (demand.worker_counts * demand.cpu_speeds).mean()
+        owner_costs = work_price * loads.owner_seconds
+        shard_costs = link_costs + owner_costs + work_price * loads.requester_seconds
+        costs = shard_costs * self.shard_counts / demand.host_count
+        step_cost = costs[self.baseline].sum() + demand.cluster.kernels.step_seconds
+        costs += SHARD_COUNT_WEIGHT * step_cost * self.shard_counts
+        stored_bytes = self.baseline_loads.stored_bytes.sum()
+        memory_costs = step_cost * loads.stored_bytes / (stored_bytes / demand.host_count)
+        for values, weight in ((link_costs, 1), (owner_costs, 1), (memory_costs, 0)):
+            host_mean = (values * self.shard_counts)[self.baseline].sum() / demand.host_count
+            costs += weight * np.maximum(values - strategy.max_shard_fraction * host_mean, 0)
+            excess = np.maximum(values - PREFERRED_SHARD_FRACTION * host_mean, 0)
+            costs += PREFERENCE_WEIGHT / demand.host_count * excess
+
+        capacities = np.maximum(compute_shard_capacities(demand, self.baseline_loads, 0), 1)
+        free_fraction = max(1 - stored_bytes / capacities.sum(), 0.05)
+        max_shard_bytes = np.median(capacities) * min(0.95, 2 * free_fraction)
+        replica_budget = REPLICA_MEMORY_FRACTION * free_fraction * capacities.min()
+        # Replicas of a frozen table need no updates, so the frozen tables share the whole budget.
+        is_frozen = demand.is_frozen[options.table_indices]
+        replica_budgets = replica_budget / np.where(
+            is_frozen, max(demand.is_frozen.sum(), 1), demand.table_count
+        )
+        penalties = np.maximum(loads.stored_bytes / max_shard_bytes - 1, 0)
+        penalties += self.replica_bytes > replica_budgets
+        if not strategy.allows_column_splits:
+            penalties += options.column_block_counts > 1
+        return costs + MEMORY_EXCESS_WEIGHT * step_cost * penalties
+
+    def build_tables(self, choices: IntArray) -> list[TablePlan]:
+        """Return the plans of the chosen options, without hosts."""
+        tables = []
+        for table_index, is_pooled, row_blocks, column_blocks, hot_row_count in zip(
+            *(values[choices].tolist() for values in self.options), strict=True
+        ):
+            layout = self.demand.layouts[table_index]
+            block_count = -(-layout.width // COLUMN_BLOCK_WIDTH)
+            hot_rows = self.demand.statistics.tables[table_index].hot_rows[: max(hot_row_count, 0)]
+            tables.append(
+                TablePlan(
+                    position_boundaries=divide_range(layout.row_count, row_blocks),
+                    column_boundaries=tuple(
+                        min(block * COLUMN_BLOCK_WIDTH, layout.width)
+                        for block in divide_range(block_count, column_blocks)
+                    ),
+                    hosts=(UNASSIGNED,) * (row_blocks * column_blocks),
+                    # Also with one row block, since commit files are indexed by position.
+                    row_multiplier=choose_row_multiplier(layout.row_count),
+                    scheme="pooled" if is_pooled else "dedup",
+                    is_replicated=hot_row_count == ALL_ROWS,
+                    hot_rows=tuple(sorted(hot_rows)),
+                )
+            )
+        return tables
+
+
+def divide_range(length: int, part_count: int) -> tuple[int, ...]:
+    """Return the boundaries of `part_count` nearly equal parts of `range(length)`."""
+    return tuple(length * index // part_count for index in range(part_count + 1))

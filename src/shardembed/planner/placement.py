@@ -1,0 +1,209 @@
+"""The assignment of shards to hosts: greedy placement, then moves and swaps.
+
+Both stages minimize a weighted sum of squares of each host's reply bytes, gradient bytes, work and
+memory. It is lowest when all four are balanced, and its change under a move has a closed form.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardembed.planner import memory
+from shardembed.planner.demand import BoolArray, Demand, IntArray
+from shardembed.planner.estimate import compute_dense_seconds
+from shardembed.planner.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
+from shardembed.planner.options import UNASSIGNED, allows_row_splits
+from shardembed.storage.plan import TablePlan
+
+# Memory does not affect the step time, but its balance spreads commits and bounds a recovery.
+MEMORY_WEIGHT = 0.01
+MEMORY_TOLERANCE_FACTOR = 20
+COLOCATION_PENALTY = 1e6
+PARTNER_HOST_COUNT = 24
+MIN_GAIN = 1e-9
+MIN_SWAP_COUNT = 200
+SWAPS_PER_HOST = 4
+
+
+class Placement:
+    """The shards of `tables` on their hosts. A shard that is on no host has the host UNASSIGNED."""
+
+    def __init__(self, demand: Demand, tables: Sequence[TablePlan], link_weight: float) -> None:
+        shapes = build_shard_shapes(demand, tables)
+        loads = compute_shard_loads(demand, shapes, demand.job.plan.packing is not False)
+        self.tables = tables
+        self.table_indices = shapes.table_indices
+        self.shard_bytes = loads.stored_bytes + memory.compute_owner_buffer_bytes(loads)
+        self.free_bytes = memory.compute_shard_capacities(
+            demand, loads, memory.compute_replica_bytes(tables)
+        )
+        self.max_capacity = max(self.free_bytes.max(), 1)
+
+        sizes = np.stack(
+            [
+                loads.reply_bytes + loads.replica_update_bytes * demand.host_count,
+                loads.gradient_bytes + loads.id_bytes,
+                loads.owner_seconds,
+                self.shard_bytes,
+            ],
+            axis=1,
+        )
+        host_means = np.maximum(sizes.sum(axis=0), 1e-30) / demand.host_count
+        self.sizes = sizes / host_means
+        self.totals = np.zeros((demand.host_count, 4))
+        requester_seconds = loads.requester_seconds.sum() * demand.sample_shares
+        requester_seconds += compute_dense_seconds(demand) * demand.cpu_speeds
+        self.totals[:, 2] = requester_seconds / max(host_means[2], 1e-9)
+        capacities = np.ones_like(self.totals)
+        capacities[:, 2] = demand.worker_counts * demand.cpu_speeds
+        capacities[:, 3] = np.maximum(self.free_bytes, 1)
+        self.resource_weights = np.array([link_weight, link_weight, 1 - link_weight, MEMORY_WEIGHT])
+        self.weights = self.resource_weights * capacities.mean(axis=0) / capacities
+
+        self.hosts = np.full(len(sizes), UNASSIGNED)
+        self.table_shard_counts = np.zeros((demand.table_count, demand.host_count), np.int32)
+        for shard, host in enumerate(get_shard_hosts(tables).tolist()):
+            if host != UNASSIGNED and self.shard_bytes[shard] <= self.free_bytes[host]:
+                self.move_shard(shard, host)
+
+    def move_shard(self, shard: int, destination: int) -> None:
+        for host, sign in ((self.hosts[shard], -1), (destination, 1)):
+            if host != UNASSIGNED:
+                self.totals[host] += sign * self.sizes[shard]
+                self.free_bytes[host] -= sign * self.shard_bytes[shard]
+                self.table_shard_counts[self.table_indices[shard], host] += sign
+        self.hosts[shard] = destination
+
+    def assign_shards(self, by_memory: bool) -> None:
+        """Put each unassigned shard that fits, largest first, where it adds the least cost."""
+        memory_fractions = self.shard_bytes / self.max_capacity
+        load_fractions = (self.sizes * np.sqrt(self.resource_weights)).max(axis=1)
+        priorities = memory_fractions if by_memory else np.maximum(load_fractions, memory_fractions)
+        order = np.argsort(-priorities, kind="stable")
+        for shard in order[self.hosts[order] == UNASSIGNED].tolist():
+            size = self.sizes[shard]
+            costs = (self.weights * (2 * self.totals + size)) @ size
+            costs += COLOCATION_PENALTY * self.table_shard_counts[self.table_indices[shard]]
+            if by_memory:
+                costs = -self.free_bytes
+            fits = self.free_bytes >= self.shard_bytes[shard]
+            host = int(np.where(fits, costs, np.inf).argmin())
+            if fits[host]:
+                self.move_shard(shard, host)
+
+    def improve(self, is_movable: BoolArray, tolerance: float, minimizes_movement: bool) -> None:
+        """Move and swap shards until no host exceeds its share of a resource by `tolerance`."""
+        host_count = len(self.totals)
+        targets = self.totals.sum(axis=0) / (1 / self.weights).sum(axis=0) / self.weights
+        tolerances = tolerance * np.array([1, 1, 1, MEMORY_TOLERANCE_FACTOR])
+        is_stalled = np.zeros(host_count, bool)
+        for _ in range(MIN_SWAP_COUNT + SWAPS_PER_HOST * host_count):
+            deviations = self.totals - targets
+            scores = (self.weights * np.maximum(deviations - tolerances, 0) ** 2).sum(axis=1)
+            source = int(np.where(is_stalled, -1, scores).argmax())
+            if is_stalled[source] or scores[source] == 0:
+                return
+            affinities = (self.weights * deviations) @ deviations[source]
+            partners = np.argsort(affinities, kind="stable")[:PARTNER_HOST_COUNT]
+            partners = partners[partners != source]
+            partner = self.apply_best_swap(source, partners, is_movable, minimizes_movement)
+            is_stalled[source if partner is None else partner] = partner is None
+
+    def apply_best_swap(
+        self, source: int, partners: IntArray, is_movable: BoolArray, minimizes_movement: bool
+    ) -> int | None:
+        """Move a shard of `source` to a partner, or swap two. Return that partner, if any gains."""
+        is_partner = np.zeros(len(self.totals), bool)
+        is_partner[partners] = True
+        outgoing = np.flatnonzero((self.hosts == source) & is_movable)
+        incoming = np.flatnonzero(is_partner[self.hosts] & is_movable)
+        if len(outgoing) == 0 or len(partners) == 0:
+            return None
+        # A move is a swap with an empty shard. Those follow the incoming shards.
+        hosts = np.concatenate([self.hosts[incoming], partners])
+        incoming_sizes = np.concatenate([self.sizes[incoming], np.zeros((len(partners), 4))])
+        incoming_bytes = np.concatenate([self.shard_bytes[incoming], np.zeros(len(partners))])
+        outgoing_sizes, outgoing_bytes = self.sizes[outgoing], self.shard_bytes[outgoing, None]
+
+        # Sending d = outgoing - incoming to a host adds slope * d + curvature * d**2.
+        marginals = self.weights * self.totals
+        slopes = 2 * (marginals[hosts] - marginals[source])
+        curvatures = self.weights[hosts] + self.weights[source]
+        changes = (
+            outgoing_sizes @ (slopes - 2 * curvatures * incoming_sizes).T
+            + outgoing_sizes**2 @ curvatures.T
+            + ((curvatures * incoming_sizes - slopes) * incoming_sizes).sum(axis=1)
+        )
+        net_bytes = outgoing_bytes - incoming_bytes
+        is_allowed = (net_bytes <= self.free_bytes[hosts]) & (-net_bytes <= self.free_bytes[source])
+        # The shards of a table stay on as many hosts as possible.
+        counts = self.table_shard_counts
+        outgoing_tables, incoming_tables = (
+            self.table_indices[outgoing],
+            self.table_indices[incoming],
+        )
+        is_spread = counts[outgoing_tables[:, None], hosts] < counts[outgoing_tables, source, None]
+        swap_columns = is_spread[:, : len(incoming)]
+        swap_columns &= (
+            counts[incoming_tables, source] < counts[incoming_tables, self.hosts[incoming]]
+        )
+        swap_columns |= outgoing_tables[:, None] == incoming_tables
+        changes[~(is_allowed & is_spread) | (changes > -MIN_GAIN)] = 0
+        if minimizes_movement:
+            changes /= outgoing_bytes + incoming_bytes + self.shard_bytes.mean()
+        row, column = divmod(int(changes.argmin()), len(hosts))
+        if changes[row, column] == 0:
+            return None
+        self.move_shard(outgoing[row], hosts[column])
+        if column < len(incoming):
+            self.move_shard(incoming[column], source)
+        return int(hosts[column])
+
+    def get_tables(self) -> list[TablePlan]:
+        hosts = iter(self.hosts.tolist())
+        return [
+            replace(table, hosts=tuple(next(hosts) for _ in table.hosts)) for table in self.tables
+        ]
+
+
+def bisect_shards(
+    demand: Demand, tables: Sequence[TablePlan], is_selected: BoolArray
+) -> list[TablePlan]:
+    """Halve each row block that contains a selected shard, where the table's `sharding` allows."""
+    result = list(tables)
+    starts = np.cumsum([0] + [len(table.hosts) for table in tables])
+    has_selection = np.logical_or.reduceat(is_selected, starts[:-1])
+    for table_index in np.flatnonzero(has_selection & allows_row_splits(demand)).tolist():
+        table = tables[table_index]
+        width = table.column_block_count
+        selection = is_selected[starts[table_index] : starts[table_index + 1]].reshape(-1, width)
+        boundaries, hosts = [0], []
+        for row_block, stop in enumerate(table.position_boundaries[1:]):
+            is_split = selection[row_block].any() and stop - boundaries[-1] > 1
+            for boundary in ((boundaries[-1] + stop) // 2, stop) if is_split else (stop,):
+                boundaries.append(boundary)
+                hosts += table.hosts[row_block * width : (row_block + 1) * width]
+        result[table_index] = replace(
+            table, position_boundaries=tuple(boundaries), hosts=tuple(hosts)
+        )
+    return result
+
+
+def place_shards(demand: Demand, tables: Sequence[TablePlan], link_weight: float) -> Placement:
+    """Assign the unassigned shards, and halve those that fit nowhere. Some may stay unassigned."""
+    for by_memory in (False, True):
+        placement = Placement(demand, tables, link_weight)
+        while True:
+            placement.assign_shards(by_memory)
+            is_unassigned = placement.hosts == UNASSIGNED
+            if not is_unassigned.any():
+                return placement
+            if placement.shard_bytes[is_unassigned].sum() > placement.free_bytes.clip(0).sum():
+                break
+            assigned_tables = placement.get_tables()
+            split_tables = bisect_shards(demand, assigned_tables, is_unassigned)
+            if split_tables == assigned_tables or is_unassigned.sum() > 8 * demand.host_count:
+                break
+            placement = Placement(demand, split_tables, link_weight)
+    return placement

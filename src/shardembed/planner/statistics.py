@@ -1,0 +1,137 @@
+"""Access statistics of each table, from a sample of the input. They serve any host count."""
+
+import itertools
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from shardembed.config.job import MAX_BAG_LENGTH, Job, TableConfig
+from shardembed.data.batch import SampleBatch, concatenate_batches
+from shardembed.data.listing import Listing
+from shardembed.data.reader import iterate_batches
+from shardembed.data.sampling import read_sample_batches
+
+SAMPLE_COUNT = 2**14
+MAX_HOT_ROW_COUNT = 64
+# The rate of a row with fewer sampled lookups is mostly sampling noise.
+MIN_HOT_ROW_LOOKUP_COUNT = 16
+# Bucket k holds the bags with a length in (2**(k - 1), 2**k].
+BAG_BUCKET_COUNT = MAX_BAG_LENGTH.bit_length()
+
+
+class TableStatistics(Struct, frozen=True, array_like=True):
+    """Rates are per sample, summed over the table's features."""
+
+    lookup_rate: float
+    per_id_lookup_rate: float  # Of features with `is_per_id`.
+    # Non-empty bags of the other features, and their mean length, by bucket.
+    bag_rates: tuple[float, ...]
+    bag_lengths: tuple[float, ...]
+    # In a window of consecutive samples, for each of `Statistics.window_sizes`.
+    distinct_row_counts: tuple[float, ...]
+    single_row_counts: tuple[float, ...]  # Rows with exactly one lookup.
+    # The most frequent rows, in descending order. A presence is the share of samples with the row.
+    hot_rows: tuple[int, ...] = ()
+    hot_lookup_rates: tuple[float, ...] = ()
+    hot_presences: tuple[float, ...] = ()
+
+
+class Statistics(Struct, frozen=True):
+    epoch_sample_count: int
+    # Increasing, from 1 to the number of samples that were read.
+    window_sizes: tuple[float, ...]
+    tables: tuple[TableStatistics, ...]
+
+
+def collect_statistics(job: Job, listing: Listing, start_step: int | None = None) -> Statistics:
+    """Sample the whole training input or, with `start_step`, the batches from that step on."""
+    batches = []
+    if start_step is not None:
+        step_count = -(-SAMPLE_COUNT // job.training.batch_size)
+        batches = list(
+            itertools.islice(iterate_batches(job, listing, "train", start_step), step_count)
+        )
+    batches = batches or read_sample_batches(job, listing, SAMPLE_COUNT)
+    return compute_statistics(job, concatenate_batches(batches), listing.sample_count)
+
+
+def compute_statistics(job: Job, batch: SampleBatch, epoch_sample_count: int) -> Statistics:
+    sample_count = batch.sample_count
+    level_count = max(sample_count - 1, 0).bit_length() + 1
+    window_counts = np.ceil(max(sample_count, 1) / 2.0 ** np.arange(level_count))
+    lengths = np.diff(batch.offsets).reshape(len(job.features), sample_count)
+    is_per_id = np.array([feature.is_per_id for feature in job.features])
+    table_indices = [feature.table_index for feature in job.features]
+    feature_starts = np.searchsorted(table_indices, np.arange(len(job.tables) + 1))
+    tables = tuple(
+        compute_table_statistics(
+            batch.ids[batch.offsets[start * sample_count] : batch.offsets[stop * sample_count]],
+            lengths[start:stop],
+            is_per_id[start:stop],
+            window_counts,
+            get_forced_hot_row_count(job, table),
+        )
+        for table, (start, stop) in zip(job.tables, itertools.pairwise(feature_starts), strict=True)
+    )
+    window_sizes = max(sample_count, 1) / window_counts
+    return Statistics(epoch_sample_count, tuple(window_sizes.tolist()), tables)
+
+
+def get_forced_hot_row_count(job: Job, table: TableConfig) -> int | None:
+    setting = job.plan.hot_rows if table.hot_rows is None else table.hot_rows
+    return None if setting == "auto" else setting
+
+
+def compute_bit_lengths(values: NDArray[np.integer]) -> NDArray[np.int32]:
+    """Return the bit length of each value. Values are below 2**24."""
+    return np.frexp(values.astype(np.float32))[1]
+
+
+def compute_table_statistics(
+    ids: NDArray[np.int64],
+    lengths: NDArray[np.int32],
+    is_per_id: NDArray[np.bool_],
+    window_counts: NDArray[np.float64],
+    forced_hot_row_count: int | None,
+) -> TableStatistics:
+    """Summarize one table. `lengths` is [feature count, sample count]."""
+    feature_count, sample_count = lengths.shape
+    divisor = max(sample_count, 1)
+    level_count = len(window_counts)
+    samples = np.repeat(np.tile(np.arange(sample_count), feature_count), lengths.ravel())
+    keys = np.sort(ids << level_count | samples)
+
+    # Two consecutive lookups of a row share an aligned window of 2**k samples if their sample
+    # indices differ only in the lowest k bits. One sort therefore serves every window size.
+    levels = np.full(len(keys) + 1, level_count, np.int32)
+    levels[1:-1] = compute_bit_lengths(np.minimum(keys[1:] ^ keys[:-1], 2**level_count - 1))
+    repeat_counts = np.bincount(levels[:-1], minlength=level_count + 1).cumsum()[:-1]
+    nearest_levels = np.minimum(levels[:-1], levels[1:])
+    shared_counts = np.bincount(nearest_levels, minlength=level_count + 1).cumsum()[:-1]
+
+    row_starts = np.flatnonzero(levels == level_count)
+    lookup_counts = np.diff(row_starts)
+    is_forced = forced_hot_row_count is not None
+    hot = np.flatnonzero(lookup_counts >= (1 if is_forced else MIN_HOT_ROW_LOOKUP_COUNT))
+    hot = hot[np.argsort(-lookup_counts[hot], kind="stable")]
+    hot = hot[: max(MAX_HOT_ROW_COUNT, forced_hot_row_count or 0)]
+    repeats_in_sample = np.flatnonzero(levels == 0)
+    repeat_bounds = np.searchsorted(repeats_in_sample, [row_starts[hot], row_starts[hot + 1]])
+    hot_sample_counts = lookup_counts[hot] - (repeat_bounds[1] - repeat_bounds[0])
+
+    bag_lengths = lengths[~is_per_id].ravel()
+    bag_lengths = bag_lengths[bag_lengths > 0]
+    buckets = compute_bit_lengths(bag_lengths - 1)
+    bag_counts = np.bincount(buckets)
+    return TableStatistics(
+        lookup_rate=len(ids) / divisor,
+        per_id_lookup_rate=int(lengths[is_per_id].sum()) / divisor,
+        bag_rates=tuple((bag_counts / divisor).tolist()),
+        bag_lengths=tuple((np.bincount(buckets, bag_lengths) / np.maximum(bag_counts, 1)).tolist()),
+        distinct_row_counts=tuple(((len(ids) - repeat_counts) / window_counts).tolist()),
+        single_row_counts=tuple(((len(ids) - shared_counts) / window_counts).tolist()),
+        hot_rows=tuple((keys[row_starts[hot]] >> level_count).tolist()),
+        hot_lookup_rates=tuple((lookup_counts[hot] / divisor).tolist()),
+        hot_presences=tuple((hot_sample_counts / divisor).tolist()),
+    )
