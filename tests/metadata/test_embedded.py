@@ -1,0 +1,72 @@
+import contextlib
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from shardembed.errors import ShardembedError
+from shardembed.metadata import sqlite_process
+from shardembed.metadata.embedded import EmbeddedStore
+
+WRITER_SCRIPT = """
+import itertools, sys
+from shardembed.metadata.embedded import EmbeddedStore
+store = EmbeddedStore(sys.argv[1])
+for index in itertools.count():
+    store.transact({}, {"first": b"%d" % index, "second": b"%d" % index})
+    print(index, flush=True)
+"""
+
+
+def test_suspended_or_killed_writer_blocks_nobody_and_loses_nothing(tmp_path):
+    path = tmp_path / "metadata.sqlite"
+    command = [sys.executable, "-c", WRITER_SCRIPT, path]
+    with (
+        contextlib.closing(EmbeddedStore(path, timeout=10)) as store,
+        subprocess.Popen(command, stdout=subprocess.PIPE) as writer,
+    ):
+        try:
+            process = psutil.Process(writer.pid)
+            for _ in range(30):
+                writer.stdout.readline()
+                assert not process.children(recursive=True)
+                process.suspend()
+                assert store.transact({}, {"other": b""})
+                process.resume()
+        finally:
+            writer.kill()
+        confirmed_index = max(map(int, writer.stdout), default=29)
+        entries = store.list_prefix("")
+    assert entries["first"] == entries["second"]
+    assert int(entries["first"].value) >= confirmed_index
+
+
+def test_lease_from_before_a_reboot_has_expired(tmp_path, monkeypatch):
+    database = sqlite_process.Database(str(tmp_path / "metadata.sqlite"), 10)
+    monkeypatch.setattr(sqlite_process.time, "monotonic", lambda: 90_000.0)
+    database.transact({}, {"member": b""}, [], database.grant_lease(10))
+    monkeypatch.setattr(sqlite_process.time, "monotonic", lambda: 30.0)
+    database.expire_leases()
+    assert database.get("member") is None
+
+
+def test_slow_transaction_does_not_expire_leases(tmp_path, monkeypatch):
+    database = sqlite_process.Database(str(tmp_path / "metadata.sqlite"), 10)
+    times = [0.0]
+    monkeypatch.setattr(sqlite_process.time, "monotonic", lambda: times.pop(0) if times else 20.0)
+    times[:] = [0.0] * 4
+    lease = database.grant_lease(5)
+    database.transact({}, {"head": b""}, [], None)  # It starts at 0 s and ends at 20 s.
+    database.expire_leases()
+    assert database.renew_lease(lease)
+
+
+def test_corrupt_file_is_an_error_that_names_it(tmp_path):
+    path = tmp_path / "metadata.sqlite"
+    path.write_bytes(b"not a database" * 100)
+    with (
+        contextlib.closing(EmbeddedStore(path)) as store,
+        pytest.raises(ShardembedError, match=f"cannot read the metadata file {path}"),
+    ):
+        store.get("head")

@@ -1,0 +1,122 @@
+import contextlib
+import subprocess
+
+import httpx
+import pytest
+
+from shardembed.errors import InvalidJobError
+from shardembed.metadata.etcd import EtcdStore, EtcdTls, encode_prefix_range
+from shardembed.metadata.store import MetadataUnavailableError
+from tests.support.etcd import EtcdCluster, start_etcd
+
+
+def open_store(urls, timeout=30, **options):
+    return contextlib.closing(EtcdStore(urls, timeout=timeout, **options))
+
+
+def test_store_survives_a_paused_and_a_killed_leader_but_not_a_lost_majority(tmp_path):
+    with start_etcd(tmp_path, 3) as cluster:
+        for apply_fault in (cluster.pause_member, cluster.kill_member):
+            leader = cluster.get_leader_index()
+            with open_store(cluster.urls[leader:] + cluster.urls[:leader]) as store:
+                lease = store.grant_lease(600)
+                store.transact({}, {"key": b"before"}, lease=lease)
+                apply_fault(leader)
+                assert store.renew_lease(lease)
+                assert store.transact({"key": store.get("key").revision}, {"key": b"after"})
+            if leader in cluster.processes:
+                cluster.resume_member(leader)
+        cluster.kill_member(min(cluster.processes))
+        with open_store(cluster.urls, timeout=1) as store:
+            for call in (lambda: store.get("key"), lambda: store.transact({"absent": 0}, {})):
+                with pytest.raises(MetadataUnavailableError):
+                    call()
+        cluster.start_member(leader)
+        with open_store(cluster.urls) as store:
+            assert store.get("key").value == b"after"
+
+
+def test_write_with_a_lost_reply_is_not_repeated(tmp_path, monkeypatch):
+    handle_request = httpx.HTTPTransport.handle_request
+
+    def lose_reply(transport, request):
+        monkeypatch.undo()
+        handle_request(transport, request).read()
+        raise httpx.ReadError("connection reset")
+
+    with start_etcd(tmp_path) as cluster, open_store(cluster.urls) as store:
+        monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lose_reply)
+        # A repeated transaction would return False although the first one was applied.
+        with pytest.raises(MetadataUnavailableError):
+            store.transact({"head": 0}, {"head": b"applied"})
+        assert store.get("head").value == b"applied"
+
+
+def test_wait_reports_a_compacted_revision(tmp_path):
+    with start_etcd(tmp_path) as cluster, open_store(cluster.urls) as store:
+        for _ in range(3):
+            store.transact({}, {"other": b""})
+        cluster.post_request("kv/compaction", {"revision": store.get_revision()})
+        assert store.wait_for_change("key", 1, 30)
+
+
+def test_authentication_with_a_role_for_one_prefix(tmp_path):
+    with start_etcd(tmp_path) as cluster:
+        for name in ("root", "trainer"):
+            cluster.post_request("auth/user/add", {"name": name, "password": "secret"})
+            cluster.post_request("auth/role/add", {"name": name})
+            cluster.post_request("auth/user/grant", {"user": name, "role": name})
+        permission = {"permType": "READWRITE", **encode_prefix_range("/jobs/")}
+        cluster.post_request("auth/role/grant", {"name": "trainer", "perm": permission})
+        cluster.post_request("auth/enable", {})
+        with open_store(cluster.urls, auth=("trainer", "secret")) as store:
+            revision, lease = store.get_revision(), store.grant_lease(600)
+            assert store.transact({"/jobs/a": 0}, {"/jobs/a": b"1"}, lease=lease)
+            assert store.wait_for_change("/jobs/", revision, 30)
+            store._gateway._token = "expired.1"
+            assert store.transact({}, {"/jobs/b": b"2"})
+            assert store.renew_lease(lease)
+            with pytest.raises(InvalidJobError, match="permission denied"):
+                store.get("/other")
+        for auth, reason in ((None, "user name is empty"), (("trainer", "wrong"), "password")):
+            with (
+                open_store(cluster.urls, auth=auth) as store,
+                pytest.raises(InvalidJobError, match=reason),
+            ):
+                store.get("/jobs/a")
+
+
+def test_mutual_tls(tmp_path):
+    certificate, key = str(tmp_path / "certificate.pem"), str(tmp_path / "key.pem")
+    with contextlib.closing(EtcdCluster(tmp_path, 1)) as cluster:
+        cluster.urls = [cluster.urls[0].replace("http", "https")]
+        command = "openssl req -x509 -nodes -newkey rsa:2048 -subj /CN=test -addext"
+        name = f"subjectAltName=IP:{httpx.URL(cluster.urls[0]).host}"
+        subprocess.run([*command.split(), name, "-out", certificate, "-keyout", key], check=True)
+        options = [f"--cert-file={certificate}", f"--key-file={key}", "--client-cert-auth"]
+        cluster.start_member(0, [*options, f"--trusted-ca-file={certificate}"])
+        with open_store(cluster.urls, tls=EtcdTls(certificate, certificate, key)) as store:
+            assert store.transact({"key": store.get("key") or 0}, {"key": b"value"})
+        with open_store(cluster.urls) as store, pytest.raises(InvalidJobError, match="certificate"):
+            store.get("key")
+        with (
+            open_store(cluster.urls, timeout=0.5, tls=EtcdTls(certificate)) as store,
+            pytest.raises(MetadataUnavailableError),
+        ):
+            store.get("key")
+
+
+@pytest.mark.parametrize(
+    ("urls", "tls"),
+    [
+        ([], None),
+        ([""], None),
+        (["ftp://127.0.0.1:1"], None),
+        (["127.0.0.1:port"], None),
+        (["http://127.0.0.1:1"], EtcdTls("ca.pem")),
+        (["https://127.0.0.1:1"], EtcdTls("missing.pem")),
+    ],
+)
+def test_invalid_settings_are_refused_before_any_request(urls, tls):
+    with pytest.raises(InvalidJobError, match="etcd"):
+        EtcdStore(urls, tls)
