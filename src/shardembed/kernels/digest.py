@@ -8,8 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, TableLayout
+from shardembed.kernels import simd
 from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.rows import initialize_rows, mix_bits
+from shardembed.kernels.simd import LANE_COUNT
 
 DIGEST_MODULUS = 2**64
 # One odd multiplier per column of a block: for weights, two state slots and row-wise state.
@@ -22,18 +24,16 @@ SEEDED_VALUE_COUNT = 2**17
 
 
 @inline_kernel
-def sum_block_products(
-    bits: NDArray[np.uint32], start: int, count: int, multiplier_index: int
-) -> np.uint64:
-    total = np.uint64(0)
-    offset = np.uint64(start)  # Unsigned indices need no wraparound, so the loops vectorize.
-    if count >= COLUMN_BLOCK_WIDTH:
-        for column in range(COLUMN_BLOCK_WIDTH):
-            total += bits[offset + np.uint64(column)] * MULTIPLIERS[multiplier_index, column]
-    else:
-        for column in range(count):
-            total += bits[offset + np.uint64(column)] * MULTIPLIERS[multiplier_index, column]
-    return total
+def multiply_block(address: int, count: int, multipliers: int) -> simd.Vector:
+    """Return products of up to one block of values, whose lanes add up to the block's sum."""
+    low = simd.convert(simd.load_prefix(address, np.uint32, count), np.uint64)
+    products = low * simd.load(multipliers, np.uint64)
+    if count > LANE_COUNT:
+        high = simd.load_prefix(address + 4 * LANE_COUNT, np.uint32, count - LANE_COUNT)
+        products += simd.convert(high, np.uint64) * simd.load(
+            multipliers + 8 * LANE_COUNT, np.uint64
+        )
+    return products
 
 
 @kernel
@@ -42,34 +42,35 @@ def write_row_hashes(
     table_index: int,
     row_ids: NDArray[np.int64],
     column_start: int,
-    width: int,
-    weights: NDArray[np.uint32],
-    seeded_weights: NDArray[np.uint32],
-    state: NDArray[np.uint32],
-    slot_count: int,
+    weights: NDArray[np.float32],
+    seeded_weights: NDArray[np.float32],
+    state: NDArray[np.float32],
     is_state_row_wise: bool,
+    multipliers: NDArray[np.uint64],
 ) -> None:
-    """The arrays of bits are flat. `slot_count` is the number of state values per weight."""
+    width, state_width = weights.shape[1], state.shape[1]
+    slot_count = 0 if is_state_row_wise else state_width // width
     table_key = mix_bits(np.uint64(table_index + 1))
+    factors = simd.get_address(multipliers)
     for index in range(len(row_ids)):
         row_key = mix_bits(np.uint64(row_ids[index]) + table_key)
+        state_address = simd.get_address(state) + 4 * index * state_width
         total = np.uint64(0)
         for column in range(0, width, COLUMN_BLOCK_WIDTH):
-            count = width - column
-            current = sum_block_products(weights, index * width + column, count, 0)
+            count, offset = width - column, 4 * (index * width + column)
+            products = multiply_block(simd.get_address(weights) + offset, count, factors)
             for slot in range(slot_count):
-                state_start = (index * slot_count + slot) * width + column
-                current += sum_block_products(state, state_start, count, 1 + slot)
+                slot_factors = factors + 8 * COLUMN_BLOCK_WIDTH * (1 + slot)
+                address = state_address + 4 * (slot * width + column)
+                products += multiply_block(address, count, slot_factors)
+            current = simd.reduce_integer_sum(products)
             if is_state_row_wise and column_start + column == 0:
-                current += state[index] * MULTIPLIERS[3, 0]
-            seeded = sum_block_products(seeded_weights, index * width + column, count, 0)
+                current += simd.load_scalar(state_address, np.uint32) * multipliers[3, 0]
+            products = multiply_block(simd.get_address(seeded_weights) + offset, count, factors)
+            seeded = simd.reduce_integer_sum(products)
             block_key = mix_bits(row_key + np.uint64(column_start + column))
             total += mix_bits(current + block_key) - mix_bits(seeded + block_key)
         output[index] = total
-
-
-def get_flat_bits(values: NDArray[np.float32]) -> NDArray[np.uint32]:
-    return np.require(values, np.float32, "CW").reshape(-1).view(np.uint32)
 
 
 def hash_rows(
@@ -84,12 +85,13 @@ def hash_rows(
 
     The contributions of a row's column shards add up to that of the whole row.
     """
-    row_ids = np.require(row_ids, np.int64, "CW")
+    row_ids = np.require(row_ids, np.int64, ["C", "W"])
+    weights = np.require(weights, np.float32, ["C", "W"])
+    state = np.require(state, np.float32, ["C", "W"])
     row_count, width = weights.shape
     if len(row_ids) != row_count or state.shape != (row_count, layout.get_state_width(width)):
         raise ValueError(f"{len(row_ids)} row IDs, weights {weights.shape}, state {state.shape}")
     is_state_row_wise = layout.optimizer.name == "rowwise_adagrad"
-    slot_count = 0 if is_state_row_wise else layout.get_state_width(1)
     hashes = np.empty(row_count, np.uint64)
     stride = SEEDED_VALUE_COUNT // width
     seeded_buffer = np.empty((min(stride, row_count), width), np.float32)
@@ -102,12 +104,11 @@ def hash_rows(
             table_index,
             row_ids[rows],
             column_start,
-            width,
-            get_flat_bits(weights[rows]),
-            get_flat_bits(seeded_weights),
-            get_flat_bits(state[rows]),
-            slot_count,
+            weights[rows],
+            seeded_weights,
+            state[rows],
             is_state_row_wise,
+            MULTIPLIERS,
         )
     return hashes
 

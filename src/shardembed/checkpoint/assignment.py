@@ -1,0 +1,104 @@
+"""Pure functions of the coordinator: where pieces are, and which host reads which segment."""
+
+import bisect
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from shardembed.checkpoint.records import HostCommit, Manifest, Segment, StoredFile
+from shardembed.checkpoint.stripes import get_piece_size
+from shardembed.storage.plan import Plan, Shard, TablePlan
+
+
+class PieceIndex:
+    """The address of each file by name. Of two files with one name, the larger is preferred."""
+
+    def __init__(self, listings: Iterable[tuple[str, Mapping[str, int]]]) -> None:
+        self._entries: dict[str, tuple[str, int]] = {}
+        for address, sizes in listings:
+            for name, size in sizes.items():
+                if size > self._entries.get(name, ("", -1))[1]:
+                    self._entries[name] = address, size
+
+    def locate_file(self, file: StoredFile) -> StoredFile:
+        pieces = tuple(
+            replace(piece, address=self._entries[piece.name][0], is_missing=False)
+            if piece.name in self._entries
+            else replace(piece, is_missing=True)
+            for piece in file.pieces
+        )
+        return replace(file, pieces=pieces)
+
+    def locate_segments(self, manifest: Manifest) -> Manifest:
+        segments = (replace(item, file=self.locate_file(item.file)) for item in manifest.segments)
+        return replace(manifest, segments=tuple(segments))
+
+    def find_truncated_pieces(self, files: Iterable[StoredFile]) -> set[str]:
+        return {
+            piece.name
+            for file in files
+            for index, piece in enumerate(file.pieces)
+            if piece.name in self._entries
+            and self._entries[piece.name][1] != get_piece_size(file, index)
+        }
+
+
+def find_block_range(boundaries: Sequence[int], start: int, stop: int) -> range:
+    return range(bisect.bisect_right(boundaries, start) - 1, bisect.bisect_left(boundaries, stop))
+
+
+def iterate_overlapping_hosts(table: TablePlan, shard: Shard) -> Iterator[int]:
+    """Yield the hosts that, in `table`, can own a value of `shard`, which is of another plan."""
+    row_blocks = range(len(table.position_boundaries) - 1)
+    if shard.row_multiplier == table.row_multiplier:
+        row_blocks = find_block_range(
+            table.position_boundaries, shard.position_start, shard.position_stop
+        )
+    columns = find_block_range(table.column_boundaries, shard.column_start, shard.column_stop)
+    for row_block in row_blocks:
+        for column_block in columns:
+            yield table.hosts[row_block * table.column_block_count + column_block]
+
+
+def assign_segments(manifest: Manifest, plan: Plan) -> list[list[Segment]]:
+    """Return, for each host of `plan`, the segments that can have rows of its shards."""
+    readers: defaultdict[tuple[int, int], set[int]] = defaultdict(set)
+    for generation, old_plan in manifest.plans.items():
+        for host_index, shard in old_plan.iterate_shards():
+            hosts = iterate_overlapping_hosts(plan.tables[shard.table_index], shard)
+            readers[generation, host_index].update(hosts)
+    assignments: list[list[Segment]] = [[] for _ in range(plan.host_count)]
+    for segment in manifest.segments:
+        for host_index in readers[segment.generation, segment.host_index]:
+            assignments[host_index].append(segment)
+    return assignments
+
+
+def merge_segments(
+    previous: Sequence[Segment], commits: Sequence[HostCommit]
+) -> tuple[list[Segment], list[list[Segment]]]:
+    """Return the segments in which any host has live rows, oldest first, and those of each host."""
+    live_bytes: Counter[str] = Counter()
+    for commit in commits:
+        live_bytes.update(commit.live_bytes)
+    kept = {
+        segment.name: replace(segment, live_bytes=live_bytes[segment.name])
+        for segment in previous
+        if segment.name in live_bytes
+    }
+    assignments = [
+        [*(kept[name] for name in commit.live_bytes), *filter(None, [commit.segment])]
+        for commit in commits
+    ]
+    return [*kept.values(), *(commit.segment for commit in commits if commit.segment)], assignments
+
+
+def group_pieces(files: Iterable[StoredFile]) -> defaultdict[str, dict[str, int]]:
+    """Return the size of each existing piece, by address and name."""
+    sizes: defaultdict[str, dict[str, int]] = defaultdict(dict)
+    for file in files:
+        for index, piece in enumerate(file.pieces):
+            if not piece.is_missing:
+                sizes[piece.address][piece.name] = get_piece_size(file, index)
+    return sizes

@@ -1,0 +1,161 @@
+"""The commits of one host in one generation."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.checkpoint.cancellation import Cancellation, start_thread
+from shardembed.checkpoint.chunks import CHUNK_BUFFER_BYTES, ChunkEntry, encode_chunk, encode_index
+from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
+from shardembed.checkpoint.distribution import Append, Pace, RedundantWriter
+from shardembed.checkpoint.files import compute_checksum
+from shardembed.checkpoint.maintenance import FileMaintainer
+from shardembed.checkpoint.names import FileName
+from shardembed.checkpoint.records import HostCommit, HostView, Segment, get_next_sequence
+from shardembed.checkpoint.stripes import get_piece_size
+from shardembed.checkpoint.tracker import RowTracker
+from shardembed.config.progress import TrainingProgress
+
+
+class HostCommitter:
+    """At most one commit is unconfirmed. A commit that fails cancels the generation."""
+
+    def __init__(
+        self,
+        tracker: RowTracker,
+        view: HostView,
+        host_index: int,
+        job_tag: str,
+        create_writer: Callable[[FileName], RedundantWriter],
+        maintainer: FileMaintainer,
+        cancellation: Cancellation,
+    ) -> None:
+        self.tracker = tracker
+        self.view = view
+        self.is_commit_running = False
+        self._generation = view.generation
+        self._host_index = host_index
+        self._job_tag = job_tag
+        self._create_writer = create_writer
+        self._maintainer = maintainer
+        self._cancellation = cancellation
+        self._pace = Pace()
+        self._copy_seconds = 0.0
+        self._written_commit: HostCommit | None = None
+        # This host's part of `Segment.live_bytes` in the confirmed commit.
+        _, self._committed_live_bytes = tracker.get_live_bytes()
+
+    @property
+    def is_degraded(self) -> bool:
+        return self.view.is_manifest_degraded or bool(self.view.degraded_segments)
+
+    def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
+        start_time = time.perf_counter()
+        self.tracker.mark_rows(row_keys)
+        self._copy_seconds += time.perf_counter() - start_time
+
+    def expedite(self) -> None:
+        self._pace.duration_seconds = 0
+        self._cancellation.notify()
+
+    def take_snapshot(
+        self, progress: TrainingProgress, duration_seconds: float
+    ) -> Future[HostCommit]:
+        start_time = time.perf_counter()
+        self.expedite()
+        self._cancellation.wait_until(lambda: not self.is_commit_running)
+        self.is_commit_running = True
+        self._maintainer.check_sizes()
+        dirty_bytes, live_bytes = self.tracker.get_live_bytes()
+        retired = select_retired_segments(self._get_usages(live_bytes), dirty_bytes)
+        self.tracker.begin_snapshot(retired)
+        row_bytes = dirty_bytes + sum(live_bytes.pop(name) for name in retired)
+        self._pace = Pace(duration_seconds, row_bytes)
+        copy_seconds = self._copy_seconds + time.perf_counter() - start_time
+        self._copy_seconds = 0.0
+
+        def write_commit() -> HostCommit:
+            try:
+                segment = self._write_segment(row_bytes)
+            except BaseException as error:
+                self._cancellation.cancel(error)
+                raise
+            piece_indices = range(len(segment.file.pieces) if segment else 0)
+            self._written_commit = HostCommit(
+                generation=self._generation,
+                sequence=get_next_sequence(self.view.head),
+                progress=progress,
+                digest=self.tracker.digest,
+                segment=segment,
+                live_bytes=live_bytes,
+                damaged_files=self._maintainer.collect_damage(),
+                written_bytes=sum(
+                    get_piece_size(segment.file, i) for i in piece_indices if segment
+                ),
+                copy_seconds=copy_seconds,
+            )
+            return self._written_commit
+
+        return start_thread(write_commit, "commit")
+
+    def confirm_commit(self, view: HostView) -> None:
+        """Apply the view of the commit that this host has written. Ignore any other."""
+        commit = self._written_commit
+        if not (commit and view.head):
+            return
+        if (view.head.generation, view.head.sequence) != (commit.generation, commit.sequence):
+            return
+        segment_name = commit.segment.name if commit.segment else None
+        self.tracker.confirm_snapshot(segment_name, commit.live_bytes)
+        self._committed_live_bytes = dict(commit.live_bytes)
+        if commit.segment:
+            self._committed_live_bytes[commit.segment.name] = commit.segment.row_bytes
+        self.view, self._written_commit = view, None
+        self.is_commit_running = False
+        self._cancellation.notify()
+
+    def _get_usages(self, live_bytes: dict[str, int]) -> list[SegmentUsage]:
+        damaged_files = self._maintainer.damaged_files
+        usages = []
+        for segment in self.view.segments:
+            if own_bytes := live_bytes.get(segment.name):
+                other_bytes = max(0, segment.live_bytes - self._committed_live_bytes[segment.name])
+                live_fraction = min(1.0, (own_bytes + other_bytes) / segment.row_bytes)
+                is_degraded = segment.name in self.view.degraded_segments or any(
+                    piece.name in damaged_files for piece in segment.file.pieces
+                )
+                usages.append(SegmentUsage(segment.name, own_bytes, live_fraction, is_degraded))
+        return usages
+
+    def _write_segment(self, row_bytes: int) -> Segment | None:
+        if row_bytes == 0:
+            self.tracker.end_snapshot()
+            return None
+        entries: list[ChunkEntry] = []
+
+        def write_chunks(append: Append) -> None:
+            buffer, offset = np.empty(CHUNK_BUFFER_BYTES, np.uint8), 0
+            for local, rows in self.tracker.sweep_snapshot():
+                entries.append(encode_chunk(local.layout, local.shard, rows, offset, buffer))
+                append(buffer[: entries[-1].byte_count].data)
+                offset += entries[-1].byte_count
+            self.tracker.end_snapshot()
+            append(encode_index(entries))
+
+        sequence, generation = get_next_sequence(self.view.head), self._generation
+        name = FileName(self._job_tag, sequence, generation, f"h{self._host_index}")
+        file = self._create_writer(name).write_file(write_chunks, self._pace)
+        index = encode_index(entries)
+        return Segment(
+            file=file,
+            sequence=sequence,
+            generation=generation,
+            host_index=self._host_index,
+            index_offset=file.byte_count - len(index),
+            index_checksum=compute_checksum(index),
+            row_bytes=row_bytes,
+            live_bytes=row_bytes,
+        )

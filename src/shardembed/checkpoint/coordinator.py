@@ -1,0 +1,263 @@
+"""The coordinator's side of commits and restores, for one generation."""
+
+import contextlib
+import time
+from collections.abc import Callable, Sequence
+
+from shardembed.checkpoint.assignment import (
+    PieceIndex,
+    assign_segments,
+    group_pieces,
+    merge_segments,
+)
+from shardembed.checkpoint.cancellation import start_thread
+from shardembed.checkpoint.distribution import Pace
+from shardembed.checkpoint.errors import (
+    CommitUnavailableError,
+    CommitWriteError,
+    DigestMismatchError,
+)
+from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
+from shardembed.checkpoint.locations import FULL_HOLDER_COUNT, has_full_redundancy, list_candidates
+from shardembed.checkpoint.names import MANIFEST_LABEL, FileName
+from shardembed.checkpoint.reader import check_readable, read_manifest
+from shardembed.checkpoint.records import (
+    SHARED_ADDRESS,
+    CommitHead,
+    GenerationStart,
+    HostCommit,
+    HostView,
+    Inventory,
+    Manifest,
+    Segment,
+    StoredFile,
+    encode_record,
+    get_next_sequence,
+)
+from shardembed.checkpoint.remote import WRITE_TIMEOUT_SECONDS
+from shardembed.checkpoint.retention import (
+    delete_abandoned_files,
+    get_proven_sequence,
+    select_job_files,
+    write_head,
+)
+from shardembed.config.job import Job
+from shardembed.errors import PeerError
+from shardembed.kernels.digest import format_digest
+from shardembed.models.layout import DenseLayout
+from shardembed.storage.plan import Plan
+
+THREAD_COUNT = 32
+# A spare that does not reply in this time is left out for the rest of the generation.
+SPARE_TIMEOUT_SECONDS = 3
+
+
+class CommitCoordinator:
+    """Only this object has the manifest. Each agent receives the part that concerns it.
+
+    The checkpointer's `abort` ends its calls.
+    """
+
+    def __init__(
+        self,
+        checkpointer: HostCheckpointer,
+        head: CommitHead | None,
+        inventories: Sequence[Inventory],
+    ) -> None:
+        """Read the manifest of `head`, and check that all of its files can be read."""
+        self.head = head
+        self.manifest: Manifest | None = None
+        self._checkpointer = checkpointer
+        self._shared_store = checkpointer.locations.shared_store
+        self._inventories = {inventory.address: inventory for inventory in inventories}
+        listings = {inventory.address: inventory.files for inventory in inventories}
+        listings[SHARED_ADDRESS] = checkpointer.list_shared_files()
+        self._check_head_is_latest(listings)
+        self._damaged_files = set().union(*(item.damaged_files for item in inventories))
+        self._manifest_file: StoredFile | None = None
+        self._proposal: tuple[CommitHead, Manifest, list[list[Segment]]] | None = None
+        if head:
+            index = PieceIndex(listings.items())
+            file = self._manifest_file = index.locate_file(head.manifest)
+            reader = checkpointer.create_reader()
+            future = start_thread(lambda: read_manifest(reader, head, file), "commit-manifest")
+            self.manifest = index.locate_segments(checkpointer.cancellation.get_result(future))
+            check_readable(head, self._list_files())
+            self._damaged_files |= index.find_truncated_pieces(self._list_files())
+            self._damaged_files |= checkpointer.maintainer.damaged_files
+
+    def begin_generation(
+        self, generation: int, plan: Plan, member_addresses: Sequence[str]
+    ) -> None:
+        """Fence earlier generations, confirm the head, and send each member its segments."""
+        self._generation = generation
+        self._plan = plan
+        self._members = list(member_addresses)
+        self._member_set = set(member_addresses)
+        if len(self._member_set) != plan.host_count or self._member_set - self._inventories.keys():
+            raise ValueError(
+                f"the plan needs the inventories of {plan.host_count} distinct members"
+            )
+        failures = self._call_agents(
+            START_METHOD,
+            lambda address: GenerationStart(
+                instance_id=self._inventories[address].instance_id,
+                generation=generation,
+                head=self.head,
+            ),
+        )
+        if self._shared_store:
+            job_tag, sequence = self._checkpointer.job_tag, get_next_sequence(self.head)
+            with contextlib.suppress(OSError):  # The next confirmed commit deletes them too.
+                delete_abandoned_files(self._shared_store, job_tag, sequence, generation)
+        if self.head:
+            self._complete_head(self.head, failures)
+        no_segments: list[list[Segment]] = [[] for _ in self._members]
+        self._send_views(assign_segments(self.manifest, plan) if self.manifest else no_segments)
+
+    def check_digests(self, digests: Sequence[int]) -> None:
+        """Compare the members' results of `restore` with the head."""
+        expected = self.head.model_digest if self.head else format_digest(0)
+        if (actual := format_digest(sum(digests))) != expected:
+            raise DigestMismatchError(f"the restored model has the digest {actual}, not {expected}")
+
+    def write_manifest(
+        self, commits: Sequence[HostCommit], job: Job, dense_layout: DenseLayout, attachment: bytes
+    ) -> CommitHead:
+        """Store the manifest of the members' `commits`. Return the head to compare and swap."""
+        sequence, progress = get_next_sequence(self.head), commits[0].progress
+        expected = (self._generation, sequence, progress)
+        actual = [(commit.generation, commit.sequence, commit.progress) for commit in commits]
+        if actual != [expected] * len(self._members):
+            raise CommitWriteError(f"the parts of commit {sequence} are not all of one step")
+        previous = self.manifest
+        segments, assignments = merge_segments(previous.segments if previous else (), commits)
+        plans = (previous.plans if previous else {}) | {self._generation: self._plan}
+        generations = {self._generation, *(segment.generation for segment in segments)}
+        manifest = Manifest(
+            version=1,
+            generation=self._generation,
+            job=job,
+            dense_layout=dense_layout,
+            progress=progress,
+            plans={generation: plans[generation] for generation in sorted(generations)},
+            segments=tuple(segments),
+            attachment=attachment,
+        )
+        self._damaged_files.update(*(commit.damaged_files for commit in commits))
+        shared_sizes = self._checkpointer.list_shared_files()
+        for name, size in group_pieces(item.file for item in segments)[SHARED_ADDRESS].items():
+            if shared_sizes.get(name) != size:
+                self._damaged_files.add(name)
+        head = CommitHead(
+            job_id=self._checkpointer.job_id,
+            sequence=sequence,
+            generation=self._generation,
+            step=progress.step,
+            sample_count=progress.sample_count,
+            model_digest=format_digest(sum(commit.digest for commit in commits)),
+            time=time.time(),
+            manifest=self._write_manifest_file(sequence, encode_record(manifest)),
+        )
+        self._proposal = head, manifest, assignments
+        return head
+
+    def confirm_commit(self, head: CommitHead) -> None:
+        """After the compare-and-swap: store `head` on all agents, then release its predecessor."""
+        if self._proposal is None or self._proposal[0] != head:
+            raise ValueError("head is not the last result of write_manifest")
+        self.head, self.manifest, assignments = self._proposal
+        self._manifest_file = head.manifest
+        self._complete_head(head, self._call_agents(HEAD_METHOD, lambda address: head))
+        self._send_views(assignments)
+
+    def _check_head_is_latest(self, listings: dict[str, dict[str, int]]) -> None:
+        for address, sizes in listings.items():
+            names = select_job_files(sizes, self._checkpointer.job_tag).values()
+            if (sequence := get_proven_sequence(names)) >= get_next_sequence(self.head):
+                head_text = f"commit {self.head.sequence}" if self.head else "no commit"
+                raise CommitUnavailableError(
+                    f"the latest readable head is {head_text}, but the files at {address} show "
+                    f"that commit {sequence} was made; refusing to restore an older state"
+                )
+
+    def _list_files(self) -> list[StoredFile]:
+        if self.manifest is None or self._manifest_file is None:
+            return []
+        return [self._manifest_file, *(segment.file for segment in self.manifest.segments)]
+
+    def _write_manifest_file(self, sequence: int, content: bytes) -> StoredFile:
+        checkpointer = self._checkpointer
+        name = FileName(checkpointer.job_tag, sequence, self._generation, MANIFEST_LABEL)
+        address = checkpointer.locations.address
+        host_index = self._members.index(address) if address in self._member_set else 0
+        candidates = list_candidates(self._members, host_index)
+        writer = checkpointer.create_writer(name, candidates, checkpointer.cancellation)
+        return writer.write_file(lambda append: append(content), Pace())
+
+    def _complete_head(self, head: CommitHead, failures: dict[str, str]) -> None:
+        """Make `head` as durable as its files, given the agents that could not store it."""
+        if self._shared_store:
+            try:
+                write_head(self._shared_store, head)
+            except OSError as error:
+                message = f"cannot write the head to {self._shared_store.location}: {error}"
+                raise CommitWriteError(message) from error
+        elif len(self._member_set - failures.keys()) < min(FULL_HOLDER_COUNT, len(self._members)):
+            raise CommitWriteError(f"cannot write the head: {'; '.join(failures.values())}")
+
+    def _is_degraded(self, file: StoredFile) -> bool:
+        is_intact = [
+            not (item.is_missing or item.name in self._damaged_files) for item in file.pieces
+        ]
+        return not has_full_redundancy(file, is_intact, self._member_set, bool(self._shared_store))
+
+    def _send_views(self, assignments: Sequence[Sequence[Segment]]) -> None:
+        files = self._list_files()
+        referenced = group_pieces(files)
+        self._damaged_files &= {piece.name for file in files for piece in file.pieces}
+        degraded = {file.name for file in files if self._is_degraded(file)}
+        host_indices = {address: index for index, address in enumerate(self._members)}
+
+        def build_view(address: str) -> HostView:
+            index = host_indices.get(address)
+            segments = () if index is None else tuple(assignments[index])
+            return HostView(
+                generation=self._generation,
+                head=self.head,
+                referenced_files=referenced.get(address, {}),
+                segments=segments,
+                degraded_segments=frozenset(degraded.intersection(item.name for item in segments)),
+                is_manifest_degraded=bool(files) and files[0].name in degraded,
+                holder_addresses=() if index is None else list_candidates(self._members, index),
+            )
+
+        if self._shared_store and self.head:
+            maintainer = self._checkpointer.maintainer
+            maintainer.schedule_deletion(self._shared_store, self.head, referenced[SHARED_ADDRESS])
+        self._call_agents(VIEW_METHOD, build_view)
+
+    def _call_agents(self, method: str, build_request: Callable[[str], object]) -> dict[str, str]:
+        """Send a request to every agent. Return the error messages of their disks."""
+
+        def call_agent(address: str) -> bytes | None:
+            is_member = address in self._member_set
+            timeout = WRITE_TIMEOUT_SECONDS if is_member else SPARE_TIMEOUT_SECONDS
+            request = encode_record(build_request(address))
+            try:
+                return bytes(client.call(address, method, b"", request, timeout=timeout)[0])
+            except PeerError:
+                if is_member:
+                    raise
+                return None
+
+        client, addresses = self._checkpointer.locations.client, list(self._inventories)
+        cancellation = self._checkpointer.cancellation
+        replies = cancellation.map_in_threads(call_agent, addresses, THREAD_COUNT)
+        failures = {}
+        for address, reply in zip(addresses, replies, strict=True):
+            if reply is None:
+                del self._inventories[address]
+            elif reply:
+                failures[address] = reply.decode(errors="replace")
+        return failures

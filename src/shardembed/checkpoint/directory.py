@@ -1,0 +1,143 @@
+"""Durable files in a local or shared directory. Every write, fsync and rename is a fault point."""
+
+import contextlib
+import fcntl
+import os
+import secrets
+from pathlib import Path
+
+import numpy as np
+
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes
+from shardembed.faults import reach_fault_point
+from shardembed.storage.arena import round_up
+
+COMMIT_DIRECTORY_NAME = "commits"
+# Direct I/O needs addresses, offsets and sizes that are multiples of this.
+ALIGNMENT_BYTES = 4096
+
+
+def allocate_aligned(byte_count: int) -> ByteArray:
+    buffer = np.empty(byte_count + ALIGNMENT_BYTES, np.uint8)
+    start = -buffer.ctypes.data % ALIGNMENT_BYTES
+    return buffer[start : start + byte_count]
+
+
+def set_direct_io(descriptor: int, is_direct: bool) -> None:
+    """Bypass the page cache, which halves the write rate here. See journal/commit-files.md."""
+    with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT if is_direct else 0)
+
+
+def sync_directory(path: Path) -> None:
+    reach_fault_point("commit.fsync_directory", path=path)
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(path: Path) -> None:
+    if not path.is_dir():
+        create_directory(path.parent)
+        path.mkdir(exist_ok=True)
+        sync_directory(path.parent)
+
+
+class DurableFile:
+    """A new file. Its whole blocks can be read as soon as `append` has returned."""
+
+    def __init__(self, path: Path) -> None:
+        create_directory(path.parent)
+        reach_fault_point("commit.create", path=path)
+        self._path = path
+        self._file = open(path, "xb", buffering=0)  # noqa: SIM115
+        self._buffer = allocate_aligned(BLOCK_BYTES)
+        self._buffered_count = 0
+        set_direct_io(self._file.fileno(), True)
+
+    def append(self, content: Bytes) -> None:
+        remaining = np.frombuffer(content, np.uint8)
+        while len(remaining):
+            count = min(len(remaining), BLOCK_BYTES - self._buffered_count)
+            if count == BLOCK_BYTES and remaining.ctypes.data % ALIGNMENT_BYTES == 0:
+                self._write(remaining[:count])
+            else:
+                self._buffer[self._buffered_count :][:count] = remaining[:count]
+                self._buffered_count = (self._buffered_count + count) % BLOCK_BYTES
+                if self._buffered_count == 0:
+                    self._write(self._buffer)
+            remaining = remaining[count:]
+
+    def finish(self) -> None:
+        set_direct_io(self._file.fileno(), False)
+        self._write(self._buffer[: self._buffered_count])
+        reach_fault_point("commit.fsync", path=self._path)
+        os.fsync(self._file.fileno())
+        reach_fault_point("commit.synced", path=self._path)
+        self._file.close()
+        sync_directory(self._path.parent)
+
+    def discard(self) -> None:
+        with contextlib.suppress(OSError):
+            self._file.close()
+        with contextlib.suppress(OSError):
+            self._path.unlink()
+
+    def _write(self, content: ByteArray) -> None:
+        reach_fault_point("commit.write", path=self._path)
+        while len(content):
+            content = content[self._file.write(content.data) :]
+
+
+class CommitDirectory:
+    """A `ManagedFileStore`. The directory is created by the first write."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.location = str(path)
+
+    def create_file(self, name: str) -> DurableFile:
+        return DurableFile(self.path / name)
+
+    def publish_file(self, name: str, content: bytes) -> None:
+        temporary_name = f"{name}.{secrets.token_hex(4)}.tmp"
+        file = self.create_file(temporary_name)
+        try:
+            file.append(content)
+            file.finish()
+            reach_fault_point("commit.rename", path=self.path / name)
+            os.rename(self.path / temporary_name, self.path / name)
+        except OSError:
+            file.discard()
+            raise
+        sync_directory(self.path)
+
+    def read_range(self, name: str, offset: int, byte_count: int) -> memoryview:
+        path = self.path / name
+        reach_fault_point("commit.read", path=path)
+        skipped_count = offset % ALIGNMENT_BYTES
+        with open(path, "rb", buffering=0) as file:
+            if offset + byte_count > (size := os.fstat(file.fileno()).st_size):
+                raise CorruptFileError(f"{path} has {size} bytes, not {offset + byte_count}")
+            buffer = allocate_aligned(round_up(skipped_count + byte_count, ALIGNMENT_BYTES))
+            set_direct_io(file.fileno(), True)
+            read_count = os.preadv(file.fileno(), [buffer.data], offset - skipped_count)
+        if read_count < skipped_count + byte_count:
+            raise CorruptFileError(f"{path} ends before byte {offset + byte_count}")
+        return buffer[skipped_count : skipped_count + byte_count].data
+
+    def list_files(self) -> dict[str, int]:
+        sizes = {}
+        with contextlib.suppress(FileNotFoundError), os.scandir(self.path) as entries:
+            for entry in entries:
+                with contextlib.suppress(FileNotFoundError):  # Deleted after the listing.
+                    if entry.is_file():
+                        sizes[entry.name] = entry.stat().st_size
+        return sizes
+
+    def delete_file(self, name: str) -> None:
+        reach_fault_point("commit.delete", path=self.path / name)
+        (self.path / name).unlink(missing_ok=True)

@@ -1,0 +1,222 @@
+"""Writing a file with its redundancy.
+
+One thread writes the full copy at the speed of the disk, which ends the snapshot early. Another
+reads that copy back and sends its stripes at a pace that leaves the links to training.
+"""
+
+import contextlib
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+
+import numpy as np
+import xxhash
+
+from shardembed.checkpoint.cancellation import Cancellation, start_thread
+from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
+from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore, PieceWriter
+from shardembed.checkpoint.locations import Locations, Placement
+from shardembed.checkpoint.names import FileName
+from shardembed.checkpoint.records import SHARED_ADDRESS, Piece, StoredFile
+from shardembed.checkpoint.stripes import MAX_TRANSFER_BYTES, encode_group
+
+# Below this rate, pacing would delay the commit without any effect on the step time.
+MIN_BYTES_PER_SECOND = 2**24
+# While one group is on the links, the holders write the previous one and the next one is read.
+MAX_PENDING_GROUP_COUNT = 4
+
+Append = Callable[[Bytes], None]
+
+
+@dataclass
+class Pace:
+    """Spreads the sending of a file over `duration_seconds`, which another thread may set to 0."""
+
+    duration_seconds: float = 0.0
+    expected_bytes: int = 0  # Used until the file's size is known.
+
+
+class DiskError(CommitWriteError):
+    def __init__(self, address: str, name: str, error: Exception) -> None:
+        super().__init__(f"cannot write the commit file {name} at {address}: {error}")
+        self.address = address
+
+
+@contextlib.contextmanager
+def attribute_disk_errors(piece: Piece) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, CorruptFileError) as error:
+        raise DiskError(piece.address, piece.name, error) from error
+
+
+class StripeSender:
+    """Writes one stripe in its own thread."""
+
+    def __init__(self, store: FileStore, piece: Piece) -> None:
+        self._piece = piece
+        self._executor = ThreadPoolExecutor(1, "commit-send")
+        self._has_stopped = False
+        with attribute_disk_errors(piece):
+            self._writer = PieceWriter(store, piece.name)
+
+    def submit_unit(self, unit: ByteArray) -> Future[None]:
+        return self._executor.submit(self._run, self._writer.append, unit.data)
+
+    def submit_finish(self) -> Future[None]:
+        return self._executor.submit(self._run, self._writer.finish)
+
+    def close(self, is_complete: bool) -> None:
+        if not is_complete:
+            self._has_stopped = True
+            self._executor.submit(self._writer.discard)
+        self._executor.shutdown(wait=False)
+
+    def _run(self, function: Callable[..., None], *arguments: Bytes) -> None:
+        if not self._has_stopped:
+            try:
+                with attribute_disk_errors(self._piece):
+                    function(*arguments)
+            except BaseException:
+                self._has_stopped = True
+                raise
+
+
+class RedundantWriter:
+    """Writes one file. A stripe that fails is placed elsewhere; a failed full copy is an error."""
+
+    def __init__(
+        self,
+        locations: Locations,
+        candidates: Sequence[str],
+        max_stripe_count: int,
+        name: FileName,
+        cancellation: Cancellation,
+        report_sent_bytes: Callable[[int], object],
+    ) -> None:
+        self._locations = locations
+        self._candidates = candidates
+        self._max_stripe_count = max_stripe_count
+        self._name = name
+        self._cancellation = cancellation
+        self._report_sent_bytes = report_sent_bytes
+        address = locations.choose_placement(candidates, max_stripe_count).addresses[0]
+        self._copy = Piece(name.extend_uniquely("full"), address)
+        self._byte_count = 0
+        self._start_time = time.monotonic()
+
+    def write_file(self, produce: Callable[[Append], None], pace: Pace) -> StoredFile:
+        """Store what `produce` appends. Return when every piece is durable."""
+        self._checksum = start_thread(lambda: self._write_copy(produce), "commit-write")
+        self._checksum.add_done_callback(lambda _: self._cancellation.notify())
+        failed_addresses: set[str] = set()
+        failure: DiskError | None = None
+        while True:
+            placement = self._locations.choose_placement(
+                self._candidates, self._max_stripe_count, self._copy.address
+            )
+            if failure and failed_addresses.intersection(placement.addresses):
+                raise CommitWriteError(f"{failure}; no other disk can hold this piece")
+            try:
+                stripes = self._write_stripes(placement, pace)
+            except DiskError as error:
+                self._locations.exclude_disk(error.address)
+                if error.address == self._copy.address:
+                    raise CommitWriteError(str(error)) from error
+                failed_addresses.add(error.address)
+                failure = error
+            else:
+                checksum, pieces = self._checksum.result(), (self._copy, *stripes)
+                return StoredFile(self._byte_count, checksum, placement.data_stripe_count, pieces)
+
+    def _write_copy(self, produce: Callable[[Append], None]) -> int:
+        def append(content: Bytes) -> None:
+            self._cancellation.check()
+            writer.append(content)
+            self._byte_count = writer.byte_count
+            self._count_bytes(self._copy.address, len(content))
+            self._cancellation.notify()
+
+        with attribute_disk_errors(self._copy):
+            writer = PieceWriter(self._locations.get_store(self._copy.address), self._copy.name)
+            try:
+                produce(append)
+                writer.finish()
+            except BaseException:
+                writer.discard()
+                raise
+        return writer.hasher.intdigest()
+
+    def _write_stripes(self, placement: Placement, pace: Pace) -> list[Piece]:
+        stripe_count = placement.data_stripe_count
+        labels = [f"{index + 1}of{stripe_count}" for index in range(stripe_count)] + ["parity"]
+        pieces = [
+            Piece(self._name.extend_uniquely(label), address)
+            for label, address in zip(labels, placement.addresses[1:], strict=False)
+        ]
+        if not pieces:
+            self._cancellation.get_result(self._checksum)
+            return []
+        senders: list[StripeSender] = []
+        pending: deque[Future[None]] = deque()
+        is_complete = False
+        try:
+            for piece in pieces:
+                senders.append(StripeSender(self._locations.get_store(piece.address), piece))
+            for group in self._read_groups(stripe_count * BLOCK_BYTES, pace):
+                units = encode_group(group, stripe_count, len(pieces) > stripe_count)
+                for sender, piece, unit in zip(senders, pieces, units, strict=True):
+                    pending.append(sender.submit_unit(unit))
+                    self._count_bytes(piece.address, len(unit))
+                while len(pending) > MAX_PENDING_GROUP_COUNT * len(pieces):
+                    self._cancellation.get_result(pending.popleft())
+            pending.extend(sender.submit_finish() for sender in senders)
+            for future in pending:
+                self._cancellation.get_result(future)
+            is_complete = True
+        finally:
+            for sender in senders:
+                sender.close(is_complete)
+        return pieces
+
+    def _read_groups(self, group_bytes: int, pace: Pace) -> Iterator[ByteArray]:
+        """Yield the full copy as it is written, and finally check that it was read intact."""
+        store = self._locations.get_store(self._copy.address)
+        hasher = xxhash.xxh3_64()
+        offset = 0
+        while (stop := self._wait_for_group(offset, offset + group_bytes, pace)) > offset:
+            with attribute_disk_errors(self._copy):
+                parts = [
+                    store.read_range(self._copy.name, start, min(MAX_TRANSFER_BYTES, stop - start))
+                    for start in range(offset, stop, MAX_TRANSFER_BYTES)
+                ]
+            arrays = [np.frombuffer(part, np.uint8) for part in parts]
+            group = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
+            hasher.update(group.data)
+            yield group
+            offset = stop
+        with attribute_disk_errors(self._copy):
+            if hasher.intdigest() != self._checksum.result():
+                raise CorruptFileError("its contents differ from those that were written")
+
+    def _wait_for_group(self, start: int, stop: int, pace: Pace) -> int:
+        """Wait until a group is written and due. Return `stop`, or the file's size if lower."""
+        checksum = self._checksum
+        self._cancellation.wait_until(lambda: checksum.done() or self._byte_count >= stop)
+        total_bytes = max(stop, pace.expected_bytes)
+        if checksum.done():
+            checksum.result()
+            total_bytes = self._byte_count
+        if start < total_bytes:
+            delay = min(pace.duration_seconds * start / total_bytes, start / MIN_BYTES_PER_SECOND)
+            timeout = self._start_time + delay - time.monotonic()
+            self._cancellation.wait_until(lambda: not pace.duration_seconds, max(0.0, timeout))
+        if checksum.done():
+            checksum.result()  # A failed copy has been deleted, which must not hide its error.
+        return min(stop, total_bytes)
+
+    def _count_bytes(self, address: str, byte_count: int) -> None:
+        is_local = address in (self._locations.address, SHARED_ADDRESS)
+        self._report_sent_bytes(0 if is_local else byte_count)

@@ -1,0 +1,19 @@
+"""The errors of commits and restores."""
+
+from shardembed.errors import RecoverableError
+
+
+class CommitUnavailableError(RecoverableError):
+    """A file of the last commit cannot be read or reconstructed from the reachable hosts."""
+
+
+class CommitWriteError(RecoverableError):
+    """A commit could not be written with its full redundancy. The previous commit is intact."""
+
+
+class DigestMismatchError(RecoverableError):
+    """The rows in memory differ from those that were committed."""
+
+
+class CorruptFileError(RecoverableError):
+    """A commit file is missing, unreadable or invalid. Another copy may be intact."""

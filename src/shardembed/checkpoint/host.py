@@ -1,0 +1,318 @@
+"""The checkpointer of one agent."""
+
+import contextlib
+import secrets
+import threading
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Future
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.checkpoint.cancellation import Cancellation, start_thread
+from shardembed.checkpoint.committer import HostCommitter
+from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
+from shardembed.checkpoint.distribution import RedundantWriter
+from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.locations import MAX_DATA_STRIPE_COUNT, Locations
+from shardembed.checkpoint.maintenance import FileMaintainer
+from shardembed.checkpoint.names import MANIFEST_LABEL, FileName, get_job_tag
+from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.records import (
+    CommitHead,
+    GenerationStart,
+    HostCommit,
+    HostView,
+    Inventory,
+    decode_record,
+    get_next_sequence,
+    select_latest_head,
+)
+from shardembed.checkpoint.remote import FILE_METHOD, FileService
+from shardembed.checkpoint.restore import Baseline, RowLoader
+from shardembed.checkpoint.retention import (
+    delete_abandoned_files,
+    read_heads,
+    select_job_files,
+    write_head,
+)
+from shardembed.checkpoint.stripes import FileReader
+from shardembed.checkpoint.tracker import RowTracker
+from shardembed.config.job import CommitConfig
+from shardembed.config.progress import TrainingProgress
+from shardembed.config.tables import DENSE_TABLE_NAME, ROW_KEY_BITS
+from shardembed.errors import AbortedError, PeerError
+from shardembed.export.rows import RowChunk
+from shardembed.planner.memory import get_snapshot_budget
+from shardembed.storage.plan import Plan
+from shardembed.storage.shards import LocalShard, ShardStore
+from shardembed.transport.rpc import RpcClient
+from shardembed.transport.server import Server
+
+START_METHOD = "checkpoint.start"
+HEAD_METHOD = "checkpoint.head"
+VIEW_METHOD = "checkpoint.view"
+
+
+class HostCheckpointer:
+    """Serves and maintains the agent's commit files; on a member, also commits and restores.
+
+    A generation is `restore`, any number of `prepare_update` and `take_snapshot` calls, `abort`
+    and `fence`. `CommitCoordinator` begins generations and confirms commits through RPC.
+    """
+
+    def __init__(
+        self,
+        job_id: str,
+        config: CommitConfig,
+        state_directory: Path,
+        server: Server,
+        client: RpcClient,
+        on_confirmed: Callable[[CommitHead], object] = lambda head: None,
+    ) -> None:
+        self.job_id = job_id
+        self.job_tag = get_job_tag(job_id)
+        self.confirmed_head: CommitHead | None = None
+        self.cancellation = Cancellation()
+        self._directory = CommitDirectory(Path(state_directory) / COMMIT_DIRECTORY_NAME)
+        shared_store = open_store(config.url) if config.url else None
+        self.locations = Locations(server.address, self._directory, shared_store, client)
+        self.maintainer = FileMaintainer(self._directory)
+        self._max_stripe_count = 1 if config.redundancy == "copies" else MAX_DATA_STRIPE_COUNT
+        self._on_confirmed = on_confirmed
+        self._instance_id = secrets.token_hex(8)
+        self._lock = threading.Lock()
+        self._generation = -1
+        self._view: HostView | None = None
+        self._committer: HostCommitter | None = None
+        self._activity_counter = 0
+        self._sent_bytes = 0
+        self._service = FileService(self._directory, self.job_tag, self._count_activity)
+        server.register_method(FILE_METHOD, self._service.handle_request)
+        server.register_method(START_METHOD, self._handle_start)
+        server.register_method(HEAD_METHOD, self._handle_head)
+        server.register_method(VIEW_METHOD, self._handle_view)
+
+    @property
+    def is_commit_running(self) -> bool:
+        """Whether a snapshot has been taken and its commit is not yet confirmed."""
+        return bool((committer := self._committer) and committer.is_commit_running)
+
+    @property
+    def needs_commit(self) -> bool:
+        """Whether a file has lost redundancy, which the next commit restores."""
+        committer = self._committer
+        return bool(committer and (committer.is_degraded or self.maintainer.has_unreported_damage))
+
+    def get_activity_counter(self) -> int:
+        """Return a number that rises with each block that is read, written or served."""
+        return self._activity_counter
+
+    def get_sent_bytes(self) -> int:
+        """Return the bytes of commit files that this host has sent to others."""
+        return self._sent_bytes
+
+    def get_inventory(self) -> Inventory:
+        sizes = {}
+        with contextlib.suppress(OSError):  # An unreadable disk has no files.
+            sizes = self._directory.list_files()
+        names = select_job_files(sizes, self.job_tag)
+        return Inventory(
+            address=self.locations.address,
+            instance_id=self._instance_id,
+            generation=max([self._generation, *(name.generation for name in names.values())]),
+            head=select_latest_head(read_heads(self._directory, sizes, self.job_tag)),
+            files={name: sizes[name] for name in names},
+            damaged_files=self.maintainer.damaged_files,
+        )
+
+    def list_shared_files(self) -> dict[str, int]:
+        """Return the sizes of this job's files at `commit.url`, if that is set."""
+        if (store := self.locations.shared_store) is None:
+            return {}
+        try:
+            sizes = store.list_files()
+        except OSError as error:
+            raise CommitUnavailableError(f"cannot list {store.location}: {error}") from error
+        return {name: sizes[name] for name in select_job_files(sizes, self.job_tag)}
+
+    def find_latest_head(self, inventories: Iterable[Inventory]) -> CommitHead | None:
+        """Return the newest head on these agents or at `commit.url`, without the metadata store."""
+        heads = [inventory.head for inventory in inventories]
+        if store := self.locations.shared_store:
+            heads += read_heads(store, self.list_shared_files(), self.job_tag)
+        return select_latest_head(heads)
+
+    def restore(
+        self, generation: int, store: ShardStore, plan: Plan, host_index: int, is_full: bool = False
+    ) -> int:
+        """Make `store` hold this host's shards of `plan` as of the head. Return their digest.
+
+        Shards that the host already has keep their unchanged rows, unless `is_full`.
+        """
+        view, cancellation = self._view, self.cancellation
+        cancellation.check()
+        if view is None or view.generation != generation:
+            raise AbortedError(f"generation {generation} is not current on this host")
+        # If this restore fails, no row is known to be intact, and the next one loads all.
+        previous, self._committer = self._committer, None
+        baseline = None
+        if previous and not is_full:
+            sequence = get_next_sequence(previous.view.head)
+            if sequence <= get_next_sequence(view.head):
+                baseline = Baseline(previous.tracker, sequence - 1)
+        valid_shards = {*store.apply_plan(plan, host_index)}
+        valid_shards.update(baseline.tracker.shards if baseline else ())
+        store.initialize_shards([local for local in store.shards if local not in valid_shards])
+        tracker = RowTracker(store.shards, [item.name for item in view.segments], cancellation)
+        reader = self.create_reader()
+        loader = RowLoader(
+            tracker, store.layouts, reader, cancellation, baseline, self._count_activity
+        )
+        loader.load_segments(view.segments)
+        shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
+        budget = get_snapshot_budget(shard_bytes)
+        tracker.allocate_buffer(budget, previous.tracker.buffer if previous else None)
+        start_thread(tracker.populate_pages, "commit-prepare")
+        self._committer = HostCommitter(
+            tracker,
+            view,
+            host_index,
+            self.job_tag,
+            lambda name: self.create_writer(name, view.holder_addresses, cancellation),
+            self.maintainer,
+            cancellation,
+        )
+        return tracker.digest
+
+    def load_rows(self, local: LocalShard, chunks: Iterable[RowChunk]) -> None:
+        """Overwrite rows of one of the store's shards, as changes for the next commit."""
+        tracker = self._get_committer().tracker
+        shard_key = tracker.shards.index(local) << ROW_KEY_BITS
+        for chunk in chunks:
+            rows = local.get_local_rows(chunk.row_ids)
+            if ((rows < 0) | (rows >= local.shard.row_count)).any():
+                raise ValueError(f"a row of the chunk is outside {local.shard}")
+            tracker.mark_rows(shard_key | rows)
+            local.weights[rows] = chunk.weights
+            local.state[rows] = chunk.state
+            self._count_activity()
+
+    def load_dense_values(self, values: NDArray[np.float32]) -> None:
+        """Overwrite this host's rows of the dense table, and reset their optimizer state."""
+        for local in self._get_committer().tracker.shards:
+            if local.layout.name == DENSE_TABLE_NAME:
+                row_ids = local.get_row_ids(np.arange(local.shard.row_count))
+                state = np.zeros_like(local.state)
+                chunk = RowChunk(local.shard.table_index, 0, row_ids, values[row_ids], state)
+                self.load_rows(local, [chunk])
+
+    def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
+        """See `training.hooks.StepHooks`. Raises the error of a commit that has failed."""
+        self._get_committer().prepare_update(row_keys)
+
+    def take_snapshot(
+        self, progress: TrainingProgress, duration_seconds: float = 0.0
+    ) -> Future[HostCommit]:
+        """Begin to write the current rows, after the previous commit has been confirmed.
+
+        The sending is spread over `duration_seconds`. No row may be written during this call.
+        """
+        return self._get_committer().take_snapshot(progress, duration_seconds)
+
+    def expedite(self) -> None:
+        """Send the rest of the running commit at full speed."""
+        if committer := self._committer:
+            committer.expedite()
+
+    def abort(self) -> None:
+        """Make running calls, and later calls until `fence`, raise AbortedError."""
+        self.cancellation.cancel()
+
+    def fence(self) -> None:
+        """Abort, and return when no thread of this generation accesses rows or will do so."""
+        self.cancellation.fence()
+        self.cancellation = Cancellation()
+
+    def close(self) -> None:
+        """Abort, and finish deleting obsolete files."""
+        self.cancellation.fence()
+        self._service.set_generation(-1)
+        self.maintainer.close()
+
+    def create_reader(self) -> FileReader:
+        locations = self.locations
+        return FileReader(locations.get_store, locations.address, self.maintainer.report_damage)
+
+    def create_writer(
+        self, name: FileName, candidates: Sequence[str], cancellation: Cancellation
+    ) -> RedundantWriter:
+        stripe_count = 1 if name.label == MANIFEST_LABEL else self._max_stripe_count
+        return RedundantWriter(
+            self.locations, candidates, stripe_count, name, cancellation, self._count_activity
+        )
+
+    def _get_committer(self) -> HostCommitter:
+        if (committer := self._committer) is None:
+            raise AbortedError("this host has not restored a commit")
+        return committer
+
+    def _count_activity(self, sent_bytes: int = 0) -> None:
+        with self._lock:
+            self._activity_counter += 1
+            self._sent_bytes += sent_bytes
+
+    def _handle_start(self, header: bytes, payload: memoryview) -> tuple[bytes, bytes]:
+        start = decode_record(payload, GenerationStart, "the start of a generation")
+        with self._lock:
+            if start.instance_id != self._instance_id:
+                raise PeerError(f"the agent at {self.locations.address} has been restarted")
+            if start.generation < self._generation:
+                raise PeerError(f"generation {start.generation} is older than {self._generation}")
+            self._generation, self._view = start.generation, None
+        self._service.set_generation(start.generation)
+        with contextlib.suppress(OSError):  # The next confirmed commit deletes them too.
+            sequence = get_next_sequence(start.head)
+            delete_abandoned_files(self._directory, self.job_tag, sequence, start.generation)
+        had_head = start.head == self.get_inventory().head  # Then a full disk is no obstacle.
+        message = self._store_head(start.head)
+        return b"" if had_head else message, b""
+
+    def _handle_head(self, header: bytes, payload: memoryview) -> tuple[bytes, bytes]:
+        head = decode_record(payload, CommitHead, "a head")
+        self._check_generation(head.generation)
+        return self._store_head(head), b""
+
+    def _store_head(self, head: CommitHead | None) -> bytes:
+        """Return the message of an error, or nothing."""
+        if head:
+            try:
+                write_head(self._directory, head)
+            except OSError as error:
+                return f"{self.locations.address}: {error}".encode(errors="replace")
+        return b""
+
+    def _handle_view(self, header: bytes, payload: memoryview) -> tuple[bytes, bytes]:
+        view = decode_record(payload, HostView, "a host's view of a commit")
+        with self._lock:
+            self._check_generation(view.generation)
+            previous = self._view
+            if previous and get_next_sequence(view.head) <= get_next_sequence(previous.head):
+                return b"", b""
+            self._view = view
+        self.maintainer.set_referenced_files(view.referenced_files, previous is not None)
+        if view.head:
+            self.maintainer.schedule_deletion(self._directory, view.head, view.referenced_files)
+            if view.head != self.confirmed_head:
+                self.confirmed_head = view.head
+                self._on_confirmed(view.head)
+        if committer := self._committer:
+            committer.confirm_commit(view)
+        return b"", b""
+
+    def _check_generation(self, generation: int) -> None:
+        if generation != self._generation:
+            raise PeerError(
+                f"{self.locations.address} is in generation {self._generation}, not {generation}"
+            )

@@ -1,0 +1,80 @@
+"""Commit files at `commit.url`."""
+
+import contextlib
+from pathlib import Path
+
+import pyarrow
+import pyarrow.fs
+
+from shardembed.checkpoint.directory import CommitDirectory
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.files import Bytes, ManagedFileStore
+from shardembed.data.filesystem import resolve_filesystem
+from shardembed.export.directory import FLUSH_INTERVAL_BYTES
+from shardembed.faults import reach_fault_point
+
+
+class ObjectWriter:
+    def __init__(self, filesystem: pyarrow.fs.FileSystem, path: str) -> None:
+        reach_fault_point("commit.create", path=Path(path))
+        self._path = path
+        self._stream = filesystem.open_output_stream(path, compression=None)
+
+    def append(self, content: Bytes) -> None:
+        reach_fault_point("commit.write", path=Path(self._path))
+        self._stream.write(bytes(content))  # Arrow may keep the buffer until it is uploaded.
+        if self._stream.tell() % FLUSH_INTERVAL_BYTES < len(content):
+            self._stream.flush()
+
+    def finish(self) -> None:
+        reach_fault_point("commit.fsync", path=Path(self._path))
+        self._stream.close()
+
+    def discard(self) -> None:
+        """Arrow cannot abort an upload. The partial object is deleted as an unreferenced file."""
+        with contextlib.suppress(OSError):
+            self._stream.close()
+
+
+class ObjectStore:
+    """A `ManagedFileStore` whose objects appear atomically and durably when they are closed."""
+
+    def __init__(self, filesystem: pyarrow.fs.FileSystem, path: str, url: str) -> None:
+        self.location = url
+        self._filesystem = filesystem
+        self._path = path
+
+    def create_file(self, name: str) -> ObjectWriter:
+        return ObjectWriter(self._filesystem, f"{self._path}/{name}")
+
+    def publish_file(self, name: str, content: bytes) -> None:
+        file = self.create_file(name)
+        file.append(content)
+        file.finish()
+
+    def read_range(self, name: str, offset: int, byte_count: int) -> memoryview:
+        reach_fault_point("commit.read", path=Path(self._path, name))
+        with self._filesystem.open_input_file(f"{self._path}/{name}") as file:
+            if offset + byte_count > (size := file.size()):
+                url = f"{self.location}/{name}"
+                raise CorruptFileError(f"{url} has {size} bytes, not {offset + byte_count}")
+            file.seek(offset)
+            return memoryview(file.read_buffer(byte_count)).cast("B")
+
+    def list_files(self) -> dict[str, int]:
+        selector = pyarrow.fs.FileSelector(self._path, allow_not_found=True)
+        entries = self._filesystem.get_file_info(selector)
+        return {entry.base_name: entry.size for entry in entries if entry.is_file}
+
+    def delete_file(self, name: str) -> None:
+        reach_fault_point("commit.delete", path=Path(self._path, name))
+        with contextlib.suppress(FileNotFoundError):
+            self._filesystem.delete_file(f"{self._path}/{name}")
+
+
+def open_store(url: str) -> ManagedFileStore:
+    """Open a path or a URL."""
+    filesystem, path = resolve_filesystem(url)
+    if isinstance(filesystem, pyarrow.fs.LocalFileSystem):
+        return CommitDirectory(Path(path))
+    return ObjectStore(filesystem, path, url.rstrip("/"))

@@ -1,0 +1,173 @@
+"""Reading a commit from directories or a URL, without an agent."""
+
+import contextlib
+import functools
+import os
+import threading
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from shardembed.checkpoint.assignment import PieceIndex
+from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
+from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.files import ManagedFileStore
+from shardembed.checkpoint.names import get_job_tag
+from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.records import (
+    CommitHead,
+    Manifest,
+    StoredFile,
+    decode_record,
+    select_latest_head,
+)
+from shardembed.checkpoint.retention import (
+    PIN_SECONDS,
+    create_pin,
+    get_proven_sequence,
+    read_heads,
+    select_job_files,
+)
+from shardembed.checkpoint.stripes import FileReader, describe_missing_pieces, is_readable
+from shardembed.config.tables import TableLayout, build_table_layouts
+from shardembed.errors import InvalidInputError
+
+ALL_SEQUENCES = 2**62
+MAX_LISTED_FILE_COUNT = 3
+
+
+def check_readable(head: CommitHead, files: Sequence[StoredFile]) -> None:
+    """Raise CommitUnavailableError unless enough pieces of each located file exist."""
+    if lost := [file for file in files if not is_readable(file)]:
+        details = [f"{file.name}: {describe_missing_pieces(file)}" for file in lost]
+        raise CommitUnavailableError(
+            f"the commit of step {head.step} cannot be restored: {len(lost)} of its files cannot "
+            "be reconstructed from the reachable disks. Bring back a host or state directory that "
+            f"has the missing pieces. {'. '.join(details[:MAX_LISTED_FILE_COUNT])}"
+        )
+
+
+def read_manifest(reader: FileReader, head: CommitHead, located_file: StoredFile) -> Manifest:
+    check_readable(head, [located_file])
+    content = reader.read_verified(located_file, 0, located_file.byte_count, located_file.checksum)
+    return decode_record(content, Manifest, located_file.name)
+
+
+def find_stores(location: str | os.PathLike[str]) -> list[ManagedFileStore]:
+    """Open `commit.url`, an agent's state directory, or a directory of state directories."""
+    store = open_store(os.fspath(location))
+    if isinstance(store, CommitDirectory):
+        for pattern in (COMMIT_DIRECTORY_NAME, f"*/{COMMIT_DIRECTORY_NAME}"):
+            if paths := [path for path in sorted(Path(store.path).glob(pattern)) if path.is_dir()]:
+                return [CommitDirectory(path) for path in paths]
+    return [store]
+
+
+def list_store(store: ManagedFileStore) -> dict[str, int]:
+    try:
+        return store.list_files()
+    except OSError as error:
+        raise InvalidInputError(f"cannot list {store.location}: {error}") from error
+
+
+def find_head(stores: Sequence[ManagedFileStore], job_id: str | None) -> CommitHead | None:
+    job_tag = None if job_id is None else get_job_tag(job_id)
+    heads = [head for store in stores for head in read_heads(store, list_store(store), job_tag)]
+    if len(job_ids := sorted({head.job_id for head in heads})) > 1:
+        raise InvalidInputError(
+            f"{stores[0].location} has commits of several jobs; select one with --job-id: "
+            + ", ".join(job_ids)
+        )
+    return select_latest_head(heads)
+
+
+def read_latest_head(
+    location: str | os.PathLike[str], job_id: str | None = None
+) -> CommitHead | None:
+    return find_head(find_stores(location), job_id)
+
+
+class CommitPin:
+    """Keeps a running job from deleting the files of commits up to `sequence`, until `close`."""
+
+    def __init__(self, stores: Sequence[ManagedFileStore], sequence: int) -> None:
+        self._stores = stores
+        self._sequence = sequence
+        self._is_closed = threading.Event()
+        self._pins = self._create_pins()
+        self._thread = threading.Thread(target=self._renew_pins, name="commit-pin", daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        self._is_closed.set()
+        self._thread.join()
+        delete_pins(self._pins)
+
+    def _create_pins(self) -> list[tuple[ManagedFileStore, str]]:
+        pins = []
+        for store in self._stores:
+            # A read-only location can still be read, and a deleted file is then an error.
+            with contextlib.suppress(OSError):
+                if store.list_files():
+                    pins.append((store, create_pin(store, self._sequence)))
+        return pins
+
+    def _renew_pins(self) -> None:
+        while not self._is_closed.wait(PIN_SECONDS / 3):
+            old_pins, self._pins = self._pins, self._create_pins()
+            delete_pins(old_pins)
+
+
+def delete_pins(pins: Sequence[tuple[ManagedFileStore, str]]) -> None:
+    for store, name in pins:
+        with contextlib.suppress(OSError):  # It expires.
+            store.delete_file(name)
+
+
+class StoredCommit:
+    """A commit whose pieces are located in `stores`. The address of a piece is a `location`."""
+
+    def __init__(self, stores: Sequence[ManagedFileStore], head: CommitHead) -> None:
+        self.head = head
+        self.stores = {store.location: store for store in stores}
+        self.listings = {store.location: list_store(store) for store in stores}
+        self.reader = FileReader(self.stores.__getitem__)
+        index = PieceIndex(self.listings.items())
+        self.manifest_file = index.locate_file(head.manifest)
+        self.manifest = index.locate_segments(read_manifest(self.reader, head, self.manifest_file))
+
+    @property
+    def files(self) -> list[StoredFile]:
+        return [self.manifest_file, *(segment.file for segment in self.manifest.segments)]
+
+    @functools.cached_property
+    def layouts(self) -> tuple[TableLayout, ...]:
+        return build_table_layouts(self.manifest.job, self.manifest.dense_layout.row_count)
+
+
+def find_latest_commit(stores: Sequence[ManagedFileStore], job_id: str | None) -> CommitHead | None:
+    """Return the newest head, unless the files prove that a later head has been lost."""
+    # Listed before the heads are read, so that a running job cannot make the head look old.
+    names = [name for store in stores for name in list_store(store)]
+    if head := find_head(stores, job_id):
+        sequence = get_proven_sequence(select_job_files(names, get_job_tag(head.job_id)).values())
+        if sequence > head.sequence:
+            raise CommitUnavailableError(
+                f"the latest readable head is commit {head.sequence}, but other files show that "
+                f"commit {sequence} was made; its head file is missing or corrupt"
+            )
+    return head
+
+
+@contextlib.contextmanager
+def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator[StoredCommit]:
+    """Open the latest commit in `locations`, and pin its files."""
+    stores = [store for location in locations for store in find_stores(location)]
+    with contextlib.ExitStack() as stack:
+        with contextlib.closing(CommitPin(stores, ALL_SEQUENCES)):
+            if (head := find_latest_commit(stores, job_id)) is None:
+                raise InvalidInputError(
+                    f"found no commit or export in {', '.join(locations)}; expected a state "
+                    "directory, the job's commit.url, or the output directory of an export"
+                )
+            stack.enter_context(contextlib.closing(CommitPin(stores, head.sequence)))
+        yield StoredCommit(stores, head)

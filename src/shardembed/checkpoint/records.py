@@ -1,0 +1,170 @@
+"""The records in commit files and in messages between hosts. See docs/commit-format.md."""
+
+from collections.abc import Iterable
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.config.job import Job
+from shardembed.config.progress import TrainingProgress
+from shardembed.models.layout import DenseLayout
+from shardembed.storage.plan import Plan
+
+Count = Annotated[int, Meta(ge=0)]
+Record = TypeVar("Record")
+
+# The address of a piece that is stored at `commit.url`.
+SHARED_ADDRESS = "commit.url"
+
+
+class Piece(Struct, frozen=True):
+    """One physical file."""
+
+    name: str
+    # Where it was written, or last found. Readers locate pieces by name, in inventories.
+    address: str
+    is_missing: bool = False
+
+
+class StoredFile(Struct, frozen=True):
+    """A sequence of bytes with its redundancy.
+
+    `pieces` has a full copy, then `data_stripe_count` data stripes, then optionally their parity.
+    With one data stripe, all pieces have the same payload.
+    """
+
+    byte_count: Count
+    checksum: Count
+    data_stripe_count: Count
+    pieces: tuple[Piece, ...]
+
+    def __post_init__(self) -> None:
+        if len(self.pieces) - self.data_stripe_count not in (1, 2):
+            raise ValueError(f"{len(self.pieces)} pieces for {self.data_stripe_count} data stripes")
+
+    @property
+    def name(self) -> str:
+        return self.pieces[0].name
+
+
+class Segment(Struct, frozen=True):
+    """The rows that one host wrote in one commit: chunks, followed by their index."""
+
+    file: StoredFile
+    sequence: Count
+    # The segment has rows of the shards of `host_index` in `Manifest.plans[generation]`.
+    generation: Count
+    host_index: Count
+    index_offset: Count
+    index_checksum: Count
+    # The unpacked size of all its rows, and of those that no later segment replaces.
+    row_bytes: Count
+    live_bytes: Count
+
+    @property
+    def name(self) -> str:
+        return self.file.name
+
+
+class Manifest(Struct, frozen=True, kw_only=True):
+    """Everything needed to continue a job from one commit."""
+
+    version: Literal[1]
+    generation: Count
+    job: Job
+    dense_layout: DenseLayout
+    progress: TrainingProgress
+    plans: dict[int, Plan]
+    segments: tuple[Segment, ...]
+    attachment: bytes  # State of the cluster package, such as the file listing.
+
+    def __post_init__(self) -> None:
+        generations = {self.generation, *(segment.generation for segment in self.segments)}
+        if missing := generations - self.plans.keys():
+            raise ValueError(f"no plan for the generations {sorted(missing)}")
+
+    @property
+    def plan(self) -> Plan:
+        return self.plans[self.generation]
+
+
+class CommitHead(Struct, frozen=True, kw_only=True):
+    """The record whose compare-and-swap in the metadata store is the commit point."""
+
+    job_id: str
+    sequence: Count  # 0 for a job's first commit. Two commits can have the same step.
+    generation: Count
+    step: Count
+    sample_count: Count
+    model_digest: str
+    time: float
+    manifest: StoredFile
+
+
+class Inventory(Struct, frozen=True, kw_only=True):
+    """The commit files of one agent."""
+
+    address: str
+    instance_id: str  # Differs after a restart, when another disk may be at the same address.
+    generation: int  # The highest that the agent or its directory has seen, or -1.
+    head: CommitHead | None
+    files: dict[str, int]  # Sizes by name.
+    damaged_files: frozenset[str]
+
+
+class HostCommit(Struct, frozen=True, kw_only=True):
+    """One host's durable part of a commit."""
+
+    generation: int
+    sequence: int
+    progress: TrainingProgress
+    digest: int
+    segment: Segment | None  # None if the host had no row to write.
+    live_bytes: dict[str, int]  # Of each earlier segment that still has rows of this host.
+    damaged_files: frozenset[str]
+    written_bytes: int  # On all hosts, redundancy included.
+    # The time that training spent in snapshots and dirty marks since the previous snapshot.
+    copy_seconds: float
+
+
+class GenerationStart(Struct, frozen=True, kw_only=True):
+    """Tells an agent to refuse earlier generations and to delete their abandoned commit."""
+
+    instance_id: str
+    generation: int
+    head: CommitHead | None
+
+
+class HostView(Struct, frozen=True, kw_only=True):
+    """The part of the confirmed commit that concerns one agent."""
+
+    generation: int
+    head: CommitHead | None
+    referenced_files: dict[str, int]  # The size of each of the agent's own pieces.
+    # The other fields are empty for an agent that is not a member.
+    segments: tuple[Segment, ...] = ()  # Those with rows of this host, oldest first.
+    degraded_segments: frozenset[str] = frozenset()
+    is_manifest_degraded: bool = False
+    # This host, then the members on which it may store pieces, in the order of preference.
+    holder_addresses: tuple[str, ...] = ()
+
+
+def get_next_sequence(head: CommitHead | None) -> int:
+    return head.sequence + 1 if head else 0
+
+
+def select_latest_head(heads: Iterable[CommitHead | None]) -> CommitHead | None:
+    return max(filter(None, heads), key=lambda head: (head.sequence, head.generation), default=None)
+
+
+def encode_record(record: object) -> bytes:
+    return msgspec.msgpack.encode(record)
+
+
+def decode_record(content: bytes | memoryview, record_type: type[Record], source: str) -> Record:
+    try:
+        return msgspec.msgpack.decode(content, type=record_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise CorruptFileError(f"{source} is not a valid record: {error}") from error

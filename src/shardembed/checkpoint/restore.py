@@ -1,0 +1,250 @@
+"""Loading the rows of a commit into shards of any plan."""
+
+import itertools
+import threading
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.checkpoint.cancellation import Cancellation
+from shardembed.checkpoint.chunks import (
+    MAX_CHUNK_BYTES,
+    ChunkEntry,
+    ChunkRows,
+    decode_chunk,
+    decode_index,
+)
+from shardembed.checkpoint.records import Segment
+from shardembed.checkpoint.stripes import FileReader
+from shardembed.checkpoint.tracker import (
+    SEEDED_VERSION,
+    RowTracker,
+    get_shard_row_bytes,
+    hash_local_rows,
+)
+from shardembed.config.tables import TableLayout
+from shardembed.kernels.digest import DIGEST_MODULUS
+from shardembed.kernels.rows import initialize_rows, permute_rows
+from shardembed.kernels.snapshot import copy_rows
+from shardembed.storage.plan import Shard
+
+# The threads wait for disks and peers about as long as they compute.
+THREAD_COUNT = 8
+RANGE_BYTES = 4 * MAX_CHUNK_BYTES
+
+
+class Baseline(NamedTuple):
+    """The state that a surviving host has in memory: the commit `sequence` and later changes."""
+
+    tracker: RowTracker
+    sequence: int
+
+
+class ChunkTask(NamedTuple):
+    segment: Segment
+    entry: ChunkEntry
+    shard_indices: list[int]
+
+
+def may_overlap(first: Shard, second: Shard) -> bool:
+    """Return whether two regions of one table can have a value in common."""
+    return (
+        first.column_start < second.column_stop and second.column_start < first.column_stop
+    ) and (
+        first.row_multiplier != second.row_multiplier
+        or (
+            first.position_start < second.position_stop
+            and second.position_start < first.position_stop
+        )
+    )
+
+
+def read_index(
+    reader: FileReader, segment: Segment, layouts: Sequence[TableLayout]
+) -> list[ChunkEntry]:
+    byte_count = segment.file.byte_count - segment.index_offset
+    content = reader.read_verified(
+        segment.file, segment.index_offset, byte_count, segment.index_checksum
+    )
+    return decode_index(content, segment, layouts)
+
+
+def read_chunk(
+    reader: FileReader, segment: Segment, entry: ChunkEntry, layout: TableLayout
+) -> ChunkRows:
+    content = reader.read_verified(segment.file, entry.offset, entry.byte_count, entry.checksum)
+    return decode_chunk(layout, entry, content, segment.name)
+
+
+class RowLoader:
+    """Fills the shards and the bookkeeping of a new `tracker` from `segments`, oldest first.
+
+    A shard that is not in `baseline` must have its seeded values. Of the others, only stale rows
+    are loaded: those changed since the baseline's commit, by this host or by a later commit.
+    """
+
+    def __init__(
+        self,
+        tracker: RowTracker,
+        layouts: Sequence[TableLayout],
+        reader: FileReader,
+        cancellation: Cancellation,
+        baseline: Baseline | None = None,
+        report_activity: Callable[[], object] = lambda: None,
+    ) -> None:
+        self._tracker = tracker
+        self._layouts = layouts
+        self._reader = reader
+        self._cancellation = cancellation
+        self._baseline = baseline
+        self._report_activity = report_activity
+        self._is_stale = [np.ones(local.shard.row_count, np.bool_) for local in tracker.shards]
+        self._lock = threading.Lock()
+        self._shard_indices: defaultdict[int, list[int]] = defaultdict(list)
+        for index, local in enumerate(tracker.shards):
+            self._shard_indices[local.shard.table_index].append(index)
+
+    def load_segments(
+        self,
+        segments: Sequence[Segment],
+        get_index: Callable[[Segment], list[ChunkEntry]] | None = None,
+    ) -> None:
+        run = self._cancellation.map_in_threads
+        if self._baseline:
+            self._apply_baseline(self._baseline.tracker)
+        indices = run(
+            get_index or (lambda segment: read_index(self._reader, segment, self._layouts)),
+            segments,
+            THREAD_COUNT,
+        )
+        pairs = sorted(zip(segments, indices, strict=True), key=lambda pair: pair[0].sequence)
+        # The chunks of one commit are disjoint. Interleaving its segments uses all their holders.
+        for _, group in itertools.groupby(pairs, key=lambda pair: pair[0].sequence):
+            tasks = itertools.zip_longest(*(self._iterate_tasks(*pair) for pair in group))
+            run(self._load_chunk, filter(None, itertools.chain(*tasks)), THREAD_COUNT)
+        self._process_ranges(self._hash_range, range(len(self._tracker.shards)))
+
+    def _process_ranges(
+        self, process: Callable[[int, slice], None], shard_indices: Sequence[int]
+    ) -> None:
+        def process_range(task: tuple[int, slice]) -> None:
+            with self._cancellation.access_rows():
+                process(*task)
+            self._report_activity()
+
+        tasks = [
+            (index, slice(start, start + stride))
+            for index in shard_indices
+            for stride in [RANGE_BYTES // get_shard_row_bytes(self._tracker.shards[index])]
+            for start in range(0, self._tracker.shards[index].shard.row_count, stride)
+        ]
+        self._cancellation.map_in_threads(process_range, tasks, THREAD_COUNT)
+
+    def _apply_baseline(self, previous: RowTracker) -> None:
+        """Keep each row that is seeded or in a segment of both commits, and reset the others."""
+        tracker = self._tracker
+        new_versions = np.full(previous.dirty_version + 1, -1, np.int32)
+        new_versions[SEEDED_VERSION] = SEEDED_VERSION
+        for name, version in previous.segment_versions.items():
+            new_versions[version] = tracker.segment_versions.get(name, -1)
+        previous_indices = {local: index for index, local in enumerate(previous.shards)}
+
+        def reset_range(index: int, rows: slice) -> None:
+            local = tracker.shards[index]
+            versions = new_versions[previous.versions[previous_indices[local]][rows]]
+            is_stale = self._is_stale[index][rows] = versions < 0
+            tracker.versions[index][rows] = np.maximum(versions, SEEDED_VERSION)
+            tracker.hashes[index][rows] = previous.hashes[previous_indices[local]][rows] * ~is_stale
+            stale_rows = np.flatnonzero(is_stale) + rows.start
+            weights = np.empty((len(stale_rows), local.shard.column_count), np.float32)
+            initialize_rows(
+                local.layout, local.get_row_ids(stale_rows), local.shard.column_start, weights
+            )
+            source_rows = np.arange(len(stale_rows))
+            copy_rows(local.weights, stale_rows, 0, weights, source_rows, 0, weights.shape[1])
+            local.state[stale_rows] = 0
+
+        retained = [i for i, local in enumerate(tracker.shards) if local in previous_indices]
+        self._process_ranges(reset_range, retained)
+
+    def _is_after_baseline(self, segment: Segment) -> bool:
+        return self._baseline is None or segment.sequence > self._baseline.sequence
+
+    def _iterate_tasks(self, segment: Segment, entries: list[ChunkEntry]) -> Iterator[ChunkTask]:
+        for entry in entries:
+            region = entry.region
+            shard_indices = [
+                index
+                for index in self._shard_indices.get(entry.table_index, ())
+                if may_overlap(region, self._tracker.shards[index].shard)
+                and (self._is_after_baseline(segment) or self._has_stale_rows(index, region))
+            ]
+            if shard_indices:
+                yield ChunkTask(segment, entry, shard_indices)
+
+    def _has_stale_rows(self, index: int, region: Shard) -> bool:
+        shard, is_stale = self._tracker.shards[index].shard, self._is_stale[index]
+        if region.row_multiplier == shard.row_multiplier:
+            start = max(0, region.position_start - shard.position_start)
+            is_stale = is_stale[start : region.position_stop - shard.position_start]
+        return bool(is_stale.any())
+
+    def _load_chunk(self, task: ChunkTask) -> None:
+        segment, entry, shard_indices = task
+        chunk = read_chunk(self._reader, segment, entry, self._layouts[entry.table_index])
+        with self._cancellation.access_rows():
+            for index in shard_indices:
+                self._copy_chunk(index, segment, entry, chunk)
+        self._report_activity()
+
+    def _copy_chunk(
+        self, index: int, segment: Segment, entry: ChunkEntry, chunk: ChunkRows
+    ) -> None:
+        local = self._tracker.shards[index]
+        shard, row_count = local.shard, local.layout.row_count
+        multiplier = pow(entry.row_multiplier, -1, row_count) * shard.row_multiplier % row_count
+        rows = permute_rows(chunk.positions, multiplier, row_count) - shard.position_start
+        selected = np.flatnonzero((rows >= 0) & (rows < shard.row_count))
+        if not self._is_after_baseline(segment):
+            selected = selected[self._is_stale[index][rows[selected]]]
+        rows = rows[selected]
+        start = max(entry.column_start, shard.column_start)
+        count = min(entry.column_stop, shard.column_stop) - start
+        target, source = start - shard.column_start, start - entry.column_start
+        copy_rows(local.weights, rows, target, chunk.weights, selected, source, count)
+        if local.layout.optimizer.name == "rowwise_adagrad":
+            copy_rows(local.state, rows, 0, chunk.state, selected, 0, 1)
+        else:
+            for _ in range(local.layout.get_state_width(1)):
+                copy_rows(local.state, rows, target, chunk.state, selected, source, count)
+                target, source = target + shard.column_count, source + chunk.weights.shape[1]
+        self._is_stale[index][rows] = True
+        # One version cannot name the several segments of a row that was stored in column shards.
+        self._tracker.versions[index][rows] = (
+            self._tracker.segment_versions[segment.name]
+            if count == shard.column_count
+            else self._tracker.dirty_version
+        )
+
+    def _hash_range(self, index: int, rows: slice) -> None:
+        tracker = self._tracker
+        local, versions = tracker.shards[index], tracker.versions[index][rows]
+        is_loaded = self._is_stale[index][rows] & (versions != SEEDED_VERSION)
+        if len(loaded := np.flatnonzero(is_loaded) + rows.start):
+            weights, state = gather_rows(local.weights, loaded), gather_rows(local.state, loaded)
+            tracker.hashes[index][loaded] = hash_local_rows(local, loaded, weights, state)
+        live_bytes = np.bincount(versions) * get_shard_row_bytes(local)
+        digest = int(tracker.hashes[index][rows].sum())
+        with self._lock:
+            tracker.arrays.live_bytes[: len(live_bytes)] += live_bytes
+            tracker.digest = (tracker.digest + digest) % DIGEST_MODULUS
+
+
+def gather_rows(array: NDArray[np.float32], rows: NDArray[np.int64]) -> NDArray[np.float32]:
+    """Return the given increasing rows, without a copy if they are consecutive."""
+    if rows[-1] - rows[0] == len(rows) - 1:
+        return array[rows[0] : rows[-1] + 1]
+    return np.take(array, rows, axis=0)

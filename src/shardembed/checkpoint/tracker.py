@@ -1,0 +1,210 @@
+"""Which rows of a host have changed, and the copy-on-write snapshot of those rows."""
+
+import mmap
+import threading
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.checkpoint.cancellation import Cancellation
+from shardembed.checkpoint.chunks import MAX_CHUNK_BYTES, MAX_CHUNK_SPAN, ChunkRows, get_row_bytes
+from shardembed.checkpoint.errors import DigestMismatchError
+from shardembed.checkpoint.files import ByteArray
+from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.kernels.digest import DIGEST_MODULUS, hash_rows
+from shardembed.kernels.snapshot import (
+    POOL_DTYPE,
+    SHARD_DTYPE,
+    SnapshotArrays,
+    mark_rows,
+    sweep_rows,
+)
+from shardembed.storage.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, libc
+from shardembed.storage.shards import LocalShard
+
+SEEDED_VERSION = 0
+NO_SNAPSHOT = -1
+
+
+def get_shard_row_bytes(local: LocalShard) -> int:
+    return get_row_bytes(local.layout, local.shard.column_count)
+
+
+def hash_local_rows(
+    local: LocalShard,
+    rows: NDArray[np.int64],
+    weights: NDArray[np.float32],
+    state: NDArray[np.float32],
+) -> NDArray[np.uint64]:
+    shard, row_ids = local.shard, local.get_row_ids(rows)
+    return hash_rows(local.layout, shard.table_index, row_ids, shard.column_start, weights, state)
+
+
+def divide_buffer(shards: Sequence[LocalShard], buffer_bytes: int) -> dict[int, int]:
+    """Return the number of slots for each row size.
+
+    An eighth of the buffer is divided equally, since small tables change fastest.
+    """
+    row_counts: Counter[int] = Counter()
+    for local in shards:
+        row_counts[get_shard_row_bytes(local)] += local.shard.row_count
+    total_bytes = sum(row_bytes * count for row_bytes, count in row_counts.items())
+    slot_counts = {}
+    for row_bytes, count in row_counts.items():
+        share = 7 / 8 * row_bytes * count / total_bytes + 1 / 8 / len(row_counts)
+        slot_counts[row_bytes] = max(1, min(count, int(share * buffer_bytes / row_bytes), 2**30))
+    return slot_counts
+
+
+class RowTracker:
+    """The bookkeeping of one generation: 16 bytes per row. See `kernels.snapshot`.
+
+    Versions 1 and up are the restored segments, and each snapshot adds one. A row's version stops
+    meaning "changed" only when `confirm_snapshot` lists it in `segment_versions`.
+    """
+
+    def __init__(
+        self, shards: Sequence[LocalShard], segment_names: Sequence[str], cancellation: Cancellation
+    ) -> None:
+        self.shards = list(shards)
+        self.segment_versions = {name: 1 + index for index, name in enumerate(segment_names)}
+        self.dirty_version = 1 + len(segment_names)
+        # The sum of `hashes`, which describe the rows as of the last sweep or restore.
+        self.digest = 0
+        row_counts = [local.shard.row_count for local in shards]
+        row_offsets = np.cumsum([0, *row_counts])
+        table = np.zeros(len(shards), SHARD_DTYPE)
+        table["row_offset"] = row_offsets[:-1]
+        table["weight_address"] = [local.weights.ctypes.data for local in shards]
+        table["weight_width"] = [local.weights.shape[1] for local in shards]
+        table["state_address"] = [local.state.ctypes.data for local in shards]
+        table["state_width"] = [local.state.shape[1] for local in shards]
+        self.arrays = SnapshotArrays(
+            shards=table,
+            pools=np.zeros(0, POOL_DTYPE),
+            free_slots=np.zeros(0, np.int32),
+            versions=np.zeros(row_offsets[-1], np.int32),
+            slots=np.zeros(row_offsets[-1], np.int32),
+            is_pending=np.zeros(self.dirty_version + 1, np.bool_),
+            live_bytes=np.zeros(self.dirty_version + 1, np.int64),
+        )
+        self.versions = np.split(self.arrays.versions, row_offsets[1:-1])
+        self.hashes = np.split(np.zeros(row_offsets[-1], np.uint64), row_offsets[1:-1])
+        self.buffer: ByteArray = np.empty(0, np.uint8)
+        self._cancellation = cancellation
+        self._lock = threading.Lock()
+        self._snapshot_version = NO_SNAPSHOT
+        self._sweep_count = 0
+
+    def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
+        """Create the pools of copied rows, in `reusable` if that is large enough."""
+        slot_counts = divide_buffer(self.shards, buffer_bytes)
+        counts = list(slot_counts.values())
+        offsets = np.cumsum([0, *(size * count for size, count in slot_counts.items())])
+        if reusable is None or len(reusable) < offsets[-1]:
+            reusable = np.empty(offsets[-1], np.uint8)
+        self.buffer = reusable
+        pools = np.zeros(len(counts), POOL_DTYPE)
+        pools["address"] = self.buffer.ctypes.data + offsets[:-1]
+        pools["stack_offset"] = np.cumsum([0, *counts])[:-1]
+        pools["free_count"] = counts
+        pool_indices = {row_bytes: index for index, row_bytes in enumerate(slot_counts)}
+        self.arrays.shards["pool_index"] = [
+            pool_indices[get_shard_row_bytes(local)] for local in self.shards
+        ]
+        stacks = [np.arange(count, dtype=np.int32)[::-1] for count in (0, *counts)]
+        self.arrays = self.arrays._replace(pools=pools, free_slots=np.concatenate(stacks))
+
+    def populate_pages(self) -> None:
+        """Take the page faults of the first snapshot ahead of it. The contents are unchanged."""
+        for array in (self.arrays.versions, self.arrays.slots, self.buffer):
+            start, stop = array.ctypes.data, array.ctypes.data + array.nbytes
+            for address in range(start - start % HUGE_PAGE_BYTES, stop, HUGE_PAGE_BYTES):
+                page = max(address, start - start % mmap.PAGESIZE)
+                libc.madvise(page, min(address + HUGE_PAGE_BYTES, stop) - page, MADV_POPULATE_WRITE)
+
+    def mark_rows(self, keys: NDArray[np.int64]) -> None:
+        """Mark rows dirty. Wait for the sweep while the buffer has no slot for a needed copy."""
+        while True:
+            with self._cancellation.access_rows(), self._lock:
+                count = mark_rows(
+                    self.arrays, keys, ROW_KEY_BITS, self.dirty_version, self._snapshot_version
+                )
+                sweep_count = self._sweep_count
+            if count == len(keys):
+                return
+            keys = keys[count:]
+            self._cancellation.wait_until(lambda: self._sweep_count != sweep_count)  # noqa: B023
+
+    def get_live_bytes(self) -> tuple[int, dict[str, int]]:
+        """Return the size of the dirty rows, and of the current rows of each segment with any."""
+        live_bytes = self.arrays.live_bytes
+        return int(live_bytes[self.dirty_version]), {
+            name: int(live_bytes[version])
+            for name, version in self.segment_versions.items()
+            if live_bytes[version]
+        }
+
+    def begin_snapshot(self, retired_segments: Collection[str]) -> None:
+        """Freeze the dirty rows and the current rows of `retired_segments`, without reading any."""
+        with self._lock:
+            self._snapshot_version = self.dirty_version
+            self.dirty_version += 1
+            is_pending = np.zeros(self.dirty_version + 1, np.bool_)
+            is_pending[self._snapshot_version] = True
+            is_pending[[self.segment_versions[name] for name in retired_segments]] = True
+            live_bytes = np.append(self.arrays.live_bytes, 0)
+            self.arrays = self.arrays._replace(is_pending=is_pending, live_bytes=live_bytes)
+            self.arrays.shards["cursor"] = 0
+
+    def sweep_snapshot(self) -> Iterator[tuple[LocalShard, ChunkRows]]:
+        """Yield the snapshot's rows and update `digest`. Each chunk overwrites the previous one."""
+        values = np.empty(MAX_CHUNK_BYTES // 4, np.float32)
+        rows = np.empty(len(values), np.int64)
+        is_clean = np.empty(len(values), np.bool_)
+        # A row of a small shard is the likeliest to be updated, and then to need a copy.
+        for index in np.argsort([local.shard.row_count for local in self.shards]).tolist():
+            local = self.shards[index]
+            capacity = MAX_CHUNK_BYTES // get_shard_row_bytes(local)
+            weights = values[: capacity * local.weights.shape[1]].reshape(capacity, -1)
+            state = values[weights.size :][: capacity * local.state.shape[1]].reshape(capacity, -1)
+            while (cursor := int(self.arrays.shards["cursor"][index])) < local.shard.row_count:
+                stop = min(cursor + MAX_CHUNK_SPAN, local.shard.row_count)
+                with self._cancellation.access_rows():
+                    count = self._read_rows(index, stop, rows[:capacity], is_clean, weights, state)
+                    chunk = ChunkRows(rows[:count], weights[:count], state[:count])
+                    if count:
+                        self._update_hashes(index, chunk, is_clean[:count])
+                if count:
+                    yield local, chunk._replace(positions=rows[:count] + local.shard.position_start)
+
+    def end_snapshot(self) -> None:
+        with self._lock:
+            self._snapshot_version = NO_SNAPSHOT
+
+    def confirm_snapshot(self, segment_name: str | None, kept_segments: Collection[str]) -> None:
+        versions = {name: self.segment_versions[name] for name in kept_segments}
+        if segment_name:
+            versions[segment_name] = self.dirty_version - 1
+        self.segment_versions = versions
+
+    def _read_rows(self, shard_index: int, row_stop: int, *outputs: NDArray) -> int:
+        with self._lock:
+            count = sweep_rows(self.arrays, shard_index, row_stop, self._snapshot_version, *outputs)
+            self._sweep_count += 1
+        self._cancellation.notify()
+        return count
+
+    def _update_hashes(self, index: int, chunk: ChunkRows, is_clean: NDArray[np.bool_]) -> None:
+        local, rows = self.shards[index], chunk.positions
+        hashes = hash_local_rows(local, *chunk)
+        changes = hashes - self.hashes[index][rows]
+        if changes[is_clean].any():
+            row_id = local.get_row_ids(rows[is_clean & (changes != 0)])[0]
+            raise DigestMismatchError(
+                f"row {row_id} of table {local.layout.name} has changed in memory without an update"
+            )
+        self.hashes[index][rows] = hashes
+        self.digest = (self.digest + int(changes.sum())) % DIGEST_MODULUS

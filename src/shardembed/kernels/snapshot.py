@@ -1,0 +1,190 @@
+"""Dirty marks and copy-on-write snapshots of a host's shards.
+
+Each row has an int32 version, which names the commit file that holds, or will hold, its current
+value. A row belongs to the running snapshot if its version is pending and the sweep has not
+passed it, or if it has a slot: a copy in the snapshot buffer, made before an update.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.kernels import simd
+from shardembed.kernels.codec import prefetch_range
+from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.simd import LANE_COUNT
+
+SHARD_DTYPE = np.dtype(
+    [
+        (name, np.int64)
+        for name in (
+            "row_offset",  # Of the shard's first row in `versions` and `slots`.
+            "weight_address",
+            "weight_width",
+            "state_address",
+            "state_width",
+            "pool_index",
+            "cursor",  # The sweep has read the local rows below this one.
+        )
+    ]
+)
+# Shards with the same row size share a pool of slots, whose free indices form a stack.
+POOL_DTYPE = np.dtype([(name, np.int64) for name in ("address", "stack_offset", "free_count")])
+PREFETCH_DISTANCE = 12
+
+
+class SnapshotArrays(NamedTuple):
+    shards: NDArray[np.void]
+    pools: NDArray[np.void]
+    free_slots: NDArray[np.int32]
+    versions: NDArray[np.int32]
+    # 0 without a copy, otherwise the slot index + 1. Negative if the copied row was not dirty.
+    slots: NDArray[np.int32]
+    # The next two are indexed by version.
+    is_pending: NDArray[np.bool_]
+    live_bytes: NDArray[np.int64]
+
+
+@inline_kernel
+def copy_words(target: int, source: int, count: int) -> None:
+    for index in range(0, count, LANE_COUNT):
+        words = simd.load_prefix(source + 4 * index, np.uint32, count - index)
+        simd.store_prefix(target + 4 * index, words, count - index)
+
+
+@inline_kernel
+def prefetch_row(shard: np.void, row: int) -> None:
+    weight_bytes, state_bytes = 4 * shard["weight_width"], 4 * shard["state_width"]
+    prefetch_range(shard["weight_address"] + row * weight_bytes, min(weight_bytes, 1024))
+    prefetch_range(shard["state_address"] + row * state_bytes, min(state_bytes, 1024))
+
+
+@kernel
+def mark_rows(
+    arrays: SnapshotArrays,
+    keys: NDArray[np.int64],
+    key_bits: int,
+    dirty_version: int,
+    snapshot_version: int,
+) -> int:
+    """Give rows `dirty_version`, copying those that the running snapshot has not read.
+
+    `snapshot_version` is -1 without a running snapshot. Return the number of keys processed,
+    which is less than `len(keys)` if a pool has no free slot.
+    """
+    shards, pools, free_slots, versions, slots, is_pending, live_bytes = arrays
+    row_mask = (1 << key_bits) - 1
+    for index in range(len(keys)):
+        if index + 4 * PREFETCH_DISTANCE < len(keys):
+            key = keys[index + 4 * PREFETCH_DISTANCE]
+            offset = 4 * (shards[key >> key_bits]["row_offset"] + (key & row_mask))
+            simd.prefetch(simd.get_address(versions) + offset)
+        if snapshot_version >= 0 and index + PREFETCH_DISTANCE < len(keys):
+            key = keys[index + PREFETCH_DISTANCE]
+            shard, row = shards[key >> key_bits], key & row_mask
+            if row >= shard["cursor"] and is_pending[versions[shard["row_offset"] + row]]:
+                prefetch_row(shard, row)
+                simd.prefetch(simd.get_address(slots) + 4 * (shard["row_offset"] + row))
+        shard, row = shards[keys[index] >> key_bits], keys[index] & row_mask
+        version = versions[shard["row_offset"] + row]
+        weight_width, state_width = shard["weight_width"], shard["state_width"]
+        row_bytes = 4 * (weight_width + state_width)
+        if snapshot_version >= 0 and is_pending[version] and row >= shard["cursor"]:
+            pool = pools[shard["pool_index"]]
+            if pool["free_count"] == 0:
+                return index
+            pool["free_count"] -= 1
+            slot = free_slots[pool["stack_offset"] + pool["free_count"]]
+            target = pool["address"] + slot * row_bytes
+            copy_words(target, shard["weight_address"] + 4 * row * weight_width, weight_width)
+            target += 4 * weight_width
+            copy_words(target, shard["state_address"] + 4 * row * state_width, state_width)
+            slots[shard["row_offset"] + row] = slot + 1 if version == snapshot_version else ~slot
+        if version != dirty_version:
+            live_bytes[version] -= row_bytes
+            live_bytes[dirty_version] += row_bytes
+            versions[shard["row_offset"] + row] = dirty_version
+    return len(keys)
+
+
+@kernel
+def sweep_rows(
+    arrays: SnapshotArrays,
+    shard_index: int,
+    row_stop: int,
+    snapshot_version: int,
+    rows: NDArray[np.int64],
+    is_clean: NDArray[np.bool_],
+    weights: NDArray[np.float32],
+    state: NDArray[np.float32],
+) -> int:
+    """Read up to `len(rows)` rows of the snapshot from a shard's cursor, and return their count."""
+    shards, pools, free_slots, versions, slots, is_pending, live_bytes = arrays
+    shard = shards[shard_index]
+    pool = pools[shard["pool_index"]]
+    weight_width, state_width = shard["weight_width"], shard["state_width"]
+    row_bytes = 4 * (weight_width + state_width)
+    row_offset, row, count = shard["row_offset"], shard["cursor"], 0
+    while row < row_stop and count < len(rows):
+        rows[count] = row
+        count += (slots[row_offset + row] != 0) | is_pending[versions[row_offset + row]]
+        row += 1
+    shard["cursor"] = row
+    for index in range(count):
+        if index + PREFETCH_DISTANCE < count:
+            row = rows[index + PREFETCH_DISTANCE]
+            slot = abs(slots[row_offset + row])
+            if slot == 0:
+                prefetch_row(shard, row)
+            else:
+                prefetch_range(pool["address"] + (slot - 1) * row_bytes, min(row_bytes, 1024))
+        row = rows[index]
+        slot = slots[row_offset + row]
+        if slot == 0:
+            weight_source = shard["weight_address"] + 4 * row * weight_width
+            state_source = shard["state_address"] + 4 * row * state_width
+            version = versions[row_offset + row]
+            is_clean[index] = version != snapshot_version
+            if version != snapshot_version:
+                live_bytes[version] -= row_bytes
+                live_bytes[snapshot_version] += row_bytes
+                versions[row_offset + row] = snapshot_version
+        else:
+            weight_source = pool["address"] + (abs(slot) - 1) * row_bytes
+            state_source = weight_source + 4 * weight_width
+            is_clean[index] = slot < 0
+            slots[row_offset + row] = 0
+            free_slots[pool["stack_offset"] + pool["free_count"]] = abs(slot) - 1
+            pool["free_count"] += 1
+        target = simd.get_address(weights) + 4 * index * weight_width
+        copy_words(target, weight_source, weight_width)
+        copy_words(simd.get_address(state) + 4 * index * state_width, state_source, state_width)
+    return count
+
+
+@kernel
+def copy_rows(
+    target: NDArray[np.float32],
+    target_rows: NDArray[np.int64],
+    target_column: int,
+    source: NDArray[np.float32],
+    source_rows: NDArray[np.int64],
+    source_column: int,
+    column_count: int,
+) -> None:
+    """Copy `column_count` columns of the given rows between two C-contiguous 2-D arrays."""
+    target_address = simd.get_address(target) + 4 * target_column
+    source_address = simd.get_address(source) + 4 * source_column
+    target_stride, source_stride = 4 * target.shape[1], 4 * source.shape[1]
+    prefetch_bytes = min(4 * column_count, 1024)
+    for index in range(len(target_rows)):
+        ahead = index + PREFETCH_DISTANCE
+        if ahead < len(target_rows):
+            prefetch_range(target_address + target_rows[ahead] * target_stride, prefetch_bytes)
+            prefetch_range(source_address + source_rows[ahead] * source_stride, prefetch_bytes)
+        copy_words(
+            target_address + target_rows[index] * target_stride,
+            source_address + source_rows[index] * source_stride,
+            column_count,
+        )
