@@ -1,0 +1,59 @@
+import numpy as np
+import pytest
+
+from shardembed.errors import NumericError
+from shardembed.models.metrics import LabelMetrics, MetricAccumulator
+
+LABELS = ["click", "purchase"]
+
+
+def draw_predictions(count, center=0.0, spread=2.0):
+    rng = np.random.default_rng(0)
+    scores = rng.standard_normal((count, 2))
+    labels = rng.random((count, 2)) < 1 / (1 + np.exp(-2 * scores))
+    arrays = (center + spread * scores, labels, rng.uniform(0.01, 30, count))
+    return [array.astype(np.float32) for array in arrays]
+
+
+@pytest.mark.parametrize(("center", "spread"), [(0, 2), (-4, 0.01), (0, 30)])
+def test_metrics_equal_their_definitions(center, spread):
+    logits, labels, weights = draw_predictions(2000, center, spread)
+    accumulator = MetricAccumulator(LABELS)
+    accumulator.add(logits, labels, weights)
+    result = accumulator.get_result()
+    assert (result.sample_count, result.auc) == (2000, result.labels["click"].auc)
+    for name, scores, targets in zip(LABELS, logits.T.astype(float), labels.T, strict=True):
+        pair_weights = np.outer(weights * targets, weights * (1 - targets))
+        auc = np.average(np.sign(scores[:, None] - scores) / 2 + 0.5, weights=pair_weights)
+        losses = np.logaddexp(0, np.where(targets, -scores, scores))
+        calibration = weights @ (1 / (1 + np.exp(-scores))) / (weights @ targets)
+        metrics = result.labels[name]
+        assert metrics.auc == pytest.approx(auc, abs=1e-4)
+        assert metrics.log_loss == pytest.approx(np.average(losses, weights=weights))
+        assert metrics.calibration == pytest.approx(calibration)
+
+
+def test_result_is_independent_of_partition_and_order():
+    arrays = draw_predictions(5000)
+    whole, merged = MetricAccumulator(LABELS), MetricAccumulator(LABELS)
+    whole.add(*arrays)
+    for indices in np.split(np.random.default_rng(1).permutation(5000), [0, 1, 700, 3000]):
+        part = MetricAccumulator(LABELS)
+        part.add(*(array[indices] for array in arrays))
+        merged.merge(part.encode())
+    assert merged.get_result() == whole.get_result()
+
+
+def test_undefined_metrics_are_none():
+    accumulator = MetricAccumulator(["click"])
+    assert accumulator.get_result().labels == {"click": LabelMetrics(None, None, None)}
+    accumulator.add(np.zeros((1, 1), np.float32), np.zeros((1, 1), np.float32), np.ones(1))
+    assert accumulator.get_result().auc is None
+    assert accumulator.get_result().log_loss == pytest.approx(np.log(2))
+
+
+def test_non_finite_logit_names_the_label():
+    logits, labels, weights = draw_predictions(3)
+    logits[2, 1] = np.nan
+    with pytest.raises(NumericError, match="'purchase'"):
+        MetricAccumulator(LABELS).add(logits, labels, weights)
