@@ -19,6 +19,8 @@ class InvalidValueError(Exception):
 
 
 def format_value(value: object) -> str:
+    if isinstance(value, bytes):
+        value = value.decode(errors="replace")
     text = "null" if value is None else repr(value)
     return text if len(text) <= MAX_SHOWN_VALUE_LENGTH else f"{text[:MAX_SHOWN_VALUE_LENGTH]}..."
 
