@@ -12,6 +12,7 @@ The packed encoding turns -0.0 into 0.0; grid rounding never produces -0.0.
 
 import numpy as np
 from numba.cpython.unsafe.numbers import trailing_zeros
+from numpy.typing import NDArray
 
 from shardembed.kernels import simd
 from shardembed.kernels.compilation import inline_kernel
@@ -27,6 +28,12 @@ MAX_MAGNITUDE_BITS = 51
 # Adding this to an integer below 2**51 in magnitude leaves it in the low bits of the float64.
 INTEGER_SHIFTER = 1.5 * 2.0**52
 INTEGER_SHIFTER_BITS = 0x4338000000000000
+
+
+def allocate_scratch(width: int) -> NDArray[np.float64]:
+    """Return a scratch buffer for vectors of up to `width` values, aligned to a cache line."""
+    storage = np.empty(width + 2 * LANE_COUNT)
+    return storage[-storage.ctypes.data % CACHE_LINE_BYTES // 8 :]
 
 
 @inline_kernel

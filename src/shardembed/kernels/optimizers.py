@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, DENSE_TABLE_NAME, TableLayout
 from shardembed.errors import NumericError
 from shardembed.kernels import simd
-from shardembed.kernels.codec import FLOAT64_HEADER, add_vector, prefetch_range
+from shardembed.kernels.codec import FLOAT64_HEADER, add_vector, allocate_scratch, prefetch_range
 from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.simd import LANE_COUNT
 
@@ -223,6 +223,6 @@ def apply_row_gradients(
     )
     rules = np.array([rule], UPDATE_RULE)
     set_step_sizes(rules, step, warmup_steps)
-    scratch = np.empty(layout.width + LANE_COUNT)
+    scratch = allocate_scratch(layout.width)
     if not update_summed_rows(rules, rows, gradient_sums, 1 / sample_count, scratch):
         raise build_range_error(layout, step)

@@ -111,10 +111,11 @@ def write_sums(
 def encode_sums(
     base: int,
     sums: SumList,
+    references: NDArray[np.int64],
     start: int,
     stop: int,
-    task: int,
     task_count: int,
+    task: int,
     headers: NDArray[np.uint16],
     buffer: int,
     is_packed: bool,
@@ -128,7 +129,7 @@ def encode_sums(
     for index in range(task_start, task_stop):
         width = np.int64(abs(sums.widths[index]))
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
-        add_sources(base, sources, np.int64(0), first, last, end, width, scratch)
+        add_sources(base, sources, simd.get_address(references), first, last, end, width, scratch)
         if sums.widths[index] < 0 and last - first > 1:
             round_to_float32(scratch, width)
         header = encode_vector(scratch, address, width, is_packed)
@@ -138,28 +139,22 @@ def encode_sums(
 
 @kernel
 def list_segments(
-    sums: SumList,
-    start: int,
-    stop: int,
-    task_count: int,
-    headers: NDArray[np.uint16],
-    peer_starts: NDArray[np.int64],
+    sums: SumList, peer_starts: NDArray[np.int64], task_count: int, headers: NDArray[np.uint16]
 ) -> NDArray[np.int64]:
     """Return (peer, start, stop) for each byte range that `encode_sums` wrote for a peer."""
     segments = np.empty((task_count + len(peer_starts), 3), np.int64)
-    segment_count = 0
+    start, stop, segment_count = peer_starts[0], peer_starts[-1], 0
     for task in range(task_count):
         task_start = get_task_start(sums.starts, start, stop, task, task_count)
         task_stop = get_task_start(sums.starts, start, stop, task + 1, task_count)
         position = 8 * sums.targets[task_start]
-        for peer in range(-1, len(peer_starts) - 1):
-            # Peer -1 stands for the sums of other routes that precede these peers.
-            first = max(task_start, peer_starts[peer] if peer >= 0 else task_start)
+        for peer in range(len(peer_starts) - 1):
             segment_start = position
-            for index in range(first, min(task_stop, peer_starts[peer + 1])):
+            first, last = max(task_start, peer_starts[peer]), min(task_stop, peer_starts[peer + 1])
+            for index in range(first, last):
                 width = np.int64(abs(sums.widths[index]))
                 position += get_encoded_size(np.int64(headers[index]), width)
-            if peer >= 0 and position > segment_start:
+            if position > segment_start:
                 segments[segment_count, 0] = peer
                 segments[segment_count, 1] = segment_start
                 segments[segment_count, 2] = position
@@ -201,8 +196,8 @@ def update_rows(
     references: NDArray[np.int64],
     start: int,
     stop: int,
-    task: int,
     task_count: int,
+    task: int,
     rules: NDArray[Any],
     scales: tuple[float, float],
     square_sums: NDArray[np.float32],
@@ -238,8 +233,8 @@ def write_block_squares(
     references: NDArray[np.int64],
     start: int,
     stop: int,
-    task: int,
     task_count: int,
+    task: int,
     scale: float,
     output: NDArray[np.float32],
     output_starts: NDArray[np.int64],

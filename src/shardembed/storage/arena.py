@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 # Virtual size. A page uses memory only after its first access.
-ARENA_BYTES = 2**42
+ARENA_BYTES = 2**43
 HUGE_PAGE_BYTES = 2**21
 MIN_BLOCK_BYTES = 256
 # Vector kernels may access this many bytes past the end of a block's contents.
@@ -122,6 +122,11 @@ class Arena:
     def get_array(self, offset: int, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
         return np.frombuffer(self.memory, dtype, math.prod(shape), offset).reshape(shape)
 
+    def read_words(self, offsets: NDArray[np.int64], count: int) -> NDArray[np.int64]:
+        """Return a copy of the `count` 8-byte words at each of the aligned `offsets`."""
+        words = self.get_array(0, np.int64, ARENA_BYTES // 8)
+        return words[offsets[:, None] // 8 + np.arange(count)]
+
     def get_offset(self, array: NDArray[Any]) -> int:
         return int(array.__array_interface__["data"][0] - self.address)
 
@@ -135,9 +140,17 @@ class Arena:
 class Scope:
     """Arena blocks that are freed together. Its methods are thread-safe."""
 
-    def __init__(self, arena: Arena) -> None:
+    def __init__(self, arena: Arena, parent: "Scope | None" = None) -> None:
         self.arena = arena
         self._blocks: list[int] = []
+        self._parent = parent
+        self._children: set[Scope] = set()
+
+    def create_child(self) -> "Scope":
+        """Return a scope that is freed with this one at the latest."""
+        child = Scope(self.arena, self)
+        self._children.add(child)
+        return child
 
     def __enter__(self) -> "Scope":
         return self
@@ -160,8 +173,12 @@ class Scope:
         self._blocks.extend(blocks)
 
     def free(self) -> None:
+        for child in list(self._children):
+            child.free()
         while self._blocks:
             self.arena.free(self._blocks.pop())
+        if self._parent is not None:
+            self._parent._children.discard(self)
 
 
 class GrowingBuffer:

@@ -1,0 +1,98 @@
+"""Row-wise Adagrad under column splits: the shards of a row exchange their sums of squares."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH
+from shardembed.errors import PeerError
+from shardembed.exchange.requests import get_starts
+from shardembed.exchange.routing import Routing
+from shardembed.storage.arena import Scope
+from shardembed.transport.frames import Buffer
+from shardembed.transport.mesh import Received
+
+
+@dataclass(frozen=True)
+class SplitRowBlock:
+    """The column shards of one row block, in column order, of which this host owns at least one."""
+
+    hosts: list[int]
+    block_counts: list[int]
+    local_indices: list[int]  # Of this host's shards.
+
+
+class BlockSumLayout:
+    """A host's block sums are one [rows, blocks] array per split shard, in shard order."""
+
+    def __init__(self, routing: Routing) -> None:
+        self._host_index, self._host_count = routing.host_index, routing.host_count
+        row_blocks: defaultdict[tuple[int, int], SplitRowBlock]
+        row_blocks = defaultdict(lambda: SplitRowBlock([], [], []))
+        local_indices = routing.routes.shards["local_index"]
+        for index, (host, shard) in enumerate(routing.plan.iterate_shards()):
+            if routing.needs_block_sums(shard.table_index):
+                row_block = row_blocks[shard.table_index, shard.position_start]
+                row_block.hosts.append(host)
+                row_block.block_counts.append(-(-shard.column_count // COLUMN_BLOCK_WIDTH))
+                if host == routing.host_index:
+                    row_block.local_indices.append(int(local_indices[index]))
+        self.is_needed = bool(row_blocks)  # By any host.
+        self._row_blocks = [block for block in row_blocks.values() if block.local_indices]
+        self.peers = {host for block in self._row_blocks for host in block.hosts}
+        self.peers.discard(routing.host_index)
+        shards = routing.owned_shards
+        self._is_split = shards["needs_block_sums"]
+        self._block_counts = -(-shards["column_count"] // COLUMN_BLOCK_WIDTH) * self._is_split
+
+    def create_output(
+        self, shard_row_counts: NDArray[np.int64], scope: Scope
+    ) -> tuple[NDArray[np.float32], NDArray[np.int64]]:
+        """Return the array for this host's block sums, and where those of each row begin."""
+        row_widths = np.repeat(self._block_counts, shard_row_counts * self._is_split)
+        output = scope.create_array(np.float32, int(row_widths.sum()))
+        return output, scope.copy_array(get_starts(row_widths))
+
+    def list_payloads(
+        self, output: NDArray[np.float32], shard_row_counts: NDArray[np.int64]
+    ) -> list[list[Buffer] | None]:
+        sizes = shard_row_counts * self._block_counts
+        starts = get_starts(sizes)
+        payloads: dict[int, list[Buffer]] = {host: [] for host in self.peers}
+        for block in self._row_blocks:
+            first, last = block.local_indices[0], block.local_indices[-1]
+            values = output[starts[first] : starts[last] + sizes[last]]
+            for host in self.peers.intersection(block.hosts):
+                payloads[host].append(values.view(np.uint8).data)
+        return [payloads.get(host) for host in range(self._host_count)]
+
+    def add_block_sums(
+        self,
+        output: NDArray[np.float32],
+        received: Received,
+        shard_row_counts: NDArray[np.int64],
+        scope: Scope,
+    ) -> NDArray[np.float32]:
+        """Return the sum of squares of each updated row of the split shards, in column order."""
+        unread = {
+            host: scope.arena.get_array(
+                received.offsets[host], np.float32, received.lengths[host] // 4
+            )
+            for host in self.peers
+        }
+        unread[self._host_index] = output
+        totals = [np.empty(0, np.float32)]
+        for block in self._row_blocks:
+            row_count = shard_row_counts[block.local_indices[0]]
+            total = np.zeros(row_count, np.float32)
+            for host, block_count in zip(block.hosts, block.block_counts, strict=True):
+                size = row_count * block_count
+                if len(unread[host]) < size:
+                    raise PeerError(f"host {host} sent too few block sums", host)
+                for column in unread[host][:size].reshape(row_count, block_count).T:
+                    total += column
+                unread[host] = unread[host][size:]
+            totals += [total] * len(block.local_indices)
+        return scope.copy_array(np.concatenate(totals))

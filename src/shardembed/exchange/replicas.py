@@ -1,0 +1,65 @@
+"""Keeps every host's replicas equal to the owning shards. Replicas never compute an update."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.exchange.routing import Routing
+from shardembed.kernels import replicas
+from shardembed.kernels.replicas import WIDTH_BITS
+from shardembed.storage.arena import Scope
+
+CHECKSUM_RUN_LENGTH = 2**15
+
+
+class CopyList(NamedTuple):
+    """Rows that this host owns and that all hosts replicate."""
+
+    sources: NDArray[np.int64]
+    copies: NDArray[np.int64]
+    float_count: int
+
+
+def list_copies(routing: Routing, row_keys: NDArray[np.int64], scope: Scope) -> CopyList:
+    """Select the replicated rows among `row_keys`."""
+    sources, copies = scope.create_array(np.int64, 2, len(row_keys))
+    count, float_count = replicas.list_copies(
+        routing.routes, routing.owned_shards, row_keys, routing.replica_offset, sources, copies
+    )
+    return CopyList(sources[:count], copies[:count], float_count)
+
+
+def list_all_copies(routing: Routing, scope: Scope) -> CopyList:
+    keys = [np.empty(0, np.int64)]
+    for index, local in enumerate(routing.store.shards):
+        table = routing.plan.tables[local.shard.table_index]
+        if table.is_replicated:
+            keys.append(index << ROW_KEY_BITS | np.arange(local.shard.row_count))
+        elif table.hot_rows:
+            rows = local.get_local_rows(np.array(table.hot_rows, np.int64))
+            keys.append(index << ROW_KEY_BITS | rows[(rows >= 0) & (rows < local.shard.row_count)])
+    return list_copies(routing, np.concatenate(keys), scope)
+
+
+def write_replica_message(copy_list: CopyList, scope: Scope) -> NDArray[np.uint8]:
+    """Return the current values of the listed rows, as the message for every host."""
+    sources, copies, float_count = copy_list
+    message = scope.create_array(np.uint8, 8 + 8 * len(copies) + 4 * float_count)
+    arena = scope.arena
+    replicas.write_replica_message(arena.address, sources, copies, arena.get_offset(message))
+    return message
+
+
+def compute_checksums(routing: Routing, owned: CopyList) -> NDArray[np.uint64]:
+    """Return the checksums of this host's part of the replicated rows, and of its replicas.
+
+    The first values of all hosts add up to each host's second value.
+    """
+    base = routing.store.arena.address
+    starts = np.arange(0, len(routing.replicas), CHECKSUM_RUN_LENGTH)
+    runs = starts << WIDTH_BITS | np.minimum(CHECKSUM_RUN_LENGTH, len(routing.replicas) - starts)
+    owned_checksum = replicas.hash_copies(base, owned.sources, owned.copies)
+    replica_checksum = replicas.hash_copies(base, routing.replica_offset + 4 * starts, runs)
+    return np.array([owned_checksum, replica_checksum], np.uint64)

@@ -1,0 +1,118 @@
+"""One host's view of a plan, as the arrays that the exchange kernels read."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job, Route
+from shardembed.kernels.gradients import build_feature_arrays
+from shardembed.kernels.requests import MAX_ROUND_COUNT, SHARD_ROUTE, TABLE_ROUTE, Routes
+from shardembed.kernels.rows import permute_rows
+from shardembed.kernels.serving import OWNED_SHARD
+from shardembed.storage.arena import Scope
+from shardembed.storage.plan import Plan
+from shardembed.storage.shards import LocalShard, ShardStore
+
+
+def list_routes(plan: Plan) -> list[Route]:
+    """Return the routes that `plan` uses. The control route has index 0."""
+    return list(dict.fromkeys([plan.control_route, *(table.route for table in plan.tables[:-1])]))
+
+
+class Routing:
+    """A channel is one route to one host. The dense table's replica begins the replica block."""
+
+    def __init__(
+        self, job: Job, plan: Plan, host_index: int, store: ShardStore, scope: Scope
+    ) -> None:
+        self.plan, self.host_index, self.store = plan, host_index, store
+        self.host_count = plan.host_count
+        self.round_count = min(plan.round_count, MAX_ROUND_COUNT)
+        self.route_names = list_routes(plan)
+        self.channel_count = len(self.route_names) * plan.host_count
+        self.is_local_channel = np.arange(self.channel_count) % plan.host_count == host_index
+        self.features = build_feature_arrays(job)
+        replica_sizes = [
+            layout.width * (layout.row_count if table.is_replicated else len(table.hot_rows))
+            for layout, table in zip(store.layouts, plan.tables, strict=True)
+        ]
+        self.replicas = scope.create_array(np.float32, sum(replica_sizes))
+        self.replica_offset = store.arena.get_offset(self.replicas)
+        self.has_replicated_embeddings = any(replica_sizes[:-1])
+        tables, positions = self._build_table_routes(replica_sizes)
+        self.routes = Routes(tables, self._build_shard_routes(), positions)
+        self.owned_shards = np.array(
+            [self._describe_owned_shard(local) for local in store.shards], OWNED_SHARD
+        )
+
+    def needs_block_sums(self, table_index: int) -> bool:
+        layout = self.store.layouts[table_index]
+        is_split = self.plan.tables[table_index].column_block_count > 1
+        return is_split and layout.optimizer.name == "rowwise_adagrad" and not layout.is_frozen
+
+    def get_peer_starts(
+        self, group_starts: NDArray[np.int64], round_index: int, route_index: int
+    ) -> NDArray[np.int64]:
+        """Return the boundaries between hosts of the vectors of one all-to-all."""
+        first_group = round_index * self.channel_count + route_index * self.host_count
+        return group_starts[first_group : first_group + self.host_count + 1]
+
+    def _build_table_routes(
+        self, replica_sizes: list[int]
+    ) -> tuple[NDArray[Any], NDArray[np.int64]]:
+        records, positions = np.zeros(len(replica_sizes), TABLE_ROUTE), list[int]()
+        table_indices = np.arange(len(records))
+        records["feature_start"] = np.searchsorted(self.features.table_indices, table_indices)
+        records["feature_stop"] = np.searchsorted(self.features.table_indices, table_indices + 1)
+        replica_stop, shard_start = self.replica_offset + self.replicas.nbytes, 0
+        for index, (layout, table) in enumerate(
+            zip(self.store.layouts, self.plan.tables, strict=True)
+        ):
+            record = records[index]
+            record["row_count"], record["width"] = layout.row_count, layout.width
+            record["row_multiplier"] = table.row_multiplier
+            record["boundary_start"] = len(positions)
+            positions += table.position_boundaries
+            record["hot_start"] = len(positions)
+            hot_rows = np.array(table.hot_rows, np.int64)
+            positions += sorted(permute_rows(hot_rows, table.row_multiplier, layout.row_count))
+            record["hot_stop"] = len(positions)
+            record["row_block_count"] = len(table.position_boundaries) - 1
+            record["column_block_count"] = table.column_block_count
+            record["shard_start"] = shard_start
+            shard_start += len(table.hosts)
+            replica_stop -= 4 * replica_sizes[index]
+            record["replica"] = replica_stop if replica_sizes[index] else -1
+            record["is_replicated"] = table.is_replicated
+            # Local rows are never deduplicated, and one request per bag is cheaper to index.
+            record["is_pooled"] = table.scheme == "pooled" or set(table.hosts) == {self.host_index}
+            record["is_per_worker"] = table.route == "direct"
+            record["is_frozen"] = layout.is_frozen
+        return records, np.array(positions, np.int64)
+
+    def _build_shard_routes(self) -> NDArray[Any]:
+        records, shard_counts = [], [0] * self.host_count
+        for host, shard in self.plan.iterate_shards():
+            route = self.plan.tables[shard.table_index].route
+            is_dense = shard.table_index == len(self.plan.tables) - 1
+            channel = (0 if is_dense else self.route_names.index(route)) * self.host_count + host
+            local_index, weights = shard_counts[host], -1
+            shard_counts[host] += 1
+            if host == self.host_index:
+                weights = self.store.arena.get_offset(self.store.shards[local_index].weights)
+            records.append((channel, local_index, shard.column_start, shard.column_count, weights))
+        return np.array(records, SHARD_ROUTE)
+
+    def _describe_owned_shard(self, local: LocalShard) -> tuple[int, ...]:
+        shard, table = local.shard, self.plan.tables[local.shard.table_index]
+        return (
+            self.store.arena.get_offset(local.weights),
+            shard.row_count,
+            shard.column_count,
+            shard.table_index,
+            shard.position_start,
+            shard.column_start,
+            len(table.position_boundaries) == 2 and not table.hot_rows,
+            self.needs_block_sums(shard.table_index),
+        )

@@ -1,0 +1,74 @@
+"""The owning side of a step: the replies to all hosts' requests, and the rows to update."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.errors import PeerError
+from shardembed.exchange.requests import create_hash_slots, create_incoming, create_outgoing
+from shardembed.exchange.routing import Routing
+from shardembed.kernels import serving
+from shardembed.kernels.request_messages import Incoming, Outgoing
+from shardembed.storage.arena import Scope
+
+
+@dataclass(frozen=True)
+class OwnerIndex:
+    replies: Outgoing
+    gradients: Incoming
+    # One group per round, one for the dense table, and one for rows that need block sums.
+    updates: Outgoing
+    shard_row_counts: NDArray[np.int64]  # Updated rows per local shard.
+    served_row_count: int
+
+    @property
+    def row_keys(self) -> NDArray[np.int64]:
+        return self.updates.sums.targets[: self.updates.group_starts[-1]]
+
+
+def check_message(invalid_channel: int, host_count: int, contents: str) -> None:
+    """Raise for the result of a kernel that returns the first invalid channel, or -1."""
+    if invalid_channel >= 0:
+        host = invalid_channel % host_count
+        raise PeerError(f"host {host} sent {contents} that do not match the plan", host)
+
+
+def build_owner_index(
+    routing: Routing,
+    offsets: NDArray[np.int64],
+    lengths: NDArray[np.int64],
+    local_gradients: NDArray[np.int64],
+    scope: Scope,
+) -> OwnerIndex:
+    """Index the request message of every channel. The result's arrays belong to `scope`."""
+    base, shards, round_count = scope.arena.address, routing.owned_shards, routing.round_count
+    invalid_channel, request_count, row_count = serving.count_requests(base, offsets, lengths)
+    check_message(invalid_channel, routing.host_count, "requests")
+    replies = create_outgoing(scope, round_count * routing.channel_count, request_count, row_count)
+    gradients = create_incoming(scope, (round_count + 1) * routing.channel_count, request_count)
+    updates = create_outgoing(scope, round_count + 2, row_count, row_count)
+    reply_cursors = np.zeros((3, len(replies.group_starts)), np.int64)
+    shard_starts = np.zeros(len(shards) + 1, np.int64)
+    shard_row_counts = np.zeros(len(shards), np.int64)
+    messages = (base, offsets, routing.is_local_channel, shards)
+    invalid_channel = serving.validate_requests(
+        *messages, round_count, reply_cursors, gradients.group_starts, shard_starts
+    )
+    check_message(invalid_channel, routing.host_count, "requests")
+    with Scope(scope.arena) as temporary:
+        hash_slots = create_hash_slots(temporary, int(shard_starts.max()))
+        entries = serving.RowGradients(
+            temporary.create_array(np.int32, row_count),
+            temporary.create_array(np.int8, row_count),
+            temporary.create_array(np.int64, row_count),
+            shard_starts,
+        )
+        serving.arrange_requests(
+            *messages, local_gradients, reply_cursors, replies, gradients, entries
+        )
+        distinct_rows = temporary.create_array(np.int32, row_count, 3)
+        serving.arrange_updates(
+            shards, entries, hash_slots, distinct_rows, updates, shard_row_counts
+        )
+    return OwnerIndex(replies, gradients, updates, shard_row_counts, row_count)

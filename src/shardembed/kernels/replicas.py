@@ -1,0 +1,100 @@
+"""Copies rows from their owning shards to replicas, and computes checksums of both.
+
+A copy is `float_index << WIDTH_BITS | width`, where `float_index` is relative to the host's block
+of replicas, which has the same layout on all hosts. A message holds the int64 count of copies, the
+copies, and their float32 values.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.kernels import simd
+from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.requests import Routes, find_replica_row
+from shardembed.kernels.rows import mix_bits
+from shardembed.kernels.simd import LANE_COUNT
+from shardembed.kernels.sums import ROW_MASK
+
+WIDTH_BITS = 16
+WIDTH_MASK = 2**WIDTH_BITS - 1
+
+
+@kernel
+def list_copies(
+    routes: Routes,
+    shards: NDArray[Any],
+    row_keys: NDArray[np.int64],
+    replicas: int,
+    sources: NDArray[np.int64],
+    copies: NDArray[np.int64],
+) -> tuple[int, int]:
+    """List the arena offset and the copy of each replicated row. Return their count and width."""
+    tables, _, positions = routes
+    count = float_count = 0
+    for key in row_keys:
+        shard, row = shards[key >> ROW_KEY_BITS], key & ROW_MASK
+        table = tables[shard.table_index]
+        if table.replica < 0:
+            continue
+        replica = find_replica_row(table, positions, shard.position_start + row)
+        if replica >= 0:
+            float_index = (replica - replicas) // 4 + shard.column_start
+            sources[count] = shard.weights + 4 * row * shard.column_count
+            copies[count] = float_index << WIDTH_BITS | shard.column_count
+            count, float_count = count + 1, float_count + shard.column_count
+    return count, float_count
+
+
+@inline_kernel
+def copy_floats(source: int, target: int, width: int) -> None:
+    for column in range(0, width, LANE_COUNT):
+        values = simd.load_prefix(source + 4 * column, np.float32, width - column)
+        simd.store_prefix(target + 4 * column, values, width - column)
+
+
+@kernel
+def write_replica_message(
+    base: int, sources: NDArray[np.int64], copies: NDArray[np.int64], message: int
+) -> None:
+    simd.store(base + message, len(copies))
+    address = base + message + 8 + 8 * len(copies)
+    for index in range(len(copies)):
+        simd.store(base + message + 8 + 8 * index, copies[index])
+        copy_floats(base + sources[index], address, copies[index] & WIDTH_MASK)
+        address += 4 * (copies[index] & WIDTH_MASK)
+
+
+@kernel
+def install_replica_messages(
+    base: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64], replicas: NDArray[np.float32]
+) -> int:
+    """Apply each host's message. Return the first host whose message is invalid, or -1."""
+    for host in range(len(offsets)):
+        message, end = base + offsets[host], base + offsets[host] + lengths[host]
+        count = simd.load_scalar(message, np.int64) if lengths[host] >= 8 else -1
+        if not 0 <= count <= (lengths[host] - 8) // 8:
+            return host
+        address = message + 8 + 8 * count
+        for index in range(count):
+            copy = simd.load_scalar(message + 8 + 8 * index, np.int64)
+            float_index, width = copy >> WIDTH_BITS, copy & WIDTH_MASK
+            if not 0 <= float_index <= len(replicas) - width or address + 4 * width > end:
+                return host
+            copy_floats(address, simd.get_address(replicas) + 4 * float_index, width)
+            address += 4 * width
+    return -1
+
+
+@kernel
+def hash_copies(base: int, sources: NDArray[np.int64], copies: NDArray[np.int64]) -> np.uint64:
+    """Return the sum, over all floats, of a hash of the float's bits and its replica index."""
+    total = np.uint64(0)
+    for index in range(len(copies)):
+        float_index = copies[index] >> WIDTH_BITS
+        for column in range(copies[index] & WIDTH_MASK):
+            bits = simd.load_scalar(base + sources[index] + 4 * column, np.uint32)
+            total += mix_bits(mix_bits(np.uint64(float_index + column)) ^ np.uint64(bits))
+    return total

@@ -1,0 +1,195 @@
+"""The parts of a step that training and evaluation share: replicas, replies and model inputs."""
+
+import asyncio
+import enum
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.exchange.links import Links, Phase
+from shardembed.exchange.replicas import CopyList, write_replica_message
+from shardembed.exchange.routing import Routing
+from shardembed.exchange.serving import check_message
+from shardembed.kernels.replicas import install_replica_messages
+from shardembed.kernels.request_messages import Incoming, Outgoing
+from shardembed.kernels.requests import NO_ROUND
+from shardembed.storage.arena import GrowingBuffer, Scope
+from shardembed.training import tasks
+from shardembed.training.prefetch import PreparedStep
+from shardembed.training.runtime import Runtime
+from shardembed.transport.mesh import Received
+
+# About 0.3 ms of work, several times the cost of dispatching a task.
+MIN_SOURCES_PER_TASK = 4000
+
+
+class Priority(enum.IntEnum):
+    """Work that feeds a link goes first. Tasks add their round to these values."""
+
+    ENCODE_REPLIES = 0
+    ENCODE_DENSE = NO_ROUND
+    ENCODE_GRADIENTS = 2 * NO_ROUND
+    MODEL = 3 * NO_ROUND
+    UPDATE_DENSE = 4 * NO_ROUND
+    UPDATE = 5 * NO_ROUND
+    CLEAR = 7 * NO_ROUND
+
+
+class StepBuffers:
+    """Memory that every step reuses."""
+
+    def __init__(self, scope: Scope) -> None:
+        self.vectors = GrowingBuffer(scope)  # The model's inputs, and then their gradients.
+        self.replies, self.gradients = GrowingBuffer(scope), GrowingBuffer(scope)  # To send.
+
+
+def share_sums(
+    outgoing: Outgoing, references: NDArray[np.int64], start: int, stop: int, worker_count: int
+) -> tasks.SumRange:
+    source_count = int(outgoing.sums.starts[stop] - outgoing.sums.starts[start])
+    task_count = min(worker_count, -(-source_count // MIN_SOURCES_PER_TASK))
+    return tasks.SumRange(outgoing.sums, references, int(start), int(stop), task_count)
+
+
+class VectorExchange:
+    """Sends the sums of `outgoing` and receives the vectors of `incoming`, round by round."""
+
+    def __init__(
+        self,
+        forward: "ForwardPass",
+        prepared: PreparedStep,
+        outgoing: Outgoing,
+        incoming: Incoming,
+        buffer: GrowingBuffer,
+    ) -> None:
+        self._runtime, self._links, self._routing = forward.runtime, forward.links, forward.routing
+        self._step, self._scope = prepared.step, prepared.scope
+        self._outgoing, self._incoming, self._buffer = outgoing, incoming, buffer
+        sum_count = int(outgoing.group_starts[-1])
+        self._headers = prepared.scope.create_array(np.uint16, sum_count)
+        buffer.grow(8 * int(outgoing.sums.targets[sum_count]))
+
+    async def exchange_round(
+        self, phase: Phase, round_index: int, index: int, priority: int
+    ) -> None:
+        """Run the all-to-all of each route. `index` is unique within the step and `phase`."""
+        if self._routing.host_count == 1:
+            return
+        await asyncio.gather(
+            *(
+                self.exchange_route(phase, round_index, index, priority, route_index)
+                for route_index in range(len(self._routing.route_names))
+            )
+        )
+
+    async def exchange_route(
+        self,
+        phase: Phase,
+        round_index: int,
+        index: int,
+        priority: int,
+        route_index: int,
+        prefix: bytes = b"",
+    ) -> Received:
+        """Run one all-to-all. Every message begins with `prefix`, whose size all hosts share."""
+        routing, links, outgoing = self._routing, self._links, self._outgoing
+        starts = routing.get_peer_starts(outgoing.group_starts, round_index, route_index)
+        work = share_sums(
+            outgoing, self._incoming.references, starts[0], starts[-1], self._runtime.worker_count
+        )
+        output = (self._headers, self._buffer.offset)
+        await self._runtime.scheduler.run_tasks(
+            tasks.encode_vectors,
+            work.task_count,
+            priority,
+            self._scope,
+            *(work, *output, routing.plan.is_packed),
+        )
+        payloads = links.list_vector_payloads(
+            outgoing.sums, starts, work.task_count, *output, prefix
+        )
+        with self._runtime.tracer.measure_span("links", f"{phase.name.lower()} {round_index}"):
+            received = await links.exchange(
+                self._step, phase, payloads, self._scope, index=index, route_index=route_index
+            )
+        starts = routing.get_peer_starts(self._incoming.group_starts, round_index, route_index)
+        links.locate_vectors(received, starts, self._incoming, len(prefix))
+        return received
+
+
+class ForwardPass:
+    def __init__(
+        self, runtime: Runtime, links: Links, routing: Routing, buffers: StepBuffers
+    ) -> None:
+        self.runtime, self.links, self.routing, self.buffers = runtime, links, routing, buffers
+        self.replicas_ready: Awaitable[None]
+
+    def publish_replicas(self, step: int, copy_list: CopyList, scope: Scope) -> None:
+        """Begin to bring every host's replicas up to date for `step`, then free `scope`.
+
+        No model task may run on this host until `replicas_ready`.
+        """
+
+        async def publish() -> None:
+            routing, run_in_thread = self.routing, self.runtime.run_in_thread
+            message = await run_in_thread(write_replica_message, copy_list, scope)
+            with self.runtime.tracer.measure_span("links", "replicas"):
+                offsets, lengths, _ = await self.links.gather(step, Phase.REPLICAS, message, scope)
+            invalid_host = await run_in_thread(
+                install_replica_messages, scope.arena.address, offsets, lengths, routing.replicas
+            )
+            check_message(invalid_host, routing.host_count, "replica rows")
+            scope.free()
+
+        self.replicas_ready = self.runtime.start_coroutine(publish())
+
+    def start_replies(self, prepared: PreparedStep) -> list[asyncio.Task[None]]:
+        """Begin to serve all rounds. Every update of the previous step must have finished."""
+        outgoing, incoming = prepared.owner.replies, prepared.requester.replies
+        exchange = VectorExchange(self, prepared, outgoing, incoming, self.buffers.replies)
+        return [
+            self.runtime.start_coroutine(
+                exchange.exchange_round(
+                    Phase.REPLIES, index, index, Priority.ENCODE_REPLIES + index
+                )
+            )
+            for index in range(self.routing.round_count)
+        ]
+
+    def start_model_rounds(
+        self,
+        prepared: PreparedStep,
+        replies: list[asyncio.Task[None]],
+        task: Callable[..., Any],
+        output: object,
+    ) -> list[asyncio.Task[list[Any]]]:
+        """Run `task` on each round's micro-batches once their vectors have arrived."""
+        requester, replicas_ready = prepared.requester, self.replicas_ready
+        rounds = [micro_batch.round_index for micro_batch in requester.micro_batches]
+        starts = np.searchsorted(rounds, range(len(replies) + 1)).tolist()
+
+        async def run_round(index: int) -> list[Any]:
+            await wait_for_all(replicas_ready, *replies[: index + 1])
+            source = tasks.ModelInput(
+                prepared.batch,
+                starts[index],
+                requester.micro_batches[starts[index] : starts[index + 1]],
+                requester.pieces,
+                requester.replies.references,
+                self.buffers.vectors.offset,
+                self.routing.replica_offset,
+            )
+            count, priority = len(source.micro_batches), Priority.MODEL + index
+            return await self.runtime.scheduler.run_tasks(
+                task, count, priority, prepared.scope, source, output
+            )
+
+        return [self.runtime.start_coroutine(run_round(index)) for index in range(len(replies))]
+
+
+async def wait_for_all(*awaitables: Awaitable[Any]) -> None:
+    """Wait for operations that are already running. Finished ones cost no event loop iteration."""
+    for awaitable in awaitables:
+        await awaitable

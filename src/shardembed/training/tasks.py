@@ -1,0 +1,136 @@
+"""The tasks that workers run. Each takes the worker's context and the task's index first."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import MAX_EMBEDDING_DIM
+from shardembed.config.tables import DENSE_ROW_WIDTH
+from shardembed.data.batch import SampleBatch, slice_batch
+from shardembed.exchange.requests import MicroBatchInput
+from shardembed.faults import reach_fault_point
+from shardembed.kernels import sums as sum_kernels
+from shardembed.kernels.codec import allocate_scratch
+from shardembed.kernels.gradients import build_feature_arrays, round_vector_gradients
+from shardembed.kernels.sums import SumList
+from shardembed.storage.arena import Arena
+
+if TYPE_CHECKING:  # The agent imports this module, but not torch.
+    from shardembed.models.runner import DenseRunner
+
+
+class WorkerContext:
+    def __init__(self, arena: Arena, runner: DenseRunner) -> None:
+        self.arena, self.runner = arena, runner
+        self.worker_index = -1
+        self.features = build_feature_arrays(runner.job)
+        self._scratch_array = allocate_scratch(MAX_EMBEDDING_DIM)
+        self.scratch = self._scratch_array.ctypes.data
+        self.bound_dense_offset = -1
+
+
+class ModelInput(NamedTuple):
+    """The micro-batches of one round. Task `i` takes `micro_batches[i]`."""
+
+    batch: SampleBatch  # All samples of the host.
+    first_index: int  # Among the host's micro-batches.
+    micro_batches: list[MicroBatchInput]
+    pieces: SumList
+    references: NDArray[np.int64]
+    vector_buffer: int
+    dense_offset: int
+
+
+class GradientOutput(NamedTuple):
+    """The arrays have one row per worker."""
+
+    step: int
+    host_first_index: int  # Of the host's first micro-batch within the global batch.
+    exponents: tuple[int, ...]
+    dense_sums: NDArray[np.float64]
+    magnitudes: NDArray[np.float64]
+
+
+def assemble_input(
+    context: WorkerContext, index: int, source: ModelInput
+) -> tuple[SampleBatch, NDArray[np.float32]]:
+    """Return the samples and the pooled vectors of one micro-batch."""
+    arena, runner, part = context.arena, context.runner, source.micro_batches[index]
+    if context.bound_dense_offset != source.dense_offset:
+        shape = (runner.layout.row_count, DENSE_ROW_WIDTH)
+        runner.bind_values(arena.get_array(source.dense_offset, np.float32, *shape))
+        context.bound_dense_offset = source.dense_offset
+    buffer = arena.get_array(source.vector_buffer, np.float32, part.float_stop)
+    sum_kernels.write_sums(
+        arena.address,
+        source.pieces,
+        source.references,
+        part.piece_start,
+        part.piece_stop,
+        buffer,
+        context.scratch,
+    )
+    size = runner.job.training.micro_batch_size
+    start = (source.first_index + index) * size
+    return slice_batch(source.batch, start, start + size), buffer[part.float_start :]
+
+
+def train_micro_batch(
+    context: WorkerContext, index: int, source: ModelInput, output: GradientOutput
+) -> float:
+    """Replace a micro-batch's vectors by their rounded gradients, and return its loss."""
+    batch, vectors = assemble_input(context, index, source)
+    global_index = output.host_first_index + source.first_index + index
+    result = context.runner.train_micro_batch(batch, vectors, output.step, global_index, vectors)
+    reach_fault_point("worker.gradients", step=output.step, gradients=vectors)
+    magnitudes = output.magnitudes[context.worker_index]
+    magnitude = round_vector_gradients(
+        vectors, batch.offsets, batch.sample_count, context.features, output.exponents[0]
+    )
+    magnitudes[0] = max(magnitudes[0], magnitude)
+    context.runner.accumulate_dense_gradients(
+        result, output.exponents[1:], output.dense_sums[context.worker_index], magnitudes[1:]
+    )
+    return result.loss_sum
+
+
+def predict_micro_batch(
+    context: WorkerContext, index: int, source: ModelInput, logits: NDArray[np.float32]
+) -> None:
+    batch, vectors = assemble_input(context, index, source)
+    start = (source.first_index + index) * context.runner.job.training.micro_batch_size
+    logits[start : start + batch.sample_count] = context.runner.predict_logits(batch, vectors)
+
+
+def clear_dense_sums(context: WorkerContext, index: int, sums: NDArray[np.float64]) -> None:
+    sums[index] = 0
+
+
+class SumRange(NamedTuple):
+    """The sums in `[start, stop)`, shared among `task_count` tasks."""
+
+    sums: SumList
+    references: NDArray[np.int64]
+    start: int
+    stop: int
+    task_count: int
+
+
+def encode_vectors(context: WorkerContext, index: int, work: SumRange, *arguments: Any) -> None:
+    base, scratch = context.arena.address, context.scratch
+    sum_kernels.encode_sums(base, *work, index, *arguments, scratch)
+
+
+def update_rows(context: WorkerContext, index: int, work: SumRange, *arguments: Any) -> int:
+    base, scratch = context.arena.address, context.scratch
+    return sum_kernels.update_rows(base, *work, index, *arguments, scratch)
+
+
+def write_block_squares(
+    context: WorkerContext, index: int, work: SumRange, *arguments: Any
+) -> None:
+    base, scratch = context.arena.address, context.scratch
+    sum_kernels.write_block_squares(base, *work, index, *arguments, scratch)

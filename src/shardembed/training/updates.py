@@ -1,0 +1,146 @@
+"""Applies a step's gradients to the rows that this host owns, and publishes replicated rows."""
+
+import asyncio
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.config.progress import TrainingProgress
+from shardembed.exchange.block_sums import BlockSumLayout
+from shardembed.exchange.links import Phase
+from shardembed.exchange.replicas import list_copies
+from shardembed.kernels import optimizers
+from shardembed.models.layout import DenseLayout
+from shardembed.storage.arena import Scope
+from shardembed.storage.shards import ShardStore
+from shardembed.training import tasks
+from shardembed.training.forward import ForwardPass, Priority, share_sums, wait_for_all
+from shardembed.training.prefetch import PreparedStep
+
+
+def build_update_rules(
+    store: ShardStore, buffer_row_start: int, adam_step_offsets: tuple[int, ...]
+) -> NDArray[Any]:
+    """Return one UPDATE_RULE per local shard."""
+    rules = []
+    for local in store.shards:
+        shard = local.shard
+        is_dense = shard.table_index == len(store.layouts) - 1
+        weights = store.arena.get_offset(local.weights)
+        rule = optimizers.build_update_rule(
+            local.layout,
+            weights,
+            weights + local.weights.nbytes,
+            shard.column_count,
+            buffer_row_start - shard.position_start if is_dense else shard.row_count,
+            adam_step_offsets[shard.table_index] if adam_step_offsets else 0,
+        )
+        rules.append(rule)
+    return np.array(rules, optimizers.UPDATE_RULE)
+
+
+class RowUpdater:
+    def __init__(
+        self,
+        job: Job,
+        forward: ForwardPass,
+        dense_layout: DenseLayout,
+        progress: TrainingProgress,
+        scope: Scope,
+    ) -> None:
+        self._warmup_steps, self._scope = job.training.warmup_steps, scope
+        self._forward, self._runtime, self._routing = forward, forward.runtime, forward.routing
+        rules = build_update_rules(
+            self._routing.store, dense_layout.buffer_row_start, progress.adam_step_offsets
+        )
+        self._rules = scope.copy_array(rules)
+        self._block_sums = BlockSumLayout(self._routing)
+        self._no_square_sums = scope.create_array(np.float32, 0)
+        self._scales = (0.0, 0.0)
+
+    def start_updates(
+        self,
+        prepared: PreparedStep,
+        gradient_rounds: list[asyncio.Task[None]],
+        sample_count: int,
+        micro_batch_count: int,
+    ) -> tuple[asyncio.Task[None], asyncio.Task[None]]:
+        """Return the update of the dense rows, and that of all rows.
+
+        The dense gradients must have arrived, which implies that no host reads a row any more.
+        """
+        optimizers.set_step_sizes(self._rules, prepared.step, self._warmup_steps)
+        self._scales = (1 / sample_count, 1 / micro_batch_count)
+        start, dense_group = self._runtime.start_coroutine, self._routing.round_count
+
+        async def update_round(index: int) -> None:
+            await wait_for_all(*gradient_rounds[: index + 1])
+            await self._update_group(prepared, index, Priority.UPDATE + index, self._no_square_sums)
+
+        async def update_all() -> None:
+            updates = [start(update_round(index)) for index in range(dense_group)]
+            await dense_updated
+            if not self._routing.has_replicated_embeddings:
+                bounds = prepared.owner.updates.group_starts[dense_group : dense_group + 2]
+                self._publish_rows(prepared, prepared.owner.row_keys[slice(*bounds)])
+            if self._block_sums.is_needed:
+                await wait_for_all(*gradient_rounds)
+                await self._update_split_rows(prepared)
+            await wait_for_all(*updates)
+            if self._routing.has_replicated_embeddings:
+                self._publish_rows(prepared, prepared.owner.row_keys)
+
+        dense_updated = start(
+            self._update_group(prepared, dense_group, Priority.UPDATE_DENSE, self._no_square_sums)
+        )
+        return dense_updated, start(update_all())
+
+    def _publish_rows(self, prepared: PreparedStep, row_keys: NDArray[np.int64]) -> None:
+        scope = self._scope.create_child()  # The publication outlasts the step.
+        copy_list = list_copies(self._routing, row_keys, scope)
+        self._forward.publish_replicas(prepared.step + 1, copy_list, scope)
+
+    def _share_group(self, prepared: PreparedStep, group: int) -> tasks.SumRange:
+        updates, references = prepared.owner.updates, prepared.owner.gradients.references
+        start, stop = updates.group_starts[group : group + 2]
+        return share_sums(updates, references, start, stop, self._runtime.worker_count)
+
+    async def _update_group(
+        self, prepared: PreparedStep, group: int, priority: int, square_sums: NDArray[np.float32]
+    ) -> None:
+        work = self._share_group(prepared, group)
+        failed_shards = await self._runtime.scheduler.run_tasks(
+            tasks.update_rows,
+            work.task_count,
+            priority,
+            prepared.scope,
+            *(work, self._rules, self._scales, square_sums),
+        )
+        if (shard_index := max(failed_shards, default=-1)) >= 0:
+            layout = self._routing.store.shards[shard_index].layout
+            raise optimizers.build_range_error(layout, prepared.step)
+
+    async def _update_split_rows(self, prepared: PreparedStep) -> None:
+        layout, scope, row_counts = (
+            self._block_sums,
+            prepared.scope,
+            prepared.owner.shard_row_counts,
+        )
+        group = self._routing.round_count + 1
+        work = self._share_group(prepared, group)
+        output, output_starts = layout.create_output(row_counts, scope)
+        await self._runtime.scheduler.run_tasks(
+            tasks.write_block_squares,
+            work.task_count,
+            Priority.UPDATE_DENSE,
+            scope,
+            *(work, self._scales[0], output, output_starts),
+        )
+        payloads = layout.list_payloads(output, row_counts)
+        received = await self._forward.links.exchange(
+            prepared.step, Phase.BLOCK_SUMS, payloads, scope, sources=layout.peers
+        )
+        square_sums = layout.add_block_sums(output, received, row_counts, scope)
+        await self._update_group(prepared, group, Priority.UPDATE, square_sums)

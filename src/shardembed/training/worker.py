@@ -1,0 +1,96 @@
+"""The entry point of a host's template process, and the loop of the workers that it forks."""
+
+import ctypes
+import gc
+import os
+import pickle
+import signal
+import socket
+import sys
+import time
+import traceback
+from multiprocessing import reduction
+from multiprocessing.connection import Connection
+
+from shardembed.errors import ShardembedError, WorkerError
+from shardembed.faults import reach_fault_point
+from shardembed.models.runner import DenseRunner
+from shardembed.storage.arena import Arena
+from shardembed.training.kernel_loading import load_task_kernels
+from shardembed.training.task_protocol import RESULT_HEADER, TASK_MESSAGE, worker_arenas
+from shardembed.training.tasks import WorkerContext
+
+PR_SET_PDEATHSIG = 1
+MAX_ERROR_CHARACTERS = 8000
+
+
+def run_tasks(context: WorkerContext, task_socket: socket.socket) -> None:
+    """Run tasks from the socket that all workers of the host read, until the agent closes it."""
+    while message := task_socket.recv(TASK_MESSAGE.size):
+        start_time = time.perf_counter()
+        batch_id, task_index, start, stop = TASK_MESSAGE.unpack(message)
+        function, arguments = pickle.loads(context.arena.memory[start:stop])
+        reach_fault_point("worker.task", task=function.__name__, worker_index=context.worker_index)
+        try:
+            result = function(context, task_index, *arguments)
+        except ShardembedError as error:
+            result = type(error)(str(error)[:MAX_ERROR_CHARACTERS])
+        except MemoryError as error:
+            result = WorkerError(f"worker {os.getpid()} is out of memory: {error}")
+        except Exception:
+            result = ShardembedError(traceback.format_exc()[-MAX_ERROR_CHARACTERS:])
+        header = RESULT_HEADER.pack(batch_id, task_index, time.perf_counter() - start_time)
+        task_socket.send(header + pickle.dumps(result))
+
+
+def fork_worker(context: WorkerContext, index: int, descriptor: int, control: Connection) -> int:
+    template_pid = os.getpid()
+    if pid := os.fork():
+        return pid
+    try:
+        control.close()
+        ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() == template_pid:
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            context.worker_index = index
+            run_tasks(context, socket.socket(fileno=descriptor))
+    finally:
+        os._exit(0)
+
+
+def run_template(control: Connection, arena: Arena) -> None:
+    """Prepare the model, then fork workers on request. They are killed when this process exits."""
+    job = control.recv()
+    try:
+        runner = DenseRunner(job)
+        description = runner.describe_model()
+    except ShardembedError as error:
+        control.send(error)
+        return
+    load_task_kernels()
+    control.send((description, runner.get_initial_values()))
+    context = WorkerContext(arena, runner)
+    gc.freeze()
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps exited workers.
+    while True:
+        worker_count, descriptor = control.recv(), reduction.recv_handle(control)
+        control.send(
+            [fork_worker(context, index, descriptor, control) for index in range(worker_count)]
+        )
+        os.close(descriptor)
+
+
+def main() -> None:
+    # A scheduler signals all processes of a job, and the agent needs its workers to commit.
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    signal.signal(signal.SIGTTOU, signal.SIG_IGN)
+    control_descriptor, arena_descriptor = map(int, sys.argv[1:])
+    worker_arenas.append(Arena(arena_descriptor))
+    try:
+        run_template(Connection(control_descriptor), worker_arenas[0])
+    except (EOFError, ConnectionError):  # The agent has exited.
+        os._exit(0)
+
+
+if __name__ == "__main__":
+    main()

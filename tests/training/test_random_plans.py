@@ -1,0 +1,48 @@
+"""P4: any tables, data, cluster shape and plan give the reference's bits."""
+
+import numpy as np
+import pytest
+
+from tests.support.hosts import ThreadCluster, draw_plan, train_reference
+from tests.support.jobs import create_job
+
+OPTIMIZERS = ["rowwise_adagrad", "adam", "rowwise_adagrad", "adagrad", "sgd"]
+PLANS_PER_JOB = 12
+
+
+def draw_table(rng, index):
+    names = [f"table_{index}_feature_{feature}" for feature in range(rng.integers(1, 4))]
+    is_weighted = rng.integers(4) == 0
+    return {
+        "name": f"table_{index}",
+        "num_embeddings": int(rng.choice([1, 2, 17, 300, 5000])),
+        "embedding_dim": int(rng.choice([1, 3, 16, 33, 64, 100, 128])),
+        "feature_names": names,
+        "features": {names[0]: {"weight_column": f"weight_{index}"}} if is_weighted else None,
+        "pooling": str(rng.choice(["sum", "mean"])),
+        "frozen": bool(rng.integers(8) == 0),
+    }
+
+
+@pytest.mark.parametrize("seed", range(len(OPTIMIZERS)))
+def test_random_plans_equal_the_reference(tmp_path, seed):
+    rng = np.random.default_rng(seed)
+    job = create_job(
+        tmp_path,
+        tables=[draw_table(rng, index) for index in range(6)],
+        sample_counts=rng.integers(0, 120, 3).tolist(),
+        max_bag_length=int(rng.choice([2, 12])),
+        data={"shuffle": bool(seed % 2)},
+        training={
+            "batch_size": int(rng.integers(20, 70)),
+            "micro_batch_size": int(rng.integers(1, 10)),
+            "epochs": 2,
+            "warmup_steps": seed,
+        },
+        optimizer={"sparse": {"name": OPTIMIZERS[seed], "lr": 0.05}},
+    )
+    with ThreadCluster(job, worker_counts=[1, 3, 2, 1]) as cluster:
+        expected = train_reference(job)
+        for index in range(PLANS_PER_JOB):
+            plan = draw_plan(rng, cluster.layouts, host_count=1 + index % 4)
+            assert cluster.train(plan) == expected, plan
