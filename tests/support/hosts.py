@@ -1,7 +1,7 @@
 """Hosts as threads of the test process, with real workers and sockets but no agents."""
 
-import contextlib
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import ExitStack
 
 import numpy as np
 
@@ -74,14 +74,13 @@ class ThreadCluster:
                     start, stop = local.shard.position_start, local.shard.position_stop
                     local.weights[:] = dense_values[start:stop]
         arenas = [self.pools[host].arena for host in hosts]
-        with contextlib.ExitStack() as stack:
-            with connect_meshes(arenas, list_routes(plan), 2) as meshes:
-                trainers = [self.create_trainer(plan, host, meshes[host]) for host in hosts]
-                for host, trainer in enumerate(trainers):
-                    stack.callback(trainer.close)
-                    stack.callback(self.pools[host].fence)
-                results = self.run_trainers(trainers)
-                self.sent_bytes = sum(mesh.get_counters().sent_bytes for mesh in meshes)
+        with ExitStack() as stack, connect_meshes(arenas, list_routes(plan), 2) as meshes:
+            trainers = [self.create_trainer(plan, host, meshes[host]) for host in hosts]
+            for host, trainer in enumerate(trainers):
+                stack.callback(trainer.close)
+                stack.callback(self.pools[host].fence)
+            results = self.run_trainers(trainers)
+            self.sent_bytes = sum(mesh.get_counters().sent_bytes for mesh in meshes)
         assert all(result == results[0] for result in results)
         return self.compute_digest(plan), *results[0]
 

@@ -11,7 +11,6 @@ The packed encoding turns -0.0 into 0.0; grid rounding never produces -0.0.
 """
 
 import numpy as np
-from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from shardembed.kernels import simd
@@ -137,7 +136,7 @@ def choose_packed_header(scratch: int, width: int) -> int:
         inexact = simd.reinterpret(simd.absolute(shifted - 2.0**52 - scaled), np.uint64)
         inexact = (inexact + 0x7FFFFFFFFFFFFFFF) >> 63
         used_bits |= simd.reinterpret(shifted, np.int64) | simd.reinterpret(inexact, np.int64)
-    zero_count = trailing_zeros(simd.reduce_or(used_bits))
+    zero_count = simd.count_trailing_zeros(simd.reduce_or(used_bits))
     if zero_count == 0:
         return FLOAT64_HEADER
     bit_count = max(MAX_MAGNITUDE_BITS + 2 - zero_count, MIN_BIT_COUNT)

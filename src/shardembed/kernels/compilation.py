@@ -13,6 +13,9 @@ def kernel(function: Function) -> Function:
     return cast(Function, numba.njit(nogil=True, cache=True, error_model="numpy")(function))
 
 
-def inline_kernel(function: Function) -> Function:
-    """Compile a small `function` that LLVM inlines into the kernels that call it."""
-    return cast(Function, numba.njit(forceinline=True, error_model="numpy")(function))
+def inline_kernel(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Compile a small `function` that LLVM inlines into the kernels that call it.
+
+    Numba checks its calls. Unlike a type checker, it treats NumPy and Python scalars alike.
+    """
+    return numba.njit(forceinline=True, error_model="numpy")(function)

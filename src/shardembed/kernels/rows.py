@@ -24,7 +24,7 @@ def choose_row_multiplier(row_count: int) -> int:
 @inline_kernel
 def multiply_modulo(value: int, multiplier: int, modulus: int) -> int:
     """Return `value * multiplier % modulus` for operands below 2**40, without integer division."""
-    quotient = np.int64(np.float64(value) * (np.float64(multiplier) / np.float64(modulus)))
+    quotient = int(np.float64(value) * (np.float64(multiplier) / np.float64(modulus)))
     remainder = value * multiplier - quotient * modulus  # Exact modulo 2**64.
     if remainder < 0:
         return remainder + modulus

@@ -49,7 +49,7 @@ class RowGradients(NamedTuple):
 
 
 @inline_kernel
-def read_word(address: int) -> int:
+def read_word(address: int) -> np.int64:
     return np.int64(simd.load_scalar(address, np.uint32))
 
 

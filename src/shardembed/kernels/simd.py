@@ -11,8 +11,9 @@ from collections.abc import Callable
 from typing import Any
 
 from llvmlite import ir
+from numba import extending
 from numba.core import cgutils, types
-from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
+from numba.extending import lower_builtin, models, register_model, type_callable
 
 LANE_COUNT = 16
 CACHE_LINE_BYTES = 64
@@ -21,10 +22,17 @@ INT32 = ir.IntType(32)
 POINTER = ir.IntType(8).as_pointer()
 MASK = ir.VectorType(ir.IntType(1), LANE_COUNT)
 
+# In annotations, a value of a VectorType. Only Numba can check its operations.
+Vector = Any
 Lowering = tuple[Any, Callable[..., Any]]
 
 
-class Vector(types.Type):
+def intrinsic(definition: Callable[..., Lowering]) -> Callable[..., Any]:
+    """Define an operation that kernels call without the leading `typing_context`."""
+    return extending.intrinsic(definition)
+
+
+class VectorType(types.Type):
     def __init__(self, dtype: Any) -> None:
         self.dtype = dtype
         self.is_float = isinstance(dtype, types.Float)
@@ -32,9 +40,9 @@ class Vector(types.Type):
         super().__init__(f"Vector({dtype})")
 
 
-@register_model(Vector)
+@register_model(VectorType)
 class VectorModel(models.PrimitiveModel):
-    def __init__(self, manager: Any, vector: Vector) -> None:
+    def __init__(self, manager: Any, vector: VectorType) -> None:
         lane_type = manager.lookup(vector.dtype).get_value_type()
         super().__init__(manager, vector, ir.VectorType(lane_type, LANE_COUNT))
 
@@ -51,7 +59,7 @@ def emit_shuffle(builder: Any, value: Any, indices: list[int]) -> Any:
 
 
 def emit_broadcast(context: Any, builder: Any, value: Any, value_type: Any, dtype: Any) -> Any:
-    if isinstance(value_type, Vector):
+    if isinstance(value_type, VectorType):
         return value
     scalar = context.cast(builder, value, value_type, dtype)
     empty = ir.Constant(ir.VectorType(scalar.type, LANE_COUNT), None)
@@ -67,7 +75,7 @@ def register_operator(function: Any, integer_instruction: str, float_instruction
     def infer_type(context: Any) -> Callable[[Any, Any], Any]:
         return lambda left, right: (
             left
-            if isinstance(left, Vector) and (right == left or isinstance(right, types.Number))
+            if isinstance(left, VectorType) and (right == left or isinstance(right, types.Number))
             else None
         )
 
@@ -80,8 +88,8 @@ def register_operator(function: Any, integer_instruction: str, float_instruction
         return getattr(builder, instruction)(arguments[0], operand)
 
     type_callable(function)(infer_type)
-    lower_builtin(function, Vector, Vector)(generate)
-    lower_builtin(function, Vector, types.Number)(generate)
+    lower_builtin(function, VectorType, VectorType)(generate)
+    lower_builtin(function, VectorType, types.Number)(generate)
 
 
 for operator_name, instructions in {
@@ -106,7 +114,7 @@ def broadcast(typing_context: Any, value: Any, dtype: Any) -> Lowering:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         return emit_broadcast(context, builder, arguments[0], value, dtype.dtype)
 
-    return Vector(dtype.dtype)(value, dtype), generate
+    return VectorType(dtype.dtype)(value, dtype), generate
 
 
 @intrinsic
@@ -115,7 +123,7 @@ def load(typing_context: Any, address: Any, dtype: Any) -> Lowering:
         pointer_type = context.get_value_type(signature.return_type).as_pointer()
         return builder.load(builder.inttoptr(arguments[0], pointer_type), align=1)
 
-    return Vector(dtype.dtype)(types.int64, dtype), generate
+    return VectorType(dtype.dtype)(types.int64, dtype), generate
 
 
 @intrinsic
@@ -132,7 +140,7 @@ def store(typing_context: Any, address: Any, value: Any) -> Lowering:
 @intrinsic
 def load_prefix(typing_context: Any, address: Any, dtype: Any, count: Any) -> Lowering:
     """Load `min(count, 16)` lanes. The others are zero, and their memory is not accessed."""
-    vector = Vector(dtype.dtype)
+    vector = VectorType(dtype.dtype)
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         value_type = context.get_value_type(vector)
@@ -182,7 +190,7 @@ def load_scalar(typing_context: Any, address: Any, dtype: Any) -> Lowering:
 @intrinsic
 def convert(typing_context: Any, vector: Any, dtype: Any) -> Lowering:
     """Convert each lane's value: float to float, integer to integer, or signed to float."""
-    target = Vector(dtype.dtype)
+    target = VectorType(dtype.dtype)
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         is_widening = target.dtype.bitwidth > vector.dtype.bitwidth
@@ -204,7 +212,7 @@ def reinterpret(typing_context: Any, value: Any, dtype: Any) -> Lowering:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         return builder.bitcast(arguments[0], context.get_value_type(signature.return_type))
 
-    target = Vector(dtype.dtype) if isinstance(value, Vector) else dtype.dtype
+    target = VectorType(dtype.dtype) if isinstance(value, VectorType) else dtype.dtype
     return target(value, dtype), generate
 
 
@@ -283,6 +291,14 @@ def select(typing_context: Any, mask: Any, if_set: Any, if_clear: Any) -> Loweri
         return builder.select(builder.bitcast(arguments[0], MASK), *arguments[1:])
 
     return if_set(types.uint16, if_set, if_clear), generate
+
+
+@intrinsic
+def count_trailing_zeros(typing_context: Any, value: Any) -> Lowering:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.cttz(arguments[0], cgutils.false_bit)
+
+    return value(value), generate
 
 
 @intrinsic

@@ -86,12 +86,12 @@ def add_sources(
 @kernel
 def write_sums(
     base: int,
+    scratch: int,
     sums: SumList,
     references: NDArray[np.int64],
     start: int,
     stop: int,
     output: NDArray[np.float32],
-    scratch: int,
 ) -> None:
     """Write the sums in `[start, stop)` to their targets in `output`, rounded to float32."""
     starts, sources, received = (
@@ -110,6 +110,7 @@ def write_sums(
 @kernel
 def encode_sums(
     base: int,
+    scratch: int,
     sums: SumList,
     references: NDArray[np.int64],
     start: int,
@@ -119,7 +120,6 @@ def encode_sums(
     headers: NDArray[np.uint16],
     buffer: int,
     is_packed: bool,
-    scratch: int,
 ) -> None:
     """Encode one task's sums back to back, from where they would begin if all were float64."""
     starts, sources = sums.starts, simd.get_address(sums.sources)
@@ -192,6 +192,7 @@ def locate_vectors(
 @kernel
 def update_rows(
     base: int,
+    scratch: int,
     sums: SumList,
     references: NDArray[np.int64],
     start: int,
@@ -201,7 +202,6 @@ def update_rows(
     rules: NDArray[Any],
     scales: tuple[float, float],
     square_sums: NDArray[np.float32],
-    scratch: int,
 ) -> int:
     """Apply one task's summed gradients. Return a shard whose result is out of range, or -1.
 
@@ -229,6 +229,7 @@ def update_rows(
 @kernel
 def write_block_squares(
     base: int,
+    scratch: int,
     sums: SumList,
     references: NDArray[np.int64],
     start: int,
@@ -238,7 +239,6 @@ def write_block_squares(
     scale: float,
     output: NDArray[np.float32],
     output_starts: NDArray[np.int64],
-    scratch: int,
 ) -> None:
     """Write each column block's sum of squared gradients, from `output_starts[sum - start]`."""
     starts, sources, received = (

@@ -38,7 +38,7 @@ class StepReport(Struct, frozen=True):
 
 
 class StepHooks(Protocol):
-    """`prepare_update` and `take_snapshot` run in a helper thread and may block. They never overlap."""
+    """`prepare_update` and `take_snapshot` run one at a time in a helper thread, and may block."""
 
     def get_vote(self) -> Vote:
         """Return this host's requests without blocking."""

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.feed import HostFeed
-from shardembed.data.listing import Listing
+from shardembed.data.listing import Listing, Split
 from shardembed.data.schedule import StepSchedule
 from shardembed.errors import AbortedError, ReplicaMismatchError
 from shardembed.exchange.links import Links, Phase
@@ -123,7 +123,8 @@ class HostTrainer:
         is_training: bool,
         run_steps: Callable[[ForwardPass, HostFeed], Coroutine[Any, Any, Result]],
     ) -> Result:
-        routing, split = self._routing, "train" if is_training else "eval"
+        routing = self._routing
+        split: Split = "train" if is_training else "eval"
         feed = HostFeed(
             self._job, listing, split, routing.host_index, routing.host_count, first_step
         )

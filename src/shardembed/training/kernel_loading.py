@@ -29,11 +29,11 @@ NO_SUMS = sums.SumList(
 
 def load_task_kernels() -> None:
     """Call each kernel of a worker without any work."""
-    work = (0, NO_SUMS, NO_INTEGERS, 0, 0)
-    sums.write_sums(*work, NO_FLOATS, 0)
-    sums.encode_sums(*work, 1, 0, NO_HEADERS, 0, True, 0)
-    sums.update_rows(*work, 1, 0, NO_RULES, (1.0, 1.0), NO_FLOATS, 0)
-    sums.write_block_squares(*work, 1, 0, 1.0, NO_FLOATS, NO_INTEGERS, 0)
+    work = (0, 0, NO_SUMS, NO_INTEGERS, 0, 0)
+    sums.write_sums(*work, NO_FLOATS)
+    sums.encode_sums(*work, 1, 0, NO_HEADERS, 0, True)
+    sums.update_rows(*work, 1, 0, NO_RULES, (1.0, 1.0), NO_FLOATS)
+    sums.write_block_squares(*work, 1, 0, 1.0, NO_FLOATS, NO_INTEGERS)
     batch = slice_batch(create_empty_batch(MINIMAL_JOB), 0, 0)
     round_vector_gradients(NO_FLOATS, batch.offsets, 0, build_feature_arrays(MINIMAL_JOB), 0)
 

@@ -37,6 +37,7 @@ class WorkerPool:
         self._job, self._on_worker_started = job, on_worker_started
         self._lock = threading.RLock()
         self._is_closed = False
+        self._description: ModelDescription | None
         self._model_error: Exception | None = None
         # A pidfd becomes readable when its process exits, and never refers to a reused PID.
         self.worker_descriptors: dict[int, int] = {}
@@ -97,7 +98,7 @@ class WorkerPool:
                 process_group=0,  # Ctrl-C reaches only the agent, which commits first.
             )
         self._connection = Connection(own_end.detach())
-        self._description: ModelDescription | None = None
+        self._description = None
         self._job_sender = threading.Thread(target=self._send_job, args=(self._connection,))
         self._job_sender.start()
 

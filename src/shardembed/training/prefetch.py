@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
@@ -80,7 +81,8 @@ class Prefetcher:
     def _index_samples(
         self, step: int, pieces: dict[int, Buffer], scope: Scope
     ) -> tuple[SampleBatch, RequesterIndex]:
-        batch = SampleBatch(*map(scope.copy_array, self._feed.assemble_batch(step, pieces)))
+        arrays: tuple[Any, ...] = self._feed.assemble_batch(step, pieces)
+        batch = SampleBatch(*map(scope.copy_array, arrays))
         return batch, self._builder.build_index(batch, self._is_training, scope)
 
     async def _prepare(self, step: int) -> PreparedStep:

@@ -29,7 +29,8 @@ class Runtime:
         """Return the result of `main`, or raise the first failure."""
         task = self.start_coroutine(main)
         try:
-            await asyncio.wait([task, self._failure], return_when=asyncio.FIRST_COMPLETED)
+            outcomes: list[asyncio.Future[Any]] = [task, self._failure]
+            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
             if self._failure.done():
                 raise self._failure.result()
             return task.result()

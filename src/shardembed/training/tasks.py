@@ -66,12 +66,12 @@ def assemble_input(
     buffer = arena.get_array(source.vector_buffer, np.float32, part.float_stop)
     sum_kernels.write_sums(
         arena.address,
+        context.scratch,
         source.pieces,
         source.references,
         part.piece_start,
         part.piece_stop,
         buffer,
-        context.scratch,
     )
     size = runner.job.training.micro_batch_size
     start = (source.first_index + index) * size
@@ -120,17 +120,16 @@ class SumRange(NamedTuple):
 
 
 def encode_vectors(context: WorkerContext, index: int, work: SumRange, *arguments: Any) -> None:
-    base, scratch = context.arena.address, context.scratch
-    sum_kernels.encode_sums(base, *work, index, *arguments, scratch)
+    sum_kernels.encode_sums(context.arena.address, context.scratch, *work, index, *arguments)
 
 
 def update_rows(context: WorkerContext, index: int, work: SumRange, *arguments: Any) -> int:
-    base, scratch = context.arena.address, context.scratch
-    return sum_kernels.update_rows(base, *work, index, *arguments, scratch)
+    return sum_kernels.update_rows(context.arena.address, context.scratch, *work, index, *arguments)
 
 
 def write_block_squares(
     context: WorkerContext, index: int, work: SumRange, *arguments: Any
 ) -> None:
-    base, scratch = context.arena.address, context.scratch
-    sum_kernels.write_block_squares(base, *work, index, *arguments, scratch)
+    sum_kernels.write_block_squares(
+        context.arena.address, context.scratch, *work, index, *arguments
+    )
