@@ -1,1 +1,58 @@
-"""Synchronous, fault-tolerant training of models with sharded embedding tables."""
+"""Synchronous, fault-tolerant training of models with sharded embedding tables.
+
+Each function imports its dependencies when it is called, so importing the package is cheap.
+"""
+
+import os
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from shardembed.config.job import Job
+    from shardembed.export.model import ExportedModel
+
+__all__ = ["load_job", "load_model", "train"]
+
+# The origin of `wall_seconds` in the commands' summaries.
+LAUNCH_TIME = time.monotonic()
+
+
+def load_job(path: str | os.PathLike[str], overrides: Sequence[str] = ()) -> "Job":
+    """Read and validate a job file. Each override has the form `section.key=value`."""
+    from shardembed.config import loader
+
+    return loader.load_job(path, overrides)
+
+
+def train(
+    job: "Job",
+    *,
+    state_dir: str | os.PathLike[str],
+    hosts: int = 1,
+    workers_per_host: int = 1,
+    output: str | os.PathLike[str] | None = None,
+) -> dict[str, Any]:
+    """Train or resume `job` on a cluster on this machine, and return the summary.
+
+    An error is raised as a `shardembed.errors.ShardembedError`. After a signal or a `stop`, the
+    summary is returned with that `stop_reason`, and nothing has been exported.
+    """
+    from shardembed.cluster.launcher import LocalCluster, run_local_cluster
+
+    start_time = time.monotonic()
+    cluster = LocalCluster(
+        host_count=hosts,
+        worker_count=workers_per_host,
+        state_directory=Path(state_dir),
+        output=None if output is None else os.fspath(output),
+    )
+    return run_local_cluster(job, cluster).get_summary(time.monotonic() - start_time)
+
+
+def load_model(url: str | os.PathLike[str]) -> "ExportedModel":
+    """Open an exported model in a directory or at a URL."""
+    from shardembed.export import model
+
+    return model.load_model(url)

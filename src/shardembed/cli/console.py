@@ -3,6 +3,8 @@
 import msgspec
 from rich.console import Console
 
+from shardembed.errors import ShardembedError
+
 # Markup is off because messages contain text from job files and input files.
 error_console = Console(stderr=True, markup=False, highlight=False, emoji=False, soft_wrap=True)
 output_console = Console(markup=False, highlight=False, emoji=False)
@@ -11,3 +13,9 @@ output_console = Console(markup=False, highlight=False, emoji=False)
 def print_json(value: object) -> None:
     """Print `value` on one line of standard output."""
     print(msgspec.json.encode(value).decode(), flush=True)
+
+
+def report_error(error: ShardembedError) -> int:
+    """Print `error` and return its exit status."""
+    error_console.print(f"error: {error}")
+    return error.exit_status

@@ -4,14 +4,22 @@ import sys
 
 import typer
 
-from shardembed.cli.console import error_console
+from shardembed.cli.agent import run_agent
+from shardembed.cli.console import report_error
+from shardembed.cli.demo import run_demo
 from shardembed.cli.evaluate import run_evaluate
+from shardembed.cli.export import run_export
 from shardembed.cli.generate import run_generate
 from shardembed.cli.import_torchrec import run_import_torchrec
+from shardembed.cli.inspect import run_inspect
 from shardembed.cli.predict import run_predict
 from shardembed.cli.reference import run_reference
 from shardembed.cli.report import run_report
+from shardembed.cli.status import run_status
+from shardembed.cli.stop import run_stop
+from shardembed.cli.train import run_train
 from shardembed.cli.validate import run_validate
+from shardembed.cli.verify import run_verify
 from shardembed.errors import ShardembedError
 
 app = typer.Typer(
@@ -21,9 +29,16 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
-app.callback()(lambda: None)
+app.command("demo")(run_demo)
+app.command("train")(run_train)
+app.command("agent")(run_agent)
+app.command("status")(run_status)
+app.command("stop")(run_stop)
 app.command("reference")(run_reference)
 app.command("generate")(run_generate)
+app.command("inspect")(run_inspect)
+app.command("verify")(run_verify)
+app.command("export")(run_export)
 app.command("evaluate")(run_evaluate)
 app.command("predict")(run_predict)
 app.command("validate")(run_validate)
@@ -35,5 +50,4 @@ def main() -> None:
     try:
         app(prog_name="shardembed")
     except ShardembedError as error:
-        error_console.print(f"error: {error}")
-        sys.exit(error.exit_status)
+        sys.exit(report_error(error))

@@ -4,13 +4,14 @@
 |---|---|
 | agent_started, worker_started | pid |
 | coordinator_elected | |
+| coordinator_resigned | reason |
 | waiting | reason (coordinator only) |
 | training_started | generation, step, host_count, host_index |
-| step_committed | step, model_digest, sample_count, commit_seconds, commit_bytes |
-| training_paused | reason, step, is_fault |
-| progress | status: a `JobStatus` (coordinator only) |
+| step_committed | step, model_digest, sample_count, commit_bytes |
+| training_paused | reason, step |
+| progress | step, sample_count, train_loss, samples_per_second, host_index, seconds per step |
 | job_finished | summary |
-| job_ended | exit_status, message |
+| agent_stopped | exit_status, message |
 """
 
 import logging

@@ -1,0 +1,101 @@
+"""`shardembed agent`."""
+
+import os
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from shardembed.cli.cluster_options import (
+    ETCD_OPTION,
+    JOB_ID_OPTION,
+    EtcdCaOption,
+    EtcdCertificateOption,
+    EtcdKeyOption,
+    EtcdUserOption,
+    HostTimeoutOption,
+    MetricsAddressOption,
+    ProgressTimeoutOption,
+    TokenFileOption,
+    WaitTimeoutOption,
+    open_etcd,
+    read_token,
+)
+from shardembed.cli.console import report_error
+from shardembed.cli.options import JobArgument, OutputOption, OverridesOption
+from shardembed.cli.train import report_outcome
+from shardembed.cluster.settings import DEFAULT_TIMEOUTS, AgentSettings, Timeouts
+from shardembed.errors import InvalidJobError, ShardembedError
+
+
+def run_agent(
+    job_path: JobArgument,
+    job_id: Annotated[str, JOB_ID_OPTION],
+    etcd: Annotated[str, ETCD_OPTION],
+    address: Annotated[
+        str, typer.Option(metavar="HOST:PORT", help="Where the other hosts reach this one.")
+    ],
+    workers: Annotated[
+        int, typer.Option(min=0, help="Worker processes. With 0, only commit files are served.")
+    ],
+    min_hosts: Annotated[int, typer.Option(min=1, help="The hosts that the first start needs.")],
+    state_directory: Annotated[
+        Path, typer.Option("--state-dir", metavar="DIR", help="Holds this host's commit files.")
+    ],
+    output: OutputOption = None,
+    overrides: OverridesOption = None,
+    max_hosts: Annotated[
+        int | None, typer.Option(min=1, help="Hosts beyond this count are spares.")
+    ] = None,
+    name: Annotated[
+        str | None, typer.Option(help="The name of this host. Default: its address.")
+    ] = None,
+    token_file: TokenFileOption = None,
+    metrics_address: MetricsAddressOption = None,
+    host_timeout: HostTimeoutOption = DEFAULT_TIMEOUTS.host,
+    progress_timeout: ProgressTimeoutOption = DEFAULT_TIMEOUTS.progress,
+    wait_timeout: WaitTimeoutOption = DEFAULT_TIMEOUTS.wait,
+    etcd_ca: EtcdCaOption = None,
+    etcd_certificate: EtcdCertificateOption = None,
+    etcd_key: EtcdKeyOption = None,
+    etcd_user: EtcdUserOption = None,
+) -> None:
+    """Run one host of a cluster. Every machine runs the same command with its own --address.
+
+    Example: shardembed agent job.toml --job-id nightly --etcd http://etcd:2379
+    --address node1:7700 --workers 8 --min-hosts 64 --state-dir /data/state --output s3://b/model
+    """
+    from shardembed.cli.rendering import ProgressDisplay
+    from shardembed.cluster import agent
+    from shardembed.config.loader import load_job
+
+    if max_hosts is not None and max_hosts < min_hosts:
+        raise InvalidJobError(f"--max-hosts {max_hosts} is less than --min-hosts {min_hosts}.")
+    job = load_job(job_path, overrides or ())
+    settings = AgentSettings(
+        job_id=job_id,
+        name=name or "",
+        address=address,
+        state_directory=str(state_directory.absolute()),
+        worker_count=workers,
+        min_host_count=min_hosts,
+        max_host_count=max_hosts,
+        output=output,
+        token=read_token(token_file),
+        metrics_address=metrics_address,
+        timeouts=Timeouts(host=host_timeout, progress=progress_timeout, wait=wait_timeout),
+    )
+    with ProgressDisplay() as display:
+        outcome = agent.run_agent(
+            job,
+            settings,
+            lambda: open_etcd(etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user),
+            display.update,
+        )
+    try:
+        exit_status = report_outcome(outcome)
+    except ShardembedError as error:
+        exit_status = report_error(error)
+    sys.stderr.flush()
+    os._exit(exit_status)  # A thread of an aborted generation may still be blocked.

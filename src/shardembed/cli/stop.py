@@ -1,0 +1,49 @@
+"""`shardembed stop`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from shardembed.cli.cluster_options import (
+    ETCD_OPTION,
+    JOB_ID_OPTION,
+    EtcdCaOption,
+    EtcdCertificateOption,
+    EtcdKeyOption,
+    EtcdUserOption,
+    check_job_location,
+    open_etcd,
+)
+from shardembed.cli.console import error_console
+
+
+def run_stop(
+    state_directory: Annotated[
+        Path | None, typer.Option("--state-dir", metavar="DIR", help="The --state-dir of `train`.")
+    ] = None,
+    timeout: Annotated[
+        float, typer.Option(min=0, help="Seconds to wait for the job to stop.")
+    ] = 600.0,
+    etcd: Annotated[str | None, ETCD_OPTION] = None,
+    job_id: Annotated[str | None, JOB_ID_OPTION] = None,
+    etcd_ca: EtcdCaOption = None,
+    etcd_certificate: EtcdCertificateOption = None,
+    etcd_key: EtcdKeyOption = None,
+    etcd_user: EtcdUserOption = None,
+) -> None:
+    """Commit the current step and stop all hosts. Starting the job again resumes it.
+
+    Example: shardembed stop --state-dir state
+    """
+    from shardembed.cluster import control
+
+    check_job_location(state_directory, etcd, job_id)
+    if state_directory:
+        store, job_id = control.open_local_store(state_directory), control.LOCAL_JOB_ID
+    else:
+        assert etcd and job_id
+        store = open_etcd(etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user)
+    head = control.stop_job(store, job_id, timeout)
+    position = f"Step {head.step} is committed" if head else "No step is committed"
+    error_console.print(f"The job has stopped. {position}.")

@@ -1,0 +1,84 @@
+"""`shardembed train`."""
+
+import sys
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from shardembed import LAUNCH_TIME
+from shardembed.cli.cluster_options import (
+    HostTimeoutOption,
+    MetricsAddressOption,
+    ProgressTimeoutOption,
+    WaitTimeoutOption,
+)
+from shardembed.cli.console import error_console, print_json
+from shardembed.cli.options import (
+    HostsOption,
+    JobArgument,
+    OutputOption,
+    OverridesOption,
+    WorkersPerHostOption,
+)
+from shardembed.cluster.outcome import Outcome
+from shardembed.cluster.settings import DEFAULT_TIMEOUTS, Timeouts
+
+
+def report_outcome(outcome: Outcome) -> int:
+    """Print the summary and return the exit status, or raise the error that ended the run."""
+    summary = outcome.get_summary(time.monotonic() - LAUNCH_TIME)
+    for line in summary.get("warm_start_report", ()):
+        error_console.print(line)
+    if outcome.message:
+        error_console.print(f"{outcome.message} Run the same command again to resume.")
+    print_json(summary)
+    return outcome.exit_status
+
+
+def run_train(
+    job_path: JobArgument,
+    state_directory: Annotated[
+        Path, typer.Option("--state-dir", metavar="DIR", help="Holds the commits of all hosts.")
+    ],
+    hosts: HostsOption = 1,
+    workers_per_host: WorkersPerHostOption = 1,
+    output: OutputOption = None,
+    overrides: OverridesOption = None,
+    link_bandwidth: Annotated[
+        str | None,
+        typer.Option(metavar="RATE", help="Throttle links to a rate such as 5gbit. Needs root."),
+    ] = None,
+    pin_cores: Annotated[
+        bool, typer.Option("--pin-cores", help="Give each host its own core for each worker.")
+    ] = False,
+    metrics_address: MetricsAddressOption = None,
+    host_timeout: HostTimeoutOption = DEFAULT_TIMEOUTS.host,
+    progress_timeout: ProgressTimeoutOption = DEFAULT_TIMEOUTS.progress,
+    wait_timeout: WaitTimeoutOption = DEFAULT_TIMEOUTS.wait,
+) -> None:
+    """Train on a cluster of hosts on this machine. Run it again to resume, with any --hosts.
+
+    Example: shardembed train job.toml --hosts 4 --workers-per-host 2 --state-dir state
+    --output model
+    """
+    from shardembed.cli.rendering import ProgressDisplay
+    from shardembed.cluster.launcher import LocalCluster, run_local_cluster
+    from shardembed.config.loader import load_job
+    from shardembed.planner.cluster import parse_bandwidth
+
+    job = load_job(job_path, overrides or ())
+    cluster = LocalCluster(
+        host_count=hosts,
+        worker_count=workers_per_host,
+        state_directory=state_directory,
+        output=output,
+        link_bytes_per_second=parse_bandwidth(link_bandwidth) if link_bandwidth else None,
+        pins_cores=pin_cores,
+        metrics_address=metrics_address,
+        timeouts=Timeouts(host=host_timeout, progress=progress_timeout, wait=wait_timeout),
+    )
+    with ProgressDisplay() as display:
+        outcome = run_local_cluster(job, cluster, display.update)
+    sys.exit(report_outcome(outcome))

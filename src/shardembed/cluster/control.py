@@ -1,0 +1,96 @@
+"""Inspects and stops a running job from outside."""
+
+import contextlib
+import time
+from pathlib import Path
+
+import msgspec
+
+from shardembed.checkpoint.records import CommitHead
+from shardembed.cluster.job_metadata import JobMetadata
+from shardembed.cluster.launcher import LOCAL_JOB_ID, METADATA_FILE_NAME, list_host_directories
+from shardembed.cluster.messenger import call_method
+from shardembed.cluster.status import JobStatus, read_latest_status
+from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+from shardembed.metadata.embedded import EmbeddedStore
+from shardembed.metadata.store import MetadataStore
+from shardembed.transport.rpc import RpcClient
+
+__all__ = ["LOCAL_JOB_ID", "fetch_status", "open_local_store", "read_directory_status", "stop_job"]
+
+STALE_STATUS_SECONDS = 15.0
+STATUS_TIMEOUT_SECONDS = 10.0
+POLL_SECONDS = 1.0
+
+
+def open_local_store(state_directory: Path) -> MetadataStore:
+    path = state_directory / METADATA_FILE_NAME
+    if not path.exists():
+        raise InvalidJobError(
+            f"{state_directory} is not the state directory of `shardembed train`. For a job of "
+            "agents, pass --etcd and --job-id."
+        )
+    return EmbeddedStore(path)
+
+
+def read_directory_status(state_directory: Path) -> JobStatus:
+    status = read_latest_status([state_directory, *list_host_directories(state_directory)])
+    if status is None:
+        raise InvalidJobError(f"No agent has written a status to {state_directory}.")
+    if status.phase in ("waiting", "finished") or time.time() < status.time + STALE_STATUS_SECONDS:
+        return status
+    return msgspec.structs.replace(
+        status,
+        phase="waiting",
+        waiting_for=f"a restart. No agent has reported for {time.time() - status.time:.0f} s.",
+        samples_per_second=0.0,
+        remaining_seconds=None,
+    )
+
+
+def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobStatus:
+    """Ask the coordinator. Without one, describe the job from its records."""
+    state = JobMetadata(store, job_id).read_state()
+    if not any(state.revisions.values()):
+        raise InvalidJobError(f"etcd has no job with --job-id {job_id!r}.")
+    waiting_for = f"a restart. {state.outcome.message}" if state.outcome else "agents"
+    if coordinator := state.coordinator:
+        try:
+            with contextlib.closing(RpcClient(job_id, token)) as client:
+                address = coordinator.address
+                return call_method(
+                    client, address, "status", None, JobStatus, STATUS_TIMEOUT_SECONDS
+                )
+        except RecoverableError as error:
+            waiting_for = f"unknown, because the coordinator does not answer: {error}"
+    head = state.head
+    is_finished = not coordinator and state.outcome is not None and state.outcome.exit_status == 0
+    return JobStatus(
+        job_id=job_id,
+        time=time.time(),
+        phase="finished" if is_finished else "waiting",
+        waiting_for="" if is_finished else waiting_for,
+        generation=state.generation.number if state.generation else 0,
+        step=head.step if head else 0,
+        sample_count=head.sample_count if head else 0,
+        committed_step=head.step if head else None,
+        commit_time=head.time if head else None,
+        model_digest=head.model_digest if head else None,
+    )
+
+
+def stop_job(store: MetadataStore, job_id: str, timeout: float) -> CommitHead | None:
+    """Request a commit and a stop, wait until the run has ended, and return the last head."""
+    metadata = JobMetadata(store, job_id)
+    previous_outcome = metadata.read_state().outcome
+    if not metadata.list_members():
+        raise ShardembedError(f"The job {job_id!r} has no running agent.")
+    metadata.request_stop()
+    deadline = time.monotonic() + timeout
+    while True:
+        revision, state = store.get_revision(), metadata.read_state()
+        if (state.outcome and state.outcome != previous_outcome) or not metadata.list_members():
+            return state.head
+        if time.monotonic() >= deadline:
+            raise ShardembedError(f"The job {job_id!r} has not stopped after {timeout:g} s.")
+        store.wait_for_change(metadata.state_prefix, revision, POLL_SECONDS)

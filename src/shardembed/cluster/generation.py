@@ -1,0 +1,304 @@
+"""The coordinator's script for one generation: fence, plan, restore, train, evaluate, export."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from shardembed.checkpoint.coordinator import CommitCoordinator
+from shardembed.checkpoint.records import CommitHead, Inventory, select_latest_head
+from shardembed.cluster.commit_interval import MIN_INTERVAL_SECONDS, adapt_interval
+from shardembed.cluster.host import Host
+from shardembed.cluster.identity import check_resumable, describe_plan_settings
+from shardembed.cluster.job_metadata import GenerationRecord, JobMetadata
+from shardembed.cluster.mailbox import Mailbox
+from shardembed.cluster.messages import (
+    Begin,
+    Command,
+    CommitPart,
+    Envelope,
+    Evaluate,
+    Export,
+    Heartbeat,
+    MeasureLink,
+    ReportTotals,
+    Restore,
+    RestoreResult,
+    Train,
+    TrainResult,
+    get_commit_key,
+)
+from shardembed.cluster.messenger import map_concurrently
+from shardembed.cluster.outcome import Outcome, StopReason
+from shardembed.cluster.planning import Attachment, Planning
+from shardembed.cluster.status import Phase
+from shardembed.cluster.summary import HostTotals, build_summary
+from shardembed.config.progress import TrainingProgress
+from shardembed.errors import InvalidJobError, PeerError
+from shardembed.export.index import PartInfo
+from shardembed.export.writer import publish_export
+from shardembed.faults import reach_fault_point
+from shardembed.models.metrics import EvaluationResult
+from shardembed.planner.cluster import LinkDescription
+
+# Enough hosts to fill one host's link, without a connection between all pairs of a large cluster.
+LINK_MEASUREMENT_HOST_COUNT = 8
+
+
+@dataclass(frozen=True)
+class GenerationRequest:
+    members: tuple[Heartbeat, ...]
+    # The other connected agents. They only serve commit files.
+    spares: tuple[Heartbeat, ...]
+    min_number: int
+    is_restart: bool
+    is_recovery: bool
+    is_full_restore: bool
+    pause_reason: str
+    commit_interval_seconds: float = MIN_INTERVAL_SECONDS
+
+
+class GenerationDriver:
+    """`run` blocks in its own thread. The control loop reads the attributes and may `abort` it."""
+
+    def __init__(
+        self,
+        host: Host,
+        metadata: JobMetadata,
+        planning: Planning,
+        request: GenerationRequest,
+        on_change: Callable[[], None],
+    ) -> None:
+        self._host = host
+        self._metadata = metadata
+        self._planning = planning
+        self._on_change = on_change
+        self.request = request
+        self.agent_ids = tuple(heartbeat.member.agent_id for heartbeat in request.members)
+        self.addresses = tuple(heartbeat.member.address for heartbeat in request.members)
+        self.mailbox = Mailbox(len(request.members))
+        self.phase: Phase = "planning"
+        self.generation: GenerationRecord | None = None
+        self.head: CommitHead | None = None
+        self.confirmed_head: CommitHead | None = None
+        self.start_step = 0
+        self._warm_start_report: tuple[str, ...] = ()
+        self.commit_count = 0
+        self.commit_interval_seconds = request.commit_interval_seconds
+        self.is_writing_metadata = False
+        self.is_stopping = False
+        self.stop_reason: StopReason | None = None
+        self.totals: Sequence[HostTotals] = ()
+        self.progress: TrainingProgress | None = None
+
+    def request_stop(self, stop_reason: StopReason | None) -> None:
+        self.stop_reason = stop_reason
+        self.is_stopping = True
+
+    def abort(self) -> None:
+        self.mailbox.abort()
+
+    def run(self) -> Outcome | None:
+        """Return the outcome of the job, or None if another generation must follow."""
+        prepared = self._host.get_prepared_job()
+        commits = self._begin_generation()
+        manifest = commits.manifest
+        attachment = None
+        if manifest:
+            attachment = msgspec.msgpack.decode(manifest.attachment, type=Attachment)
+            check_resumable(attachment.identity, prepared.identity)
+        link = self._get_link(attachment)
+        members = self.request.members
+        placement = self._planning.choose_placement(members, link, manifest, attachment)
+        plan = placement.result.plan
+
+        self._enter_phase("restoring")
+        commits.begin_generation(self._get_generation().number, plan, self.addresses)
+        self.confirmed_head = self.head
+        restore = Restore(plan, manifest is not None, self.request.is_full_restore)
+        results: list[RestoreResult] = self._run_command(restore, RestoreResult)
+        if manifest:
+            commits.check_digests([result.digest for result in results])
+        progress = manifest.progress if manifest else build_initial_progress(results)
+        self.start_step = progress.step
+
+        self._enter_phase("training")
+        disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
+        # The next recovery keeps the shards of the latest manifest's plan where they are.
+        is_unchanged = (
+            manifest and attachment and (manifest.plan, attachment.disk_ids) == (plan, disk_ids)
+        )
+        self._broadcast_command(Train(progress, starts_with_commit=not is_unchanged))
+        attachment = Attachment(
+            identity=prepared.identity,
+            statistics=placement.statistics,
+            link=link,
+            plan_settings=describe_plan_settings(self._host.job),
+            disk_ids=disk_ids,
+            warm_start_report=(attachment or results[0]).warm_start_report,
+        )
+        self._warm_start_report = attachment.warm_start_report
+        progress = self._commit_snapshots(commits, msgspec.msgpack.encode(attachment))
+        self.progress = progress
+        self.totals = self._run_command(ReportTotals(), HostTotals)
+
+        if progress.step >= prepared.step_count:
+            total_count = prepared.listing.sample_count * self._host.job.training.epochs
+            is_complete = progress.sample_count >= total_count
+            return self._finish_job(progress, "completed" if is_complete else "max_steps")
+        if self.stop_reason == "deadline":
+            return self._finish_job(progress, "deadline")
+        return None
+
+    def build_summary(
+        self, stop_reason: StopReason, evaluation: EvaluationResult | None = None
+    ) -> dict[str, Any]:
+        train_loss = self.progress.train_loss if self.progress else None
+        recovery_count = self.generation.recovery_count if self.generation else 0
+        summary = build_summary(
+            self.head, stop_reason, recovery_count, train_loss, self.totals, evaluation
+        )
+        report = list(self._warm_start_report)
+        return summary | {"warm_start_report": report} if report else summary
+
+    def _get_generation(self) -> GenerationRecord:
+        assert self.generation
+        return self.generation
+
+    def _enter_phase(self, phase: Phase) -> None:
+        self.mailbox.wait_until(lambda: True)
+        reach_fault_point("cluster.phase", phase=phase)
+        self.phase = phase
+        self._on_change()
+
+    def _broadcast_command(self, command: Command) -> None:
+        self.mailbox.wait_until(lambda: True)
+        envelope = Envelope(self._get_generation().generation_id, self.addresses)
+        self._host.messenger.broadcast_command(envelope, command, self._host.timeouts.progress)
+
+    def _run_command(self, command: Command, result_type: Any) -> list[Any]:
+        self._broadcast_command(command)
+        return self.mailbox.gather_results(type(command).__name__, result_type)
+
+    def _begin_generation(self) -> CommitCoordinator:
+        """Fence the earlier generations in the store and on the hosts, and find the head."""
+        request, host = self.request, self._host
+        min_number, is_recovery = request.min_number, request.is_recovery
+        while True:
+            self.is_writing_metadata = True
+            self.generation, self.head = self._metadata.raise_generation(
+                host.member,
+                min_number,
+                len(request.members),
+                request.is_restart,
+                is_recovery,
+                self.mailbox.aborted,
+            )
+            self.is_writing_metadata = False
+            begin = Begin(
+                self.generation, host.member.address, self.addresses, request.pause_reason
+            )
+            self._run_command(begin, None)
+            inventories = self._collect_inventories()
+            # Hosts know only heads and generations that were stored, so a newer one means that
+            # the store was emptied or restored from a backup.
+            head = select_latest_head([self.head, host.checkpointer.find_latest_head(inventories)])
+            used_numbers = [head.generation if head else 0, *(i.generation for i in inventories)]
+            min_number, is_recovery = max(used_numbers) + 1, False
+            if self.generation.number >= min_number:
+                break
+        if head and head != self.head:
+            self._publish_head(head)
+        return CommitCoordinator(host.checkpointer, head, inventories)
+
+    def _collect_inventories(self) -> list[Inventory]:
+        member_addresses = set(self.addresses)
+
+        def fetch_inventory(address: str) -> Inventory | None:
+            is_member = address in member_addresses
+            timeout = self._host.timeouts.progress if is_member else self._host.timeouts.host
+            try:
+                return self._host.messenger.call(address, "inventory", None, Inventory, timeout)
+            except PeerError:
+                if is_member:
+                    raise
+                return None
+
+        addresses = (*self.addresses, *(spare.member.address for spare in self.request.spares))
+        return [
+            inventory for inventory in map_concurrently(fetch_inventory, addresses) if inventory
+        ]
+
+    def _get_link(self, attachment: Attachment | None) -> LinkDescription | None:
+        if bytes_per_second := self._host.settings.link_bytes_per_second:
+            return LinkDescription(bytes_per_second)
+        # A restart may be on other hardware.
+        link = attachment.link if attachment and not self.request.is_restart else None
+        if link is None and len(self.addresses) > 1:
+            command = MeasureLink(min(len(self.addresses), LINK_MEASUREMENT_HOST_COUNT))
+            link = self._run_command(command, LinkDescription | None)[0]
+        return link
+
+    def _publish_head(self, head: CommitHead) -> None:
+        self.is_writing_metadata = True
+        self._metadata.publish_head(self._get_generation(), self.head, head, self.mailbox.aborted)
+        self.is_writing_metadata = False
+        self.head = head
+
+    def _commit_snapshots(self, commits: CommitCoordinator, attachment: bytes) -> TrainingProgress:
+        """Commit each snapshot of the hosts until they have stopped, and return their progress."""
+        mailbox = self.mailbox
+        result: TrainResult | None = None
+        while result is None or self.commit_count < result.commit_count:
+            key = get_commit_key(self.commit_count)
+            mailbox.wait_until(lambda: mailbox.is_complete(key) or mailbox.is_complete("Train"))  # noqa: B023
+            if mailbox.is_complete(key):
+                self._commit_snapshot(commits, mailbox.gather_results(key, CommitPart), attachment)
+            else:
+                result = mailbox.gather_results("Train", TrainResult)[0]
+        return result.progress
+
+    def _commit_snapshot(
+        self, commits: CommitCoordinator, parts: list[CommitPart], attachment: bytes
+    ) -> None:
+        dense_layout = self._host.get_prepared_job().dense_layout
+        host_commits = [part.commit for part in parts]
+        head = commits.write_manifest(host_commits, self._host.job, dense_layout, attachment)
+        self._publish_head(head)
+        commits.confirm_commit(head)
+        self.confirmed_head = head
+        self.commit_count += 1
+        if (cost_seconds := parts[0].previous_cost_seconds) is not None:
+            interval_seconds = self.commit_interval_seconds
+            self.commit_interval_seconds = adapt_interval(interval_seconds, cost_seconds)
+        self._planning.review_traffic([part.traffic for part in parts], head.step)
+        self._on_change()
+
+    def _finish_job(self, progress: TrainingProgress, stop_reason: StopReason) -> Outcome:
+        host, prepared = self._host, self._host.get_prepared_job()
+        evaluation = None
+        if prepared.eval_listing.sample_count:
+            self._enter_phase("evaluating")
+            evaluation = self._run_command(Evaluate(), EvaluationResult | None)[0]
+        summary = self.build_summary(stop_reason, evaluation)
+        if output := host.settings.output:
+            self._enter_phase("exporting")
+            host_parts = self._run_command(Export(output), list[PartInfo])
+            parts = [part for parts in host_parts for part in parts]
+            self._metadata.check_generation(self._get_generation(), self.mailbox.aborted)
+            publish_export(
+                output, host.job, prepared.layouts, prepared.dense_layout, parts, summary, progress
+            )
+        self._enter_phase("finished")
+        fingerprint = prepared.fingerprint if stop_reason != "deadline" else ""
+        return Outcome(exit_status=0, summary=summary, completed_fingerprint=fingerprint)
+
+
+def build_initial_progress(results: Sequence[RestoreResult]) -> TrainingProgress:
+    warm_start_ids = {result.warm_start_id for result in results}
+    if len(warm_start_ids) > 1:
+        raise InvalidJobError(
+            f"warm_start.path has {len(warm_start_ids)} different exports on the hosts of this job."
+        )
+    return TrainingProgress(adam_step_offsets=results[0].adam_step_offsets)

@@ -1,0 +1,130 @@
+"""The resources of one host that outlive generations."""
+
+import datetime
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+
+from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.records import CommitHead
+from shardembed.cluster.clock import ProcessClock
+from shardembed.cluster.deadline import parse_deadline
+from shardembed.cluster.events import EventLog
+from shardembed.cluster.identity import JobIdentity, build_identity
+from shardembed.cluster.job_metadata import MemberRecord
+from shardembed.cluster.messenger import Messenger, start_task
+from shardembed.cluster.settings import AgentSettings
+from shardembed.cluster.step_recorder import StepRecorder
+from shardembed.cluster.workers import Workers
+from shardembed.config.job import Job
+from shardembed.config.tables import TableLayout, build_table_layouts
+from shardembed.data.listing import Listing, list_dataset
+from shardembed.data.schedule import StepSchedule
+from shardembed.export.writer import check_output
+from shardembed.models.layout import DenseLayout
+from shardembed.planner.calibration import describe_host
+from shardembed.planner.cluster import HostDescription
+from shardembed.storage.shards import ShardStore
+from shardembed.training.kernel_loading import load_index_kernels
+from shardembed.transport.rpc import RpcClient
+from shardembed.transport.server import Server
+
+
+@dataclass(frozen=True)
+class PreparedJob:
+    """What a host knows once its workers have started and its input is listed."""
+
+    workers: Workers
+    listing: Listing
+    eval_listing: Listing
+    step_count: int
+    dense_layout: DenseLayout
+    layouts: tuple[TableLayout, ...]
+    store: ShardStore
+    description: HostDescription
+    identity: JobIdentity
+    fingerprint: str
+
+
+class Host:
+    def __init__(self, job: Job, settings: AgentSettings, disk_id: str, events: EventLog) -> None:
+        self.job = job
+        self.settings = settings
+        self.events = events
+        self.directory = Path(settings.state_directory)
+        self.clock = ProcessClock()
+        self.timeouts = settings.timeouts.scale(settings.min_host_count)
+        self.server = Server(settings.address, settings.job_id, settings.token)
+        self.client = RpcClient(settings.job_id, settings.token)
+        self.messenger = Messenger(self.server, self.client)
+        self.member = MemberRecord(
+            settings.name or self.server.address, self.server.address, disk_id, secrets.token_hex(8)
+        )
+        self.recorder = StepRecorder()
+        self._reported_commit_bytes = 0
+        self.checkpointer = HostCheckpointer(
+            settings.job_id,
+            job.commit,
+            self.directory,
+            self.server,
+            self.client,
+            on_confirmed=self._report_commit,
+        )
+        self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
+        self.listing: Listing | None = None
+        self.prepared: PreparedJob | None = None
+        self.messenger.register_method(
+            "inventory", type(None), lambda _: self.checkpointer.get_inventory()
+        )
+
+    def prepare_job(self, workers: Workers) -> PreparedJob:
+        """Check the input and the output while the workers start."""
+        job, settings = self.job, self.settings
+        kernels = start_task("kernels", load_index_kernels, workers.arena)
+        eval_listing = start_task("listing", list_dataset, job, "eval")
+        self.listing = listing = list_dataset(job, "train")
+        if settings.output:
+            check_output(settings.output)
+        local_host_count = settings.min_host_count if settings.local_agent_count else 1
+        description = describe_host(settings.worker_count, self.directory, local_host_count)
+        model = workers.describe_model()
+        kernels.result()
+        layouts = build_table_layouts(job, model.layout.row_count)
+        identity = build_identity(
+            job, listing, eval_listing.result(), model.fingerprint, settings.output
+        )
+        return PreparedJob(
+            workers=workers,
+            listing=listing,
+            eval_listing=eval_listing.result(),
+            step_count=StepSchedule(job, listing, "train").step_count,
+            dense_layout=model.layout,
+            layouts=layouts,
+            store=ShardStore(workers.arena, layouts),
+            description=description,
+            identity=identity,
+            fingerprint=identity.get_fingerprint(),
+        )
+
+    def get_prepared_job(self) -> PreparedJob:
+        assert self.prepared, "the coordinator selects only hosts that are ready"
+        return self.prepared
+
+    def close(self) -> None:
+        self.checkpointer.close()
+        self.client.close()
+        self.server.close()
+        self.clock.close()
+
+    def _report_commit(self, head: CommitHead) -> None:
+        """Every member has fsynced `head`."""
+        self.recorder.record_commit(head)
+        sent_bytes = self.checkpointer.get_sent_bytes()
+        self.events.append(
+            "step_committed",
+            step=head.step,
+            model_digest=head.model_digest,
+            sample_count=head.sample_count,
+            commit_bytes=sent_bytes - self._reported_commit_bytes,
+        )
+        self._reported_commit_bytes = sent_bytes

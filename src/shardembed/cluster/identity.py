@@ -1,0 +1,70 @@
+"""What must be equal on all hosts of a job, and between a job and the commit that it resumes."""
+
+import msgspec
+import xxhash
+from msgspec import Struct
+
+from shardembed.config.identity import check_same_arithmetic, describe_arithmetic, format_value
+from shardembed.config.job import Job
+from shardembed.data.listing import Listing, check_same_listing
+from shardembed.errors import InvalidJobError
+
+
+class JobIdentity(Struct, frozen=True):
+    arithmetic: dict[str, str]
+    listing: Listing
+    model_fingerprint: str
+    # Settings that may change between runs, but not between the hosts of one run.
+    run_settings: dict[str, str]
+
+    def get_fingerprint(self) -> str:
+        return hash_value(
+            (self.arithmetic, self.listing.fingerprint, self.model_fingerprint, self.run_settings)
+        )
+
+
+def hash_value(value: object) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(value, order="sorted"))
+
+
+def describe_plan_settings(job: Job) -> str:
+    overrides = [(t.sharding, t.scheme, t.route, t.hot_rows) for t in job.tables]
+    return hash_value((job.plan, overrides))
+
+
+def build_identity(
+    job: Job, listing: Listing, eval_listing: Listing, model_fingerprint: str, output: str | None
+) -> JobIdentity:
+    run_settings = {
+        "training.epochs": format_value(job.training.epochs),
+        "training.max_steps": format_value(job.training.max_steps),
+        "[commit]": format_value(job.commit),
+        "the hash of the plan settings": describe_plan_settings(job),
+        "the hash of the files of data.eval": eval_listing.fingerprint,
+        "the presence of warm_start": format_value(job.warm_start is not None),
+        "--output": format_value(output),
+    }
+    return JobIdentity(describe_arithmetic(job), listing, model_fingerprint, run_settings)
+
+
+def check_resumable(stored: JobIdentity, current: JobIdentity) -> None:
+    """Raise InvalidJobError if `current` would train another model than `stored`."""
+    check_same_arithmetic(stored.arithmetic, current.arithmetic)
+    check_same_listing(stored.listing, current.listing)
+    if stored.model_fingerprint != current.model_fingerprint:
+        raise InvalidJobError(
+            "The dense model computes other bits than the one that the job was started with "
+            f"(fingerprint {current.model_fingerprint}, expected {stored.model_fingerprint}). The "
+            "model code, the PyTorch version or the CPU type differs. For mixed CPU types, start "
+            "the job with training.portable_arithmetic = true."
+        )
+
+
+def check_same_identity(expected: JobIdentity, current: JobIdentity) -> None:
+    """Raise InvalidJobError if a host with `current` cannot join hosts with `expected`."""
+    check_resumable(expected, current)
+    for name, value in current.run_settings.items():
+        if value != expected.run_settings[name]:
+            raise InvalidJobError(
+                f"{name} is {value} on this host, but {expected.run_settings[name]} on the others."
+            )

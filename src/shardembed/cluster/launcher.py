@@ -1,0 +1,200 @@
+"""Runs a cluster on one machine: one agent process per host, on the embedded metadata store."""
+
+import contextlib
+import os
+import re
+import secrets
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from msgspec import Struct
+
+from shardembed.cluster.job_metadata import JobMetadata
+from shardembed.cluster.local_agent import LaunchRequest
+from shardembed.cluster.local_process import LocalHost
+from shardembed.cluster.outcome import Outcome
+from shardembed.cluster.settings import AgentSettings, Timeouts
+from shardembed.cluster.signals import catch_stop_signals
+from shardembed.cluster.state_directory import lock_directory
+from shardembed.cluster.status import JobStatus, read_latest_status
+from shardembed.config.job import Job
+from shardembed.errors import InvalidJobError, RecoverableError
+from shardembed.metadata.embedded import EmbeddedStore
+
+LOCAL_JOB_ID = "local"
+METADATA_FILE_NAME = "metadata.sqlite"
+POLL_SECONDS = 0.02
+STATUS_SECONDS = 0.25
+# After the job has ended, an agent that has not exited in this time is hung.
+EXIT_TIMEOUT_SECONDS = 5.0
+# A crashed agent is restarted, but not if it has never started this many times in a row.
+MAX_START_COUNT_BEFORE_TRAINING = 5
+
+
+class LocalCluster(Struct, frozen=True, kw_only=True):
+    host_count: int
+    worker_count: int
+    state_directory: Path
+    output: str | None = None
+    # Puts the hosts in network namespaces with throttled links.
+    link_bytes_per_second: float | None = None
+    pins_cores: bool = False
+    metrics_address: str | None = None
+    timeouts: Timeouts = Timeouts()
+
+
+def list_host_directories(state_directory: Path) -> list[Path]:
+    paths = state_directory.glob("host-*")
+    return sorted(path for path in paths if re.fullmatch(r"host-\d+", path.name) and path.is_dir())
+
+
+def assign_cores(cluster: LocalCluster) -> list[tuple[int, ...]]:
+    cores, count = sorted(os.sched_getaffinity(0)), cluster.worker_count
+    if not cluster.pins_cores:
+        return [()] * cluster.host_count
+    if cluster.host_count * count > len(cores):
+        raise InvalidJobError(
+            f"--pin-cores needs {cluster.host_count * count} cores for {cluster.host_count} hosts "
+            f"of {count} workers, but this process may use only {len(cores)}."
+        )
+    return [tuple(cores[i * count : (i + 1) * count]) for i in range(cluster.host_count)]
+
+
+def create_hosts(job: Job, cluster: LocalCluster, stack: contextlib.ExitStack) -> list[LocalHost]:
+    """The directories of an earlier, larger cluster get agents that only serve their files."""
+    state_directory = cluster.state_directory.absolute()
+    names = [f"host-{index}" for index in range(cluster.host_count)]
+    names += [p.name for p in list_host_directories(state_directory) if p.name not in names]
+    networks: list[tuple[str, Sequence[str]]] = [("127.0.0.1", ())] * len(names)
+    if cluster.link_bytes_per_second:
+        from shardembed.cluster.namespaces import create_test_hosts
+
+        namespaces = create_test_hosts(len(names), 8 * cluster.link_bytes_per_second)
+        networks = [(host.address, host.command_prefix) for host in stack.enter_context(namespaces)]
+    cores, token = assign_cores(cluster), secrets.token_hex(16)
+    hosts = []
+    for index, (name, (address, command_prefix)) in enumerate(zip(names, networks, strict=True)):
+        is_training = index < cluster.host_count
+        settings = AgentSettings(
+            job_id=LOCAL_JOB_ID,
+            name=name,
+            address=f"{address}:0",
+            state_directory=str(state_directory / name),
+            worker_count=cluster.worker_count if is_training else 0,
+            min_host_count=cluster.host_count,
+            output=cluster.output,
+            token=token,
+            timeouts=cluster.timeouts,
+            local_agent_count=len(names),
+            link_bytes_per_second=cluster.link_bytes_per_second,
+        )
+        metadata_path = str(state_directory / METADATA_FILE_NAME)
+        request = LaunchRequest(job, settings, metadata_path, cores[index] if is_training else ())
+        hosts.append(LocalHost(request, command_prefix))
+        stack.callback(hosts[-1].kill_agent)
+    return hosts
+
+
+class Launcher:
+    """Restarts agents that die. Everything else is the agents' own recovery."""
+
+    def __init__(
+        self, hosts: list[LocalHost], metadata: JobMetadata, on_status: Callable[[JobStatus], None]
+    ) -> None:
+        self._hosts = hosts
+        self._metadata = metadata
+        self._on_status = on_status
+        self._launch_time = time.time()
+        self._status_time = 0.0
+        self._has_trained = False
+        self._is_stopping = False
+        self._stop_outcome = Outcome(exit_status=75, message="Interrupted before training began.")
+        self.status = JobStatus(job_id=LOCAL_JOB_ID, time=0.0, waiting_for="agents to start")
+
+    def run(self, stop_requested: threading.Event) -> Outcome:
+        for host in self._hosts:
+            host.start_agent()
+        while True:
+            time.sleep(POLL_SECONDS)
+            if stop_requested.is_set() and not self._is_stopping:
+                self._is_stopping = True
+                for host in self._hosts:
+                    if host.process:
+                        host.process.terminate()
+            for host in self._hosts:
+                if outcome := self._supervise_host(host):
+                    self._wait_for_agents(EXIT_TIMEOUT_SECONDS if outcome.is_job_ended else 0)
+                    self._update_status()
+                    return outcome
+            if self._is_stopping and not any(host.process for host in self._hosts):
+                return self._stop_outcome
+            if time.monotonic() - self._status_time >= STATUS_SECONDS:
+                self._update_status()
+
+    def _supervise_host(self, host: LocalHost) -> Outcome | None:
+        """Return the outcome of the run if the agent of `host` has determined it."""
+        if host.process is None:
+            if not self._is_stopping and time.monotonic() >= host.restart_time:
+                host.start_agent()
+            return None
+        if host.process.poll() is None:
+            return None
+        outcome = host.collect_outcome()
+        if outcome and outcome.is_job_ended:
+            return outcome
+        if outcome and outcome.summary:  # The agent left after a signal.
+            self._stop_outcome = outcome
+        elif not self._has_trained and not self._is_stopping:
+            if outcome:
+                return outcome
+            if host.start_count >= MAX_START_COUNT_BEFORE_TRAINING:
+                message = f"Signals ended the agent of {host.name} {host.start_count} times."
+                return Outcome(exit_status=1, message=message, is_job_ended=False)
+        with contextlib.suppress(RecoverableError):  # Otherwise its lease expires.
+            self._metadata.remove_member(host.name)
+        return None
+
+    def _wait_for_agents(self, timeout: float) -> None:
+        deadline = time.monotonic() + timeout
+        for host in self._hosts:
+            # An agent that was restarted after the job ended would wait for the next run.
+            if host.process and host.start_count == 1:
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    host.process.wait(max(0.0, deadline - time.monotonic()))
+
+    def _update_status(self) -> None:
+        self._status_time = time.monotonic()
+        status = read_latest_status(host.directory for host in self._hosts)
+        if status and status.time >= self._launch_time:
+            self.status = status
+            self._has_trained |= status.phase not in ("waiting", "planning", "restoring")
+        self._on_status(self.status)
+
+
+def run_local_cluster(
+    job: Job, cluster: LocalCluster, on_status: Callable[[JobStatus], None] = lambda _: None
+) -> Outcome:
+    """Train `job`, or resume it from the state directory on any number of hosts."""
+    if cluster.host_count < 1 or cluster.worker_count < 1:
+        raise InvalidJobError(
+            f"hosts ({cluster.host_count}) and workers_per_host ({cluster.worker_count}) must be "
+            "at least 1."
+        )
+    with contextlib.ExitStack() as stack:
+        stop_requested = stack.enter_context(catch_stop_signals())
+        stack.enter_context(lock_directory(cluster.state_directory))
+        store = EmbeddedStore(cluster.state_directory / METADATA_FILE_NAME)
+        metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), LOCAL_JOB_ID)
+        metadata.clear_requests()
+        launcher = Launcher(create_hosts(job, cluster, stack), metadata, on_status)
+        if cluster.metrics_address:
+            from shardembed.cluster.monitoring import MonitoringServer
+
+            server = MonitoringServer(
+                cluster.metrics_address, lambda: launcher.status, lambda: launcher.status.time > 0
+            )
+            stack.callback(server.close)
+        return launcher.run(stop_requested)

@@ -1,0 +1,150 @@
+"""The messages between the coordinator and the agents."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from shardembed.checkpoint.records import HostCommit
+from shardembed.cluster.job_metadata import GenerationRecord, MemberRecord
+from shardembed.cluster.outcome import Outcome
+from shardembed.cluster.status import JobStatus, StepTimes
+from shardembed.config.progress import TrainingProgress
+from shardembed.planner.cluster import HostDescription
+from shardembed.planner.drift import TrafficCounters
+from shardembed.storage.plan import Plan
+
+# "host" is a fault of the reporting host. "unavailable" repeats until other hosts join, and "fatal"
+# ends the job.
+FailureKind = Literal["peer", "stall", "host", "storage", "corruption", "unavailable", "fatal"]
+
+
+class Failure(Struct, frozen=True, kw_only=True):
+    kind: FailureKind
+    message: str
+    exit_status: int = 75
+    peer_address: str | None = None
+
+
+class Heartbeat(Struct, frozen=True, kw_only=True):
+    member: MemberRecord
+    worker_count: int
+    # Whether the state directory had a commit when the agent started.
+    has_head: bool = False
+    # Both are None until the workers have started and the input has been listed.
+    fingerprint: str | None = None
+    description: HostDescription | None = None
+    is_leaving: bool = False
+    # The newest generation that this process took part in. The fields below belong to it.
+    generation: GenerationRecord | None = None
+    failure: Failure | None = None
+    activity_counter: int = 0
+    commit_activity_counter: int = 0
+    is_commit_running: bool = False
+    commit_interval_seconds: float = 0.0
+    waiting_for: str = ""
+    # None until the generation has begun to train.
+    progress: TrainingProgress | None = None
+    # Whether a new generation now would be a recovery.
+    has_unfinished_work: bool = False
+    samples_per_second: float = 0.0
+    times: StepTimes = StepTimes()
+
+
+class Directive(Struct, frozen=True, kw_only=True):
+    """The reply to a heartbeat."""
+
+    status: JobStatus
+    # False if the coordinator cannot reach the metadata store.
+    has_lease: bool = True
+    # Generations up to this number have ended.
+    ended_generation_number: int = 0
+    pause_reason: str = ""
+    is_registered: bool = True
+    # The generation that must commit and stop.
+    stopping_generation_id: str | None = None
+    commit_interval_seconds: float | None = None
+    # The address of a host whose job differs from the recipient's. The recipient must exit.
+    conflicting_address: str | None = None
+    # Whether the job no longer needs a host that is leaving.
+    may_leave: bool = False
+    outcome: Outcome | None = None
+
+
+class Begin(Struct, frozen=True, tag=True):
+    """End the previous generation. The result is sent when nothing writes to shared memory."""
+
+    generation: GenerationRecord
+    coordinator_address: str
+    addresses: tuple[str, ...]
+    # Why the previous generation ended.
+    pause_reason: str
+
+
+class MeasureLink(Struct, frozen=True, tag=True):
+    # Only the first hosts take part.
+    host_count: int
+
+
+class Restore(Struct, frozen=True, tag=True):
+    plan: Plan
+    has_head: bool
+    is_full: bool
+
+
+class RestoreResult(Struct, frozen=True):
+    digest: int
+    warm_start_id: str | None = None
+    warm_start_report: tuple[str, ...] = ()
+    adam_step_offsets: tuple[int, ...] = ()
+
+
+class Train(Struct, frozen=True, tag=True):
+    progress: TrainingProgress
+    starts_with_commit: bool
+
+
+class CommitPart(Struct, frozen=True):
+    """A host's files for one snapshot are durable."""
+
+    commit: HostCommit
+    traffic: TrafficCounters
+    # The training time that the previous commit cost.
+    previous_cost_seconds: float | None
+
+
+class TrainResult(Struct, frozen=True):
+    progress: TrainingProgress
+    commit_count: int
+
+
+class Evaluate(Struct, frozen=True, tag=True):
+    pass
+
+
+class Export(Struct, frozen=True, tag=True):
+    output: str
+
+
+class ReportTotals(Struct, frozen=True, tag=True):
+    pass
+
+
+Command = Begin | MeasureLink | Restore | Train | Evaluate | Export | ReportTotals
+
+
+class Envelope(Struct, frozen=True):
+    """The header of a command. The recipient forwards the command to `addresses`."""
+
+    generation_id: str
+    addresses: tuple[str, ...]
+
+
+class ResultHeader(Struct, frozen=True):
+    generation_id: str
+    # The name of the command, or `get_commit_key(index)`.
+    key: str
+    host_index: int
+
+
+def get_commit_key(index: int) -> str:
+    return f"Commit{index}"

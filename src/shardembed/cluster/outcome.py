@@ -1,0 +1,40 @@
+"""How a run of a job ended."""
+
+import secrets
+from typing import Any, Literal
+
+from msgspec import Struct, field
+
+from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+
+StopReason = Literal["completed", "max_steps", "deadline", "stopped", "signal"]
+
+
+class Outcome(Struct, frozen=True, kw_only=True):
+    exit_status: int
+    message: str = ""
+    # The JSON summary. None after an error.
+    summary: dict[str, Any] | None = None
+    # False if only this agent ends and the job continues.
+    is_job_ended: bool = True
+    # For a completed job, a hash of the job and the output location.
+    completed_fingerprint: str = ""
+    nonce: str = field(default_factory=lambda: secrets.token_hex(8))
+
+    def get_summary(self, wall_seconds: float) -> dict[str, Any]:
+        """Return the summary, or raise the error that ended the run."""
+        if self.summary is None:
+            error_types = {2: InvalidJobError, 75: RecoverableError}
+            raise error_types.get(self.exit_status, ShardembedError)(self.message)
+        return self.summary | {"wall_seconds": round(wall_seconds, 3)}
+
+
+def describe_error(error: BaseException) -> str:
+    return str(error) if isinstance(error, ShardembedError) else f"{type(error).__name__}: {error}"
+
+
+def build_error_outcome(error: BaseException, is_job_ended: bool = True) -> Outcome:
+    exit_status = error.exit_status if isinstance(error, ShardembedError) else 1
+    return Outcome(
+        exit_status=exit_status, message=describe_error(error), is_job_ended=is_job_ended
+    )

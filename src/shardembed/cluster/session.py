@@ -1,0 +1,308 @@
+"""One host's part in one generation: it runs the coordinator's commands in order."""
+
+import gc
+import queue
+import sys
+import threading
+from collections.abc import Callable
+
+import msgspec
+
+from shardembed.cluster.failures import classify_error
+from shardembed.cluster.host import Host, PreparedJob
+from shardembed.cluster.messages import (
+    Begin,
+    Command,
+    CommitPart,
+    Evaluate,
+    Export,
+    Failure,
+    MeasureLink,
+    ReportTotals,
+    Restore,
+    RestoreResult,
+    ResultHeader,
+    Train,
+    TrainResult,
+    get_commit_key,
+)
+from shardembed.cluster.messenger import start_task
+from shardembed.cluster.step_hooks import CommitHooks
+from shardembed.config.job import Route
+from shardembed.errors import AbortedError
+from shardembed.exchange.routing import list_routes
+from shardembed.export.rows import build_array_source
+from shardembed.export.warm_start import WarmStart
+from shardembed.export.writer import write_part
+from shardembed.faults import reach_fault_point
+from shardembed.planner.calibration import measure_link
+from shardembed.planner.cluster import LinkDescription
+from shardembed.training.host_trainer import HostTrainer
+from shardembed.transport.mesh import Mesh
+
+# The step driver shares the interpreter with reader, commit and control threads.
+SWITCH_INTERVAL_SECONDS = 0.0005
+
+
+class Session:
+    def __init__(
+        self,
+        host: Host,
+        prepared: PreparedJob,
+        begin: Begin,
+        previous: "Session | None",
+        on_failure: Callable[[], None],
+    ) -> None:
+        self._host = host
+        self._prepared = prepared
+        self._previous = previous
+        self._on_failure = on_failure
+        self._coordinator_address = begin.coordinator_address
+        self._commands: queue.SimpleQueue[Command | None] = queue.SimpleQueue()
+        self._lock = threading.Lock()
+        self._is_aborted = False
+        self._owns_resources = False
+        self._completed_work_count = 0
+        self.generation = begin.generation
+        self.addresses = begin.addresses
+        self.host_index = begin.addresses.index(host.member.address)
+        self.failure: Failure | None = None
+        self.mesh: Mesh | None = None
+        self.trainer: HostTrainer | None = None
+        self.command_name: str | None = None
+        self.has_started_training = False
+        self.has_unfinished_work = False
+        self.hooks = CommitHooks(
+            host.job.commit,
+            host.checkpointer,
+            host.recorder,
+            self.host_index,
+            prepared.step_count,
+            self._submit_commit,
+        )
+        self._commands.put(begin)
+        self._thread = threading.Thread(target=self._run_commands, name="session", daemon=True)
+        self._thread.start()
+
+    @property
+    def is_aborted(self) -> bool:
+        return self._is_aborted
+
+    def enqueue_command(self, command: Command) -> None:
+        self._commands.put(command)
+
+    def request_stop(self) -> None:
+        """Vote for a final commit after the current step."""
+        self.hooks.requires_stop = True
+        self._host.checkpointer.expedite()
+
+    def get_activity_counter(self) -> int:
+        trainer = self.trainer
+        counter = self._completed_work_count + (trainer.get_activity().counter if trainer else 0)
+        if self.command_name != "Train":
+            counter += self._host.checkpointer.get_activity_counter()
+        return counter
+
+    def abort(self, reason: str | None, failure: Failure | None = None) -> None:
+        """End the generation on this host, from any thread. Only the first call has an effect."""
+        with self._lock:
+            if self._is_aborted:
+                return
+            self.failure = failure
+            self._is_aborted = True
+            if reason is not None and (failure or self.has_unfinished_work):
+                step = self._host.recorder.progress.step
+                self._host.events.append("training_paused", reason=reason, step=step)
+            if failure:
+                self._on_failure()
+            if self.trainer:
+                self.trainer.abort()
+            if self._owns_resources:
+                self._host.checkpointer.abort()
+            if self.mesh:
+                self.mesh.close()
+            self._commands.put(None)
+
+    def fail(self, error: Exception) -> None:
+        if not self._is_aborted:
+            failure = classify_error(error, self.addresses)
+            self.abort(failure.message, failure)
+
+    def join(self, timeout: float | None = None) -> None:
+        """Return when no worker or thread of this generation can write to shared memory."""
+        self._thread.join(timeout)
+
+    def _run_commands(self) -> None:
+        if self._previous:
+            self._previous.join()
+            self._previous = None
+        try:
+            with self._lock:
+                self._check_aborted()
+                self._owns_resources = True
+            while command := self._commands.get():
+                self._check_aborted()
+                self.command_name = name = type(command).__name__
+                reach_fault_point("cluster.command", command=name, host_index=self.host_index)
+                self._submit_result(name, self._run_command(command))
+                self.command_name = None
+        except Exception as error:
+            self.fail(error)
+        self.command_name = None
+        self._release_resources()
+
+    def _release_resources(self) -> None:
+        with self._lock:  # Wait for an `abort` in another thread.
+            trainer, self.trainer, self.mesh = self.trainer, None, None
+        self._host.checkpointer.fence()
+        if trainer:
+            self._prepared.workers.pool.fence()
+            trainer.close()
+
+    def _run_command(self, command: Command) -> object:
+        match command:
+            case MeasureLink(host_count):
+                return self._measure_link(host_count)
+            case Restore():
+                return self._restore_shards(command)
+            case Train():
+                return self._train_steps(command)
+            case Evaluate():
+                self.has_unfinished_work = True
+                assert self.trainer
+                result = self.trainer.evaluate(self._prepared.eval_listing)
+                return result if self.host_index == 0 else None
+            case Export(output):
+                self.has_unfinished_work = True
+                return self._export_shards(output)
+            case ReportTotals():
+                self._end_training()
+                return self._host.recorder.get_totals(self._host.checkpointer.get_sent_bytes())
+        return None
+
+    def _connect_mesh(self, name: str, host_count: int, routes: set[Route]) -> Mesh:
+        with self._lock:
+            self._check_aborted()
+            self.mesh = mesh = Mesh(
+                self._host.server,
+                f"{self.generation.generation_id}/{name}",
+                self.host_index,
+                self.addresses[:host_count],
+                routes,
+                self._host.settings.worker_count,
+                self._prepared.workers.arena,
+            )
+        mesh.connect(self._host.timeouts.progress)
+        return mesh
+
+    def _measure_link(self, host_count: int) -> LinkDescription | None:
+        if self.host_index >= host_count:
+            return None
+        mesh = self._connect_mesh("link", host_count, {"host"})
+        return measure_link(mesh, self._prepared.workers.arena, self.host_index, host_count)
+
+    def _restore_shards(self, command: Restore) -> RestoreResult:
+        host, prepared, plan = self._host, self._prepared, command.plan
+        if self.mesh:  # All hosts have finished the link measurement.
+            self.mesh.close()
+        mesh = self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
+        digest = host.checkpointer.restore(
+            self.generation.number, prepared.store, plan, self.host_index, command.is_full
+        )
+        result = RestoreResult(digest) if command.has_head else self._load_initial_values(digest)
+        trainer = HostTrainer(
+            host.job,
+            plan,
+            self.host_index,
+            prepared.store,
+            prepared.workers.pool,
+            mesh,
+            prepared.dense_layout,
+            self.hooks,
+        )
+        with self._lock:
+            self.trainer = trainer
+            self._check_aborted()
+        return result
+
+    def _load_initial_values(self, digest: int) -> RestoreResult:
+        host, prepared = self._host, self._prepared
+        host.checkpointer.load_dense_values(prepared.workers.pool.get_initial_dense_values())
+        if not host.job.warm_start:
+            return RestoreResult(digest)
+        warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout)
+        for local in prepared.store.shards:
+            host.checkpointer.load_rows(local, warm_start.iterate_chunks(local.shard))
+            self._record_work()
+        report = tuple(warm_start.report.format_lines()) if self.host_index == 0 else ()
+        return RestoreResult(digest, warm_start.export_id, report, warm_start.adam_step_offsets)
+
+    def _train_steps(self, command: Train) -> TrainResult:
+        host, trainer, mesh = self._host, self.trainer, self.mesh
+        assert trainer and mesh
+        if not gc.get_freeze_count():
+            sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
+            gc.freeze()
+        host.recorder.begin_training(command.progress)
+        self.has_started_training = self.has_unfinished_work = True
+        if command.starts_with_commit:
+            self.hooks.start_commit(command.progress, is_paced=False)
+        host.events.append(
+            "training_started",
+            generation=self.generation.number,
+            step=command.progress.step,
+            host_count=len(self.addresses),
+            host_index=self.host_index,
+        )
+        try:
+            progress = trainer.train(self._prepared.listing, command.progress)
+        finally:
+            counters = mesh.get_counters()
+            host.recorder.totals.exchange_bytes += counters.sent_bytes
+            host.recorder.totals.message_count += counters.sent_message_count
+        host.checkpointer.expedite()
+        return TrainResult(progress, self.hooks.commit_count)
+
+    def _end_training(self) -> None:
+        """The last step that ran is committed."""
+        self.has_unfinished_work = False
+        step = self._host.recorder.progress.step
+        if step < self._prepared.step_count:
+            self._host.events.append("training_paused", reason="stopped at a commit", step=step)
+
+    def _export_shards(self, output: str) -> object:
+        prepared = self._prepared
+        sources = [build_array_source(s.shard, s.weights, s.state) for s in prepared.store.shards]
+        return write_part(
+            output,
+            self._host.job,
+            prepared.layouts,
+            self.generation.generation_id,
+            self.host_index,
+            sources,
+            on_progress=lambda _: self._record_work(),
+        )
+
+    def _submit_commit(self, index: int, wait_for_part: Callable[[], CommitPart]) -> None:
+        def submit_part() -> None:
+            try:
+                self._submit_result(get_commit_key(index), wait_for_part())
+            except Exception as error:
+                self.fail(error)
+
+        start_task("commit part", submit_part)
+
+    def _submit_result(self, key: str, result: object) -> None:
+        self._record_work()
+        header = ResultHeader(self.generation.generation_id, key, self.host_index)
+        request = (header, msgspec.msgpack.encode(result))
+        timeout = self._host.timeouts.progress
+        self._host.messenger.call(self._coordinator_address, "result", request, None, timeout)
+
+    def _record_work(self) -> None:
+        self._check_aborted()
+        self._completed_work_count += 1
+
+    def _check_aborted(self) -> None:
+        if self._is_aborted:
+            raise AbortedError(f"generation {self.generation.number} has ended")

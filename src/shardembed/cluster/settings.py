@@ -1,0 +1,65 @@
+"""The settings of one agent and the timeouts that derive from them."""
+
+from msgspec import Struct
+
+# With this many hosts, a commit survives the loss of any two.
+REDUNDANT_HOST_COUNT = 3
+
+
+class Timeouts(Struct, frozen=True, kw_only=True):
+    """Seconds. See journal/failure-detection.md."""
+
+    # A host that sends no heartbeat for this long is lost. It is also the duration of a lease.
+    host: float = 4.0
+    # A generation in which no host makes progress for this long is replaced.
+    progress: float = 120.0
+    # A restart waits this long for the members of the previous run.
+    restart: float = 20.0
+    # The job ends with exit status 75 if it cannot train for this long.
+    wait: float = 1800.0
+
+    @property
+    def heartbeat_interval(self) -> float:
+        return self.host / 20
+
+    @property
+    def probe(self) -> float:
+        return self.host / 2
+
+    def scale(self, host_count: int) -> "Timeouts":
+        """Return the timeouts of a cluster of `host_count` hosts, which has longer pauses."""
+        factor = max(1.0, 0.875 + host_count / 512)
+        return Timeouts(
+            host=self.host * factor,
+            progress=self.progress * factor,
+            restart=self.restart * factor,
+            wait=self.wait,
+        )
+
+    def get_heartbeat_interval(self, host_count: int) -> float:
+        """Return an interval at which the coordinator receives at most 500 heartbeats a second."""
+        return max(self.heartbeat_interval, host_count / 500)
+
+
+DEFAULT_TIMEOUTS = Timeouts()
+
+
+class AgentSettings(Struct, frozen=True, kw_only=True):
+    job_id: str
+    # Identifies the host in messages and in `status`. Empty selects its address.
+    name: str
+    address: str
+    state_directory: str
+    # 0 for an agent that only serves the commit files in its state directory.
+    worker_count: int
+    min_host_count: int = 1
+    # Hosts beyond this count are spares.
+    max_host_count: int | None = None
+    output: str | None = None
+    token: str | None = None
+    metrics_address: str | None = None
+    timeouts: Timeouts = Timeouts()
+    # Set by the local launcher: the number of agents on this machine. No other agent will join.
+    local_agent_count: int | None = None
+    # Replaces the measured bandwidth of the links.
+    link_bytes_per_second: float | None = None

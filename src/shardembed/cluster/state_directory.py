@@ -1,0 +1,70 @@
+"""The lock and the identity of a state directory."""
+
+import contextlib
+import fcntl
+import os
+import secrets
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from shardembed.errors import InvalidJobError
+
+LOCK_FILE_NAME = "lock"
+IDENTITY_FILE_NAME = "identity.json"
+# The processes of a run that was just killed may still be exiting.
+LOCK_TIMEOUT_SECONDS = 3.0
+LOCK_POLL_SECONDS = 0.05
+
+
+class DiskIdentity(Struct, frozen=True):
+    job_id: str
+    disk_id: str
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Create `directory` and hold its lock. The lock ends with the process."""
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        lock_file = (directory / LOCK_FILE_NAME).open("ab")
+    except OSError as error:
+        raise InvalidJobError(f"Cannot use the state directory {directory}: {error}") from error
+    with lock_file:
+        deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+        while True:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() > deadline:
+                    raise InvalidJobError(
+                        f"The state directory {directory} is locked by another process."
+                    ) from None
+                time.sleep(LOCK_POLL_SECONDS)
+        yield
+
+
+def load_disk_id(directory: Path, job_id: str) -> str:
+    """Return the random ID of the locked `directory`, which is created on its first use."""
+    path = directory / IDENTITY_FILE_NAME
+    try:
+        identity = msgspec.json.decode(path.read_bytes(), type=DiskIdentity)
+    except (FileNotFoundError, msgspec.DecodeError):
+        # Commit files carry the job ID too, so a lost identity file loses no safety.
+        identity = DiskIdentity(job_id, secrets.token_hex(8))
+        try:
+            with path.open("wb", buffering=0) as file:
+                file.write(msgspec.json.encode(identity))
+                os.fsync(file.fileno())
+        except OSError as error:
+            raise InvalidJobError(f"Cannot write {path}: {error}") from error
+    if identity.job_id != job_id:
+        raise InvalidJobError(
+            f"The state directory {directory} belongs to the job {identity.job_id!r}, not to "
+            f"{job_id!r}. Pass that --job-id, or use a new state directory."
+        )
+    return identity.disk_id
