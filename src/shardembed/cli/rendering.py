@@ -175,4 +175,4 @@ class ProgressDisplay:
         now = time.monotonic()
         if phase != self._printed_phase or now - self._printed_time >= PLAIN_LINE_INTERVAL_SECONDS:
             self._printed_phase, self._printed_time = phase, now
-            self._console.print(line.plain)
+            self._console.print(line)

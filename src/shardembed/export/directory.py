@@ -7,7 +7,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pyarrow.fs
-import xxhash
 
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.export.index import (
@@ -15,18 +14,13 @@ from shardembed.export.index import (
     ExportIndex,
     FileInfo,
     InvalidExportError,
+    compute_checksum,
     decode_index,
 )
 from shardembed.faults import reach_fault_point
 
-Bytes = bytes | memoryview
-
 # Arrow uploads to S3 in the background from an unbounded queue. A flush waits for that queue.
 FLUSH_INTERVAL_BYTES = 2**25
-
-
-def compute_checksum(content: Bytes) -> str:
-    return xxhash.xxh3_64_hexdigest(content)
 
 
 class OutputFile:
@@ -37,7 +31,7 @@ class OutputFile:
         self.byte_count = 0
         self._stream = stream
 
-    def write(self, content: Bytes) -> None:
+    def write(self, content: bytes | memoryview) -> None:
         reach_fault_point("export.write", file_name=self.name, offset=self.byte_count)
         self._stream.write(content)
         self.byte_count += len(content)

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Annotated, Any
 
 import msgspec
+import xxhash
 from msgspec import Meta, Struct
 
 from shardembed.config.job import Job, NonNegativeInt, PositiveInt
@@ -151,6 +152,20 @@ def is_piece_inside_files(layout: TableLayout, part: PartInfo, piece: Piece) -> 
     )
 
 
+def compute_checksum(content: bytes | memoryview) -> str:
+    return xxhash.xxh3_64_hexdigest(content)
+
+
+def compute_document_checksum(document: dict[str, Any]) -> str:
+    """The result does not depend on white space or on the order of keys."""
+    return compute_checksum(msgspec.json.encode(document, order="sorted"))
+
+
+def encode_index(index: ExportIndex) -> bytes:
+    document = msgspec.json.decode(msgspec.json.encode(index))
+    return msgspec.json.encode(document | {"checksum": compute_document_checksum(document)}) + b"\n"
+
+
 def decode_index(content: bytes, url: str) -> ExportIndex:
     """Parse and validate `content`. Error messages name `url`."""
     try:
@@ -161,11 +176,11 @@ def decode_index(content: bytes, url: str) -> ExportIndex:
                 f"reads format {FORMAT_NAME!r} version {FORMAT_VERSION}"
             )
         index = msgspec.json.decode(content, type=ExportIndex)
+        document = msgspec.json.decode(content)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidExportError(f"{url} is not a valid export index: {error}") from error
-    shapes = [(table.name, table.num_embeddings, table.embedding_dim) for table in index.job.tables]
-    if shapes != [(table.name, table.row_count, table.width) for table in index.tables[:-1]]:
-        raise InvalidExportError(f"{url} is inconsistent: `tables` differs from `job.tables`")
+    if document.pop("checksum", None) != compute_document_checksum(document):
+        raise InvalidExportError(f"{url} is corrupt or was edited: its checksum does not match")
     if reason := find_inconsistency(index.tables, index.parts):
         raise InvalidExportError(f"{url} is inconsistent: {reason}")
     return index

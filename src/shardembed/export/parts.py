@@ -9,8 +9,15 @@ from typing import NamedTuple
 import numpy as np
 
 from shardembed.config.tables import TableLayout
-from shardembed.export.directory import ExportDirectory, OutputFile, compute_checksum
-from shardembed.export.index import VALUE_BYTES, FileInfo, PartInfo, Piece, StoredTensor
+from shardembed.export.directory import ExportDirectory, OutputFile
+from shardembed.export.index import (
+    VALUE_BYTES,
+    FileInfo,
+    PartInfo,
+    Piece,
+    StoredTensor,
+    compute_checksum,
+)
 from shardembed.export.rows import Rows, RowSource
 
 # The unit of writing, checksumming and reading. A block stays in the CPU cache between the three.

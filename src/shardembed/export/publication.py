@@ -16,15 +16,11 @@ deleter's step 3 sees it. Otherwise the publisher sees the tombstone, or the fil
 import re
 import secrets
 
-import msgspec
-
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import INDEX_FILE_NAME, ExportError, ExportIndex
+from shardembed.export.index import INDEX_FILE_NAME, ExportError, ExportIndex, encode_index
 
 # Only files that match this pattern are ever deleted.
-FILE_NAME_PATTERN = re.compile(
-    r"export-(?P<export_id>[0-9a-f]{16})[.-][\w.-]*\b(?P<kind>safetensors|pending|tombstone)"
-)
+FILE_NAME_PATTERN = re.compile(r"export-([0-9a-f]{16})-[\w.-]+\.(?:safetensors|pending|tombstone)")
 
 
 def get_file_name(export_id: str, suffix: str) -> str:
@@ -33,7 +29,7 @@ def get_file_name(export_id: str, suffix: str) -> str:
 
 def get_export_id(file_name: str) -> str | None:
     match = FILE_NAME_PATTERN.fullmatch(file_name)
-    return match["export_id"] if match else None
+    return match[1] if match else None
 
 
 def list_attempt_files(directory: ExportDirectory, export_ids: set[str], kind: str) -> list[str]:
@@ -46,7 +42,7 @@ def list_attempt_files(directory: ExportDirectory, export_ids: set[str], kind: s
 
 def publish_index(directory: ExportDirectory, index: ExportIndex) -> None:
     pending_name = get_file_name(index.export_id, f"{secrets.token_hex(8)}.pending")
-    directory.write_file(pending_name, msgspec.json.encode(index) + b"\n")
+    directory.write_file(pending_name, encode_index(index))
     directory.sync()
     if list_attempt_files(directory, {index.export_id}, "tombstone"):
         raise ExportError(f"another export to {directory.url} superseded export {index.export_id}")

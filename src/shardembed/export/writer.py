@@ -16,7 +16,7 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
-from shardembed.export.directory import ExportDirectory, compute_checksum
+from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import (
     FORMAT_NAME,
     FORMAT_VERSION,
@@ -26,6 +26,7 @@ from shardembed.export.index import (
     FileInfo,
     InvalidExportError,
     PartInfo,
+    compute_checksum,
     find_inconsistency,
     get_part_files,
 )
