@@ -12,6 +12,7 @@ from shardembed.cli.export import run_export
 from shardembed.cli.generate import run_generate
 from shardembed.cli.import_torchrec import run_import_torchrec
 from shardembed.cli.inspect import run_inspect
+from shardembed.cli.plan import run_plan
 from shardembed.cli.predict import run_predict
 from shardembed.cli.reference import run_reference
 from shardembed.cli.report import run_report
@@ -35,6 +36,7 @@ app.command("agent")(run_agent)
 app.command("status")(run_status)
 app.command("stop")(run_stop)
 app.command("reference")(run_reference)
+app.command("plan")(run_plan)
 app.command("generate")(run_generate)
 app.command("inspect")(run_inspect)
 app.command("verify")(run_verify)

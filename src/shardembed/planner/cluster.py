@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from shardembed.errors import InvalidJobError
 
+MAX_HOST_COUNT = 2**13
 PREFIX_EXPONENTS = {"": 0, "k": 1, "m": 2, "g": 3, "t": 4}
 QUANTITY_PATTERN = re.compile(r"(\d+\.?\d*|\.\d+)\s*(?:([kmgt])(i?))?([a-z/]*)")
 
@@ -24,7 +25,7 @@ class LinkDescription(Struct, frozen=True):
     bytes_per_second: float = 1.25e9
     # The duration of an all-to-all of empty messages is latency + message_seconds * peer count.
     latency_seconds: float = 200e-6
-    message_seconds: float = 50e-6
+    message_seconds: float = 20e-6
 
 
 class KernelConstants(Struct, frozen=True):

@@ -62,6 +62,12 @@ class Demand:
     def micro_batch_count(self) -> int:
         return -(-self.batch_size // self.job.training.micro_batch_size)
 
+    @property
+    def step_count(self) -> int:
+        training = self.job.training
+        step_count = training.epochs * -(-self.statistics.epoch_sample_count // self.batch_size)
+        return step_count if training.max_steps is None else min(step_count, training.max_steps)
+
     @cached_property
     def host_micro_batch_counts(self) -> IntArray:
         return -np.diff(-np.arange(self.host_count + 1) * self.micro_batch_count // self.host_count)
@@ -144,8 +150,9 @@ class Demand:
     def hot_access_counts(self) -> FloatArray:
         """[hot row, access count column], for the hot rows of all tables in order."""
         tables = self.statistics.tables
-        rates = np.concatenate([table.hot_lookup_rates for table in tables])
-        presences = np.concatenate([table.hot_presences for table in tables])
+        sample_count = self.statistics.window_sizes[-1]
+        rates = np.concatenate([table.hot_lookup_counts for table in tables]) / sample_count
+        presences = np.concatenate([table.hot_sample_counts for table in tables]) / sample_count
         table_indices = np.repeat(np.arange(self.table_count), np.diff(self.hot_row_starts))
         requester_counts = self.requester_counts[table_indices]
         window_sizes = self.batch_size / requester_counts

@@ -59,7 +59,7 @@ class Estimate(Struct, frozen=True):
     # The link and the workers overlap, so these four add up to more than `step_seconds`.
     link_seconds: float
     compute_seconds: float
-    overhead_seconds: float  # Latency, messages and the step driver.
+    overhead_seconds: float  # Latency and the step driver.
     commit_seconds: float
     commit_interval_seconds: float
     exchange_bytes_per_sample: float
@@ -196,18 +196,21 @@ class CostModel:
 
     def compute_step_time(self, round_count: int) -> StepTime:
         demand, link, kernels = self.demand, self.demand.cluster.link, self.demand.cluster.kernels
-        link_bytes = message_count = 0.0
+        link_seconds = message_count = 0.0
         socket_bytes = np.zeros(demand.host_count)
         overhead_seconds = kernels.step_seconds + kernels.round_seconds * round_count
         for phase in self.phases:
             sent_bytes, received_bytes = self.compute_link_bytes(phase, round_count)
-            link_bytes += max(sent_bytes.max(), received_bytes.max())
             socket_bytes += sent_bytes + received_bytes
-            message_count += self.count_messages(phase, round_count)
+            phase_message_count = self.count_messages(phase, round_count)
+            message_count += phase_message_count
+            # One message is handled while another is on the link, so the larger cost dominates.
+            link_seconds += math.hypot(
+                max(sent_bytes.max(), received_bytes.max()) / link.bytes_per_second,
+                phase_message_count * link.message_seconds,
+            )
             if demand.host_count > 1 and phase.name not in ("samples", "ids"):
                 overhead_seconds += link.latency_seconds * (2 if phase.route == "grid" else 1)
-        overhead_seconds += message_count * link.message_seconds
-        link_seconds = link_bytes / link.bytes_per_second
 
         worker_counts, micro_batch_counts = demand.worker_counts, demand.host_micro_batch_counts
         # A micro-batch runs on one worker, so fewer micro-batches than workers leave some idle.
@@ -241,7 +244,7 @@ class CostModel:
         )
 
     def estimate_commits(self, step_seconds: float) -> tuple[float, FloatArray]:
-        """Return the commit interval in steps, and each host's commit bytes per step."""
+        """Return the commit interval in steps, and each host's changed bytes per step."""
         demand, config = self.demand, self.demand.job.commit
         intervals = [seconds / step_seconds for seconds in COMMIT_INTERVAL_SECONDS]
         if config.interval_steps is not None:
@@ -252,14 +255,14 @@ class CostModel:
         for interval in intervals:
             step_count = max(interval, 1)
             fractions = memory.compute_changed_fractions(demand, step_count * demand.batch_size)
-            changed = self.sum_by_host(
-                self.loads.value_bytes * fractions[self.shapes.table_indices]
-            )
-            file_bytes = changed * memory.COMMIT_PACKING_FACTOR
-            sent_bytes = file_bytes * memory.get_redundancy_factor(demand) / step_count
-            if sent_bytes.mean() <= budget:
+            changed_bytes = self.sum_table_fractions(fractions) / step_count
+            if changed_bytes.mean() * memory.get_commit_traffic_factor(demand) <= budget:
                 break
-        return step_count, sent_bytes
+        return step_count, changed_bytes
+
+    def sum_table_fractions(self, fractions: FloatArray) -> FloatArray:
+        """Return each host's weights and optimizer state, counting a fraction of each table."""
+        return self.sum_by_host(self.loads.value_bytes * fractions[self.shapes.table_indices])
 
     def estimate_memory(self) -> dict[str, FloatArray]:
         """Return the sizes that add up to each host's memory, by field of HostEstimate."""
@@ -278,7 +281,8 @@ class CostModel:
     def build_estimate(self, round_count: int) -> Estimate:
         demand, loads = self.demand, self.loads
         step_time = self.compute_step_time(round_count)
-        interval_steps, commit_bytes = self.estimate_commits(step_time.total_seconds)
+        interval_steps, changed_bytes = self.estimate_commits(step_time.total_seconds)
+        commit_bytes = changed_bytes * memory.get_commit_traffic_factor(demand)
         # Commit traffic has a low priority and first uses the time in which the link is idle.
         commit_seconds = float(commit_bytes.max()) / demand.cluster.link.bytes_per_second
         link_utilization = step_time.link_seconds / step_time.total_seconds
@@ -291,13 +295,13 @@ class CostModel:
             phase_bytes[phase.name] += self.compute_link_bytes(phase, round_count)
         sent_bytes, received_bytes = np.sum(list(phase_bytes.values()), axis=0)
         sizes = self.estimate_memory()
-        fractions = memory.compute_committed_fractions(demand)[self.shapes.table_indices]
+        committed_bytes = self.sum_table_fractions(memory.compute_committed_fractions(demand))
         columns = {
             **sizes,
             "memory_bytes": np.sum(list(sizes.values()), axis=0),
             "shard_count": np.bincount(self.shard_hosts, minlength=demand.host_count),
             "disk_bytes": memory.compute_disk_bytes(
-                demand, self.sum_by_host(loads.value_bytes * fractions)
+                demand, committed_bytes, changed_bytes * demand.step_count
             ),
             "sent_bytes": sent_bytes,
             "received_bytes": received_bytes,

@@ -6,13 +6,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shardembed.config.job import Route
+from shardembed.kernels.requests import MAX_ROUND_COUNT
 from shardembed.planner.demand import Demand, get_plan_setting
 from shardembed.planner.estimate import CostModel, Estimate
 from shardembed.planner.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
 from shardembed.planner.options import divide_range
 from shardembed.storage.plan import Plan, TablePlan
 
-ROUND_COUNTS = (1, 2, 3, 4, 6, 8, 12, 16)
+ROUND_COUNTS = (1, 2, 3, 4, 6, 8, 11, MAX_ROUND_COUNT)
 # With fewer hosts a grid saves less than half of the messages.
 MIN_GRID_HOST_COUNT = 9
 # Messages per step on up to 64 hosts. Above that the limit grows with the number of host pairs.
@@ -73,7 +74,7 @@ def choose_exchange_settings(demand: Demand, tables: Sequence[TablePlan]) -> Pla
         count for count in ROUND_COUNTS if count <= demand.host_micro_batch_counts.max()
     ]
     if demand.job.plan.round_count != "auto":
-        round_counts = [demand.job.plan.round_count]
+        round_counts = [min(demand.job.plan.round_count, MAX_ROUND_COUNT)]
     message_limit = MESSAGE_LIMIT * max(1, demand.host_count / MESSAGE_LIMIT_HOST_COUNT) ** 2
 
     def get_rank(candidate: tuple[CostModel, int]) -> tuple[bool, float]:
@@ -89,10 +90,13 @@ def choose_exchange_settings(demand: Demand, tables: Sequence[TablePlan]) -> Pla
     )
 
 
-def estimate_plan(demand: Demand, plan: Plan) -> Estimate:
-    """Predict the cost of any valid plan."""
+def build_cost_model(demand: Demand, plan: Plan) -> CostModel:
     tables = plan.tables[:-1]
     shapes = build_shard_shapes(demand, tables)
     loads = compute_shard_loads(demand, shapes, plan.is_packed)
-    model = CostModel(demand, plan, get_shard_hosts(tables), shapes, loads)
-    return model.build_estimate(plan.round_count)
+    return CostModel(demand, plan, get_shard_hosts(tables), shapes, loads)
+
+
+def estimate_plan(demand: Demand, plan: Plan) -> Estimate:
+    """Predict the cost of any valid plan."""
+    return build_cost_model(demand, plan).build_estimate(plan.round_count)

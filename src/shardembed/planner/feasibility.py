@@ -8,14 +8,13 @@ from msgspec.structs import replace
 
 from shardembed.errors import InvalidJobError
 from shardembed.planner import memory
-from shardembed.planner.cluster import format_byte_count
+from shardembed.planner.cluster import MAX_HOST_COUNT, format_byte_count
 from shardembed.planner.demand import Demand, get_plan_setting
 from shardembed.planner.estimate import Estimate
 from shardembed.planner.loads import ShardLoads
 from shardembed.planner.options import UNASSIGNED, OptionCosts
 from shardembed.planner.placement import Placement
 
-MAX_HOST_COUNT = 2**16
 # Shards cannot fill a host completely, and splitting a table adds bookkeeping.
 SUGGESTED_FILL_FRACTION = 0.9
 
@@ -66,7 +65,7 @@ def create_memory_error(costs: OptionCosts, shortfall: float) -> InfeasiblePlanE
         resized = resize_cluster(demand, host_count)
         return compute_memory_shortfall(resized, loads, replica_bytes, SUGGESTED_FILL_FRACTION) <= 0
 
-    host_counts = range(demand.host_count + 1, MAX_HOST_COUNT)
+    host_counts = range(demand.host_count + 1, MAX_HOST_COUNT + 1)
     index = bisect.bisect_left(host_counts, True, key=has_enough_memory)
     host_count = host_counts[index] if index < len(host_counts) else None
     reserved_bytes = replica_bytes + np.max(

@@ -21,6 +21,7 @@ from shardembed.storage.plan import TablePlan
 
 VECTOR_HEADER_BYTES = 2
 ID_BYTES = 4
+REQUEST_BYTES = 1
 BLOCK_SUM_BYTES = 4
 # Dirty marks and digest terms, per row of each shard.
 BOOKKEEPING_BYTES = 16
@@ -132,7 +133,8 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     return ShardLoads(
         reply_bytes=bag_requests * pooled + row_requests * weight,
         gradient_bytes=gradient_count * gradient + gradient_sum_count * (gradient_sum - gradient),
-        id_bytes=ID_BYTES * np.maximum(served_rows, gradient_rows),
+        id_bytes=ID_BYTES * np.maximum(served_rows, gradient_rows)
+        + REQUEST_BYTES * np.maximum(reply_count, gradient_count),
         replica_update_bytes=replica_updates * (weight + ID_BYTES),
         block_sum_bytes=block_sum_bytes,
         owner_seconds=owner_seconds,

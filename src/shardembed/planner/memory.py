@@ -89,14 +89,16 @@ def get_redundancy_factor(demand: Demand) -> float:
     return 1 + 1 / min(demand.host_count - 2, MAX_DATA_STRIPE_COUNT)
 
 
+def get_commit_traffic_factor(demand: Demand) -> float:
+    """Return the bytes that a host sends per changed byte of its shards."""
+    return COMMIT_PACKING_FACTOR * get_redundancy_factor(demand)
+
+
 def compute_committed_fractions(demand: Demand) -> FloatArray:
     """Return the fraction of each table in the last commit. Seeded rows are not stored."""
     if demand.job.warm_start is not None:
         return np.ones(demand.table_count)
-    sample_count = demand.statistics.epoch_sample_count
-    if demand.job.training.max_steps is not None:
-        sample_count = min(sample_count, demand.job.training.max_steps * demand.batch_size)
-    return compute_changed_fractions(demand, sample_count)
+    return compute_changed_fractions(demand, demand.step_count * demand.batch_size)
 
 
 def compute_changed_fractions(demand: Demand, sample_count: float) -> FloatArray:
@@ -106,9 +108,13 @@ def compute_changed_fractions(demand: Demand, sample_count: float) -> FloatArray
     return np.minimum(distinct_counts / demand.row_counts, 1) * ~demand.is_frozen
 
 
-def compute_disk_bytes(demand: Demand, committed_bytes: FloatArray) -> FloatArray:
-    """Return each host's disk use, given the size of its shards in a full commit."""
+def compute_disk_bytes(
+    demand: Demand, committed_bytes: FloatArray, changed_bytes: FloatArray
+) -> FloatArray:
+    """Return each host's peak disk use from its rows in the last commit and in all commits."""
     if demand.job.commit.url is not None:
         return np.zeros_like(committed_bytes)
-    copy_bytes = get_redundancy_factor(demand) * committed_bytes.mean()
-    return COMMIT_FILE_FACTOR * COMMIT_PACKING_FACTOR * (committed_bytes + copy_bytes)
+    if demand.job.warm_start is not None:
+        changed_bytes = changed_bytes + committed_bytes
+    own_bytes = np.clip(changed_bytes, committed_bytes, COMMIT_FILE_FACTOR * committed_bytes)
+    return COMMIT_PACKING_FACTOR * (own_bytes + get_redundancy_factor(demand) * own_bytes.mean())

@@ -46,9 +46,8 @@ def split_lost_shards(
     """Halve large lost shards where that adds no traffic, so that several hosts share them."""
     for _ in range(demand.host_count.bit_length()):
         placement = Placement(demand, tables, link_weight)
-        is_free = [table.scheme == "dedup" and table.column_block_count == 1 for table in tables]
         is_selected = placement.sizes.max(axis=1) > PREFERRED_SHARD_FRACTION
-        is_selected &= (placement.hosts == UNASSIGNED) & np.array(is_free)[placement.table_indices]
+        is_selected &= (placement.hosts == UNASSIGNED) & placement.is_divisible
         if not is_selected.any():
             break
         tables = bisect_shards(demand, tables, is_selected)
@@ -61,7 +60,7 @@ def iterate_incremental_tables(
     """Yield a placement that moves only lost shards, then one that also rebalances the others."""
     retained = find_retained_tables(demand, previous, previous_host_indices)
     costs = OptionCosts(demand, enumerate_options(demand, retained))
-    chosen = costs.build_tables(costs.select_cheapest(costs.compute_costs(strategy)))
+    chosen = costs.build_tables(costs.choose_options(strategy))
     # A scheme or a set of replicas can change without moving a shard.
     tables = [
         new
@@ -75,10 +74,9 @@ def iterate_incremental_tables(
         return
     if placement.tables is tables:
         is_lost = get_shard_hosts(tables) == UNASSIGNED
-        placement.improve(is_lost, tolerance=0.0, minimizes_movement=False)
+        placement.improve(0.0, is_movable=is_lost)
     yield placement.get_tables()
-    is_movable = np.ones(len(placement.hosts), bool)
-    placement.improve(is_movable, REBALANCE_TOLERANCE, minimizes_movement=True)
+    placement.improve(REBALANCE_TOLERANCE, minimizes_movement=True)
     yield placement.get_tables()
 
 

@@ -25,11 +25,18 @@ COLUMN_BLOCK_COUNTS = (1, 2, 3, 4, 8, 16)
 HOT_ROW_COUNTS = (0, 1, 8, 64, ALL_ROWS)
 # The share of the memory that is left by the shards that replicas may use unless they are forced.
 REPLICA_MEMORY_FRACTION = 0.25
+# Replicas add a search to each lookup and a check to each commit, so they must save this fraction.
+MIN_REPLICA_GAIN = 0.04
 # A shard above this fraction of a host's mean load is split if that costs almost nothing.
 PREFERRED_SHARD_FRACTION = 0.15
 PREFERENCE_WEIGHT = 1e-3
+LARGE_SHARD_FRACTION = 0.25
+# The work of a table's column shards together, relative to that of the whole table, at most.
+SPLIT_OVERHEAD_FACTOR = 1.8
 SHARD_COUNT_WEIGHT = 1e-6
-MEMORY_EXCESS_WEIGHT = 1e3
+LIMIT_WEIGHT = 1e3
+# Memory affects the step time only through commits, which take about this share of it.
+MEMORY_WEIGHT = 0.03
 # The lowest weight of the link or of the workers, so that the idle resource is not wasted.
 MIN_RESOURCE_WEIGHT = 0.1
 
@@ -37,7 +44,9 @@ MIN_RESOURCE_WEIGHT = 0.1
 class Strategy(NamedTuple):
     # A shard's load above this multiple of a host's mean load counts as step time.
     max_shard_fraction: float
-    allows_column_splits: bool
+    allows_column_splits: bool = True
+    # Unless they are frozen or forced.
+    allows_replicas: bool = False
 
 
 class Options(NamedTuple):
@@ -219,18 +228,20 @@ class OptionCosts:
         weight = 1 / (1 + (work_seconds / demand.worker_counts.sum() / (link_seconds + 1e-30)) ** 2)
         return float(np.clip(weight, MIN_RESOURCE_WEIGHT, 1 - MIN_RESOURCE_WEIGHT))
 
-    def compute_costs(self, strategy: Strategy) -> FloatArray:
+    def choose_options(self, strategy: Strategy, work_limits: FloatArray | None = None) -> IntArray:
+        """Return each table's option. `work_limits` bounds the owner's time per shard, by table."""
         demand, loads, options = self.demand, self.loads, self.options
         link_costs = self.link_weight * self.link_bytes / demand.cluster.link.bytes_per_second
         work_price = (1 - self.link_weight) / (demand.worker_counts * demand.cpu_speeds).mean()
         owner_costs = work_price * loads.owner_seconds
         shard_costs = link_costs + owner_costs + work_price * loads.requester_seconds
         costs = shard_costs * self.shard_counts / demand.host_count
+        costs *= np.where(options.hot_row_counts == 0, 1, 1 + MIN_REPLICA_GAIN)
         step_cost = costs[self.baseline].sum() + demand.cluster.kernels.step_seconds
         costs += SHARD_COUNT_WEIGHT * step_cost * self.shard_counts
         stored_bytes = self.baseline_loads.stored_bytes.sum()
         memory_costs = step_cost * loads.stored_bytes / (stored_bytes / demand.host_count)
-        for values, weight in ((link_costs, 1), (owner_costs, 1), (memory_costs, 0)):
+        for values, weight in ((link_costs, 1), (owner_costs, 1), (memory_costs, MEMORY_WEIGHT)):
             host_mean = (values * self.shard_counts)[self.baseline].sum() / demand.host_count
             costs += weight * np.maximum(values - strategy.max_shard_fraction * host_mean, 0)
             excess = np.maximum(values - PREFERRED_SHARD_FRACTION * host_mean, 0)
@@ -249,7 +260,29 @@ class OptionCosts:
         penalties += self.replica_bytes > replica_budgets
         if not strategy.allows_column_splits:
             penalties += options.column_block_counts > 1
-        return costs + MEMORY_EXCESS_WEIGHT * step_cost * penalties
+        if not strategy.allows_replicas:
+            penalties += 0.1 * ((options.hot_row_counts != 0) & ~is_frozen)
+        if work_limits is not None:
+            penalties += 0.01 * (loads.owner_seconds > work_limits[options.table_indices])
+        return self.select_cheapest(costs + LIMIT_WEIGHT * step_cost * penalties)
+
+    def limit_leftover_work(self, choices: IntArray, min_fraction: float) -> FloatArray:
+        """Return work limits that split the large shards that exceed a multiple of the host count.
+
+        With 20 equal tables on 16 hosts, only four are then split, each into four parts.
+        """
+        host_count = self.demand.host_count
+        seconds, shard_counts = self.loads.owner_seconds[choices], self.shard_counts[choices]
+        host_mean = (seconds * shard_counts).sum() / host_count
+        order = np.argsort(-seconds, kind="stable")
+        large_tables = order[seconds[order] > LARGE_SHARD_FRACTION * host_mean]
+        stops = shard_counts[large_tables].cumsum()
+        full_count = stops[-1:].sum() // host_count * host_count
+        leftovers = large_tables[stops > full_count]
+        fraction = max(shard_counts[leftovers].sum() / host_count, min_fraction)
+        limits = np.full(len(choices), np.inf)
+        limits[leftovers] = seconds[leftovers] * min(SPLIT_OVERHEAD_FACTOR * fraction, 0.9)
+        return limits
 
     def build_tables(self, choices: IntArray) -> list[TablePlan]:
         """Return the plans of the chosen options, without hosts."""

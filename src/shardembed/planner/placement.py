@@ -13,11 +13,9 @@ from shardembed.planner import memory
 from shardembed.planner.demand import BoolArray, Demand, IntArray
 from shardembed.planner.estimate import compute_dense_seconds
 from shardembed.planner.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
-from shardembed.planner.options import UNASSIGNED, allows_row_splits
+from shardembed.planner.options import MEMORY_WEIGHT, UNASSIGNED, allows_row_splits, get_settings
 from shardembed.storage.plan import TablePlan
 
-# Memory does not affect the step time, but its balance spreads commits and bounds a recovery.
-MEMORY_WEIGHT = 0.01
 MEMORY_TOLERANCE_FACTOR = 20
 COLOCATION_PENALTY = 1e6
 PARTNER_HOST_COUNT = 24
@@ -34,6 +32,9 @@ class Placement:
         loads = compute_shard_loads(demand, shapes, demand.job.plan.packing is not False)
         self.tables = tables
         self.table_indices = shapes.table_indices
+        # Cutting such a shard by rows adds no traffic, wherever the parts go.
+        self.is_divisible = ~shapes.is_pooled & (shapes.column_block_counts == 1)
+        self.is_divisible &= get_settings(demand, "sharding")[self.table_indices, 0] == "auto"
         self.shard_bytes = loads.stored_bytes + memory.compute_owner_buffer_bytes(loads)
         self.free_bytes = memory.compute_shard_capacities(
             demand, loads, memory.compute_replica_bytes(tables)
@@ -92,7 +93,12 @@ class Placement:
             if fits[host]:
                 self.move_shard(shard, host)
 
-    def improve(self, is_movable: BoolArray, tolerance: float, minimizes_movement: bool) -> None:
+    def improve(
+        self,
+        tolerance: float,
+        is_movable: BoolArray | bool = True,
+        minimizes_movement: bool = False,
+    ) -> None:
         """Move and swap shards until no host exceeds its share of a resource by `tolerance`."""
         host_count = len(self.totals)
         targets = self.totals.sum(axis=0) / (1 / self.weights).sum(axis=0) / self.weights
@@ -111,7 +117,11 @@ class Placement:
             is_stalled[source if partner is None else partner] = partner is None
 
     def apply_best_swap(
-        self, source: int, partners: IntArray, is_movable: BoolArray, minimizes_movement: bool
+        self,
+        source: int,
+        partners: IntArray,
+        is_movable: BoolArray | bool,
+        minimizes_movement: bool,
     ) -> int | None:
         """Move a shard of `source` to a partner, or swap two. Return that partner, if any gains."""
         is_partner = np.zeros(len(self.totals), bool)
@@ -137,15 +147,16 @@ class Placement:
         )
         net_bytes = outgoing_bytes - incoming_bytes
         is_allowed = (net_bytes <= self.free_bytes[hosts]) & (-net_bytes <= self.free_bytes[source])
-        # The shards of a table stay on as many hosts as possible.
+        # The shards of any other table stay on as many hosts as possible.
         counts = self.table_shard_counts
         outgoing_tables, incoming_tables = (
             self.table_indices[outgoing],
             self.table_indices[incoming],
         )
         is_spread = counts[outgoing_tables[:, None], hosts] < counts[outgoing_tables, source, None]
+        is_spread |= self.is_divisible[outgoing, None]
         swap_columns = is_spread[:, : len(incoming)]
-        swap_columns &= (
+        swap_columns &= self.is_divisible[incoming] | (
             counts[incoming_tables, source] < counts[incoming_tables, self.hosts[incoming]]
         )
         swap_columns |= outgoing_tables[:, None] == incoming_tables
@@ -159,6 +170,15 @@ class Placement:
         if column < len(incoming):
             self.move_shard(incoming[column], source)
         return int(hosts[column])
+
+    def select_shards_to_divide(self, tolerance: float) -> BoolArray:
+        """Select the largest divisible shard of each host with too much traffic."""
+        is_selected = np.zeros(len(self.hosts), bool)
+        traffic = self.sizes[:, 0] * self.is_divisible
+        for host in np.flatnonzero(self.totals[:, :2].max(axis=1) > 1 + tolerance):
+            shard = (traffic * (self.hosts == host)).argmax()
+            is_selected[shard] |= self.hosts[shard] == host and traffic[shard] > 2 * tolerance
+        return is_selected
 
     def get_tables(self) -> list[TablePlan]:
         hosts = iter(self.hosts.tolist())
@@ -178,7 +198,7 @@ def bisect_shards(
         table = tables[table_index]
         width = table.column_block_count
         selection = is_selected[starts[table_index] : starts[table_index + 1]].reshape(-1, width)
-        boundaries, hosts = [0], []
+        boundaries, hosts = [0], list[int]()
         for row_block, stop in enumerate(table.position_boundaries[1:]):
             is_split = selection[row_block].any() and stop - boundaries[-1] > 1
             for boundary in ((boundaries[-1] + stop) // 2, stop) if is_split else (stop,):

@@ -1,14 +1,13 @@
 """The plan search: enumerate options, choose one per table, place the shards, and improve."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
-from shardembed.planner.demand import Demand
-from shardembed.planner.estimate import Estimate
+from shardembed.planner.demand import Demand, IntArray
 from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings
 from shardembed.planner.feasibility import (
     InfeasiblePlanError,
@@ -18,54 +17,99 @@ from shardembed.planner.feasibility import (
 )
 from shardembed.planner.migration import iterate_incremental_tables
 from shardembed.planner.options import UNASSIGNED, OptionCosts, Strategy, enumerate_options
-from shardembed.planner.placement import place_shards
+from shardembed.planner.placement import Placement, bisect_shards, place_shards
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
 
 __all__ = ["InfeasiblePlanError", "PlanResult", "create_plan"]
 
 STRATEGIES = (
-    Strategy(max_shard_fraction=1.0, allows_column_splits=True),
-    Strategy(max_shard_fraction=0.5, allows_column_splits=True),
-    Strategy(max_shard_fraction=2.0, allows_column_splits=False),
+    Strategy(max_shard_fraction=1.0),
+    Strategy(max_shard_fraction=0.5),
+    Strategy(max_shard_fraction=0.8, allows_replicas=True),
     Strategy(max_shard_fraction=0.8, allows_column_splits=False),
+    Strategy(max_shard_fraction=2.0, allows_column_splits=False),
 )
 BALANCE_TOLERANCE = 0.001
+# Up to this host count a host has so few large shards that their exact sizes matter.
+MAX_REFINED_HOST_COUNT = 128
+MIN_LEFTOVER_FRACTIONS = (0.0, 0.4)
+DIVISION_COUNT = 4
+DIVISION_TOLERANCE = 0.005
 # A host with much more work than the others is the first to delay a step when its cores are slower
 # than predicted, so that imbalance has a price even where the link hides it.
 ACCEPTED_IMBALANCE = 1.06
-IMBALANCE_WEIGHT = 0.5
+IMBALANCE_WEIGHT = 0.25
+MAX_IMBALANCE_PENALTY = 0.04
+# Of two plans with nearly the same step time, the one with less traffic disturbs commits less.
+TRAFFIC_EXPONENT = 0.1
 # A plan that moves fewer shards is preferred unless it is slower than the best by this factor.
 MAX_INCREMENTAL_SLOWDOWN = 1.05
 
 
-def compute_score(estimate: Estimate) -> float:
+def compute_score(result: PlanResult) -> float:
+    """Return the step time, with small penalties for imbalance and for traffic. Lower is better."""
+    estimate = result.estimate
     imbalance = max(estimate.work_imbalance, estimate.reply_imbalance, estimate.gradient_imbalance)
-    penalty = min(IMBALANCE_WEIGHT * max(imbalance - ACCEPTED_IMBALANCE, 0), 0.03)
-    return estimate.step_seconds * (1 + penalty)
+    penalty = min(IMBALANCE_WEIGHT * max(imbalance - ACCEPTED_IMBALANCE, 0), MAX_IMBALANCE_PENALTY)
+    traffic_factor = (1 + estimate.exchange_bytes_per_sample) ** TRAFFIC_EXPONENT
+    return estimate.step_seconds * (1 + penalty) * traffic_factor
 
 
-def search_best_plan(demand: Demand) -> PlanResult:
-    """Return the best plan of all strategies, regardless of where the shards are now."""
+def place_choices(costs: OptionCosts, choices: IntArray) -> PlanResult | InfeasiblePlanError:
+    """Return the plan with the chosen option of each table, or the reason that it does not fit."""
+    placement = place_shards(costs.demand, costs.build_tables(choices), costs.link_weight)
+    if (placement.hosts == UNASSIGNED).any():
+        return create_placement_error(costs, placement)
+    placement.improve(BALANCE_TOLERANCE)
+    result = choose_exchange_settings(costs.demand, placement.get_tables())
+    return find_disk_error(costs.demand, result.estimate) or result
+
+
+def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:
+    """Balance the traffic of `result` further by halving deduplicated shards, where that helps."""
+    demand = costs.demand
+    placement = Placement(demand, result.plan.tables[:-1], costs.link_weight)
+    for _ in range(DIVISION_COUNT):
+        if not (is_selected := placement.select_shards_to_divide(DIVISION_TOLERANCE)).any():
+            break
+        tables = bisect_shards(demand, placement.get_tables(), is_selected)
+        placement = Placement(demand, tables, costs.link_weight)
+        if (placement.hosts == UNASSIGNED).any():
+            break
+        placement.improve(BALANCE_TOLERANCE)
+        divided = choose_exchange_settings(demand, placement.get_tables())
+        if find_disk_error(demand, divided.estimate) is None:
+            result = min(result, divided, key=compute_score)
+    return result
+
+
+def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]:
+    for strategy in STRATEGIES:
+        choices = costs.choose_options(strategy)
+        yield choices
+        for min_fraction in MIN_LEFTOVER_FRACTIONS if is_thorough else ():
+            limits = costs.limit_leftover_work(choices, min_fraction)
+            if np.isfinite(limits).any():
+                yield costs.choose_options(strategy, limits)
+
+
+def search_best_plan(demand: Demand, is_quick: bool = False) -> PlanResult:
+    """Return the best plan of all strategies, or with `is_quick` the first one that fits."""
     costs = OptionCosts(demand, enumerate_options(demand))
     check_total_memory(costs)
-    choices = [costs.select_cheapest(costs.compute_costs(strategy)) for strategy in STRATEGIES]
-    results, errors = [], []
-    for choice in {choice.tobytes(): choice for choice in choices}.values():
-        placement = place_shards(demand, costs.build_tables(choice), costs.link_weight)
-        if (placement.hosts == UNASSIGNED).any():
-            errors.append(create_placement_error(costs, placement))
-            continue
-        is_movable = np.ones(len(placement.hosts), bool)
-        placement.improve(is_movable, BALANCE_TOLERANCE, minimizes_movement=False)
-        result = choose_exchange_settings(demand, placement.get_tables())
-        if error := find_disk_error(demand, result.estimate):
-            errors.append(error)
-        else:
-            results.append(result)
-    if not results:
-        raise min(errors, key=lambda error: error.shortfall_bytes)
-    return min(results, key=lambda result: compute_score(result.estimate))
+    is_thorough = not is_quick and 1 < demand.host_count <= MAX_REFINED_HOST_COUNT
+    outcomes: dict[bytes, PlanResult | InfeasiblePlanError] = {}
+    for choices in iterate_choices(costs, is_thorough):
+        if choices.tobytes() not in outcomes:
+            outcome = outcomes[choices.tobytes()] = place_choices(costs, choices)
+            if is_quick and isinstance(outcome, PlanResult):
+                return outcome
+    if results := [outcome for outcome in outcomes.values() if isinstance(outcome, PlanResult)]:
+        best = min(results, key=compute_score)
+        return level_traffic(costs, best) if is_thorough else best
+    errors = [error for error in outcomes.values() if isinstance(error, InfeasiblePlanError)]
+    raise min(errors, key=lambda error: error.shortfall_bytes)
 
 
 def list_incremental_plans(
@@ -98,7 +142,8 @@ def create_plan(
         return search_best_plan(demand)
     results = list_incremental_plans(demand, previous, previous_host_indices)
     try:
-        results.append(search_best_plan(demand))
+        # Training is paused during this search, whose result is mostly needed for comparison.
+        results.append(search_best_plan(demand, is_quick=bool(results)))
     except InfeasiblePlanError:
         if not results:
             raise

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from shardembed.config.job import MAX_BAG_LENGTH, Job, TableConfig
+from shardembed.config.job import Job, TableConfig
 from shardembed.data.batch import SampleBatch, concatenate_batches
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
@@ -16,8 +16,6 @@ SAMPLE_COUNT = 2**14
 MAX_HOT_ROW_COUNT = 64
 # The rate of a row with fewer sampled lookups is mostly sampling noise.
 MIN_HOT_ROW_LOOKUP_COUNT = 16
-# Bucket k holds the bags with a length in (2**(k - 1), 2**k].
-BAG_BUCKET_COUNT = MAX_BAG_LENGTH.bit_length()
 
 
 class TableStatistics(Struct, frozen=True, array_like=True):
@@ -25,16 +23,17 @@ class TableStatistics(Struct, frozen=True, array_like=True):
 
     lookup_rate: float
     per_id_lookup_rate: float  # Of features with `is_per_id`.
-    # Non-empty bags of the other features, and their mean length, by bucket.
+    # Non-empty bags of the other features, and their mean length, for the lengths in
+    # (2**(k - 1), 2**k] at index k.
     bag_rates: tuple[float, ...]
     bag_lengths: tuple[float, ...]
     # In a window of consecutive samples, for each of `Statistics.window_sizes`.
     distinct_row_counts: tuple[float, ...]
     single_row_counts: tuple[float, ...]  # Rows with exactly one lookup.
-    # The most frequent rows, in descending order. A presence is the share of samples with the row.
+    # The most frequent rows in descending order, with their counts in all sampled batches.
     hot_rows: tuple[int, ...] = ()
-    hot_lookup_rates: tuple[float, ...] = ()
-    hot_presences: tuple[float, ...] = ()
+    hot_lookup_counts: tuple[int, ...] = ()
+    hot_sample_counts: tuple[int, ...] = ()
 
 
 class Statistics(Struct, frozen=True):
@@ -132,6 +131,6 @@ def compute_table_statistics(
         distinct_row_counts=tuple(((len(ids) - repeat_counts) / window_counts).tolist()),
         single_row_counts=tuple(((len(ids) - shared_counts) / window_counts).tolist()),
         hot_rows=tuple((keys[row_starts[hot]] >> level_count).tolist()),
-        hot_lookup_rates=tuple((lookup_counts[hot] / divisor).tolist()),
-        hot_presences=tuple((hot_sample_counts / divisor).tolist()),
+        hot_lookup_counts=tuple(lookup_counts[hot].tolist()),
+        hot_sample_counts=tuple(hot_sample_counts.tolist()),
     )

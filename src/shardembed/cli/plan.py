@@ -1,0 +1,83 @@
+"""`shardembed plan`."""
+
+from typing import Annotated
+
+import typer
+
+from shardembed.cli.console import output_console, print_json
+from shardembed.cli.options import (
+    HostsOption,
+    JobArgument,
+    JsonOption,
+    OverridesOption,
+    WorkersPerHostOption,
+)
+
+
+def run_plan(
+    job_path: JobArgument,
+    hosts: HostsOption = 1,
+    workers_per_host: WorkersPerHostOption = 1,
+    host_memory: Annotated[
+        str, typer.Option(metavar="SIZE", help="The memory of each host.")
+    ] = "64GiB",
+    host_disk: Annotated[
+        str | None, typer.Option(metavar="SIZE", help="The disk space of each host for commits.")
+    ] = None,
+    link_bandwidth: Annotated[
+        str, typer.Option(metavar="RATE", help="The link of each host, in each direction.")
+    ] = "10gbit",
+    lists_all: Annotated[
+        bool, typer.Option("--all", help="List every table and host instead of groups.")
+    ] = False,
+    prints_json: JsonOption = False,
+    overrides: OverridesOption = None,
+) -> None:
+    """Print the plan for a cluster, its predicted cost and the reasons, without training.
+
+    Example: shardembed plan job.toml --hosts 64 --workers-per-host 8 --host-memory 96GiB
+    """
+    import msgspec
+
+    from shardembed.cli.plan_rendering import render_plan
+    from shardembed.config.loader import load_job
+    from shardembed.config.tables import build_table_layouts
+    from shardembed.data.listing import list_dataset
+    from shardembed.planner import cluster as descriptions
+    from shardembed.planner.demand import Demand
+    from shardembed.planner.explanation import explain_tables, list_alternatives
+    from shardembed.planner.search import search_best_plan
+    from shardembed.planner.statistics import collect_statistics
+
+    if hosts > descriptions.MAX_HOST_COUNT:
+        raise typer.BadParameter(f"at most {descriptions.MAX_HOST_COUNT}", param_hint="--hosts")
+    host = descriptions.HostDescription(
+        workers_per_host,
+        descriptions.parse_byte_count(host_memory),
+        None if host_disk is None else descriptions.parse_byte_count(host_disk),
+    )
+    link = descriptions.LinkDescription(descriptions.parse_bandwidth(link_bandwidth))
+    cluster = descriptions.ClusterDescription((host,) * hosts, link)
+    job = load_job(job_path, overrides or ())
+    statistics = collect_statistics(job, list_dataset(job, "train"))
+
+    from shardembed.models.runner import DenseRunner
+
+    layouts = build_table_layouts(job, DenseRunner(job).layout.row_count)
+    demand = Demand(job, layouts, statistics, cluster)
+    result = search_best_plan(demand)
+    tables, alternatives = explain_tables(demand, result), list_alternatives(demand, result)
+    if not prints_json:
+        output_console.print(render_plan(result, tables, alternatives, lists_all))
+        return
+    print_json(
+        {
+            **msgspec.structs.asdict(result.estimate),
+            "samples_per_second": result.estimate.batch_size / result.estimate.step_seconds,
+            "round_count": result.plan.round_count,
+            "is_packed": result.plan.is_packed,
+            "control_route": result.plan.control_route,
+            "tables": tables,
+            "alternatives": alternatives,
+        }
+    )
