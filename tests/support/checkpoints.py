@@ -10,6 +10,7 @@ import numpy as np
 from shardembed import faults
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.retention import get_head_name
 from shardembed.config.job import (
     CommitConfig,
     DataConfig,
@@ -171,6 +172,7 @@ class CheckpointCluster:
         self.step = 0
         self.model = Model(self.layouts)
         self.committed_model = self.model.copy()
+        self.models = {}
 
     def __enter__(self):
         return self
@@ -191,6 +193,12 @@ class CheckpointCluster:
         for running in self.hosts.values():
             running.checkpointer.maintainer.wait_for_deletions()
         return sorted(self.directory.glob(f"host-{host}/commits/{pattern}"))
+
+    def list_unreferenced_files(self):
+        files = [self.head.manifest, *(item.file for item in self.coordinator.manifest.segments)]
+        referenced = {piece.name for file in files for piece in file.pieces}
+        names = {path.name for path in self.list_files()}
+        return sorted(names - referenced - {get_head_name(self.head)})
 
     def begin_generation(self, numbers, plan=None, spares=(), is_full=False):
         """Restore `head` on the hosts `numbers`, starting those that are not running."""
@@ -256,7 +264,7 @@ class CheckpointCluster:
         self.head = self.coordinator.write_manifest(
             self.host_commits, self.job, DENSE_LAYOUT, b"attachment"
         )
-        self.committed_model = self.snapshot_model
+        self.committed_model = self.models[self.head] = self.snapshot_model
         assert self.head.model_digest == self.committed_model.get_digest()
 
     def finish_commit(self):

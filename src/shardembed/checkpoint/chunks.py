@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, compute_checksum
-from shardembed.checkpoint.records import Segment
 from shardembed.config.tables import TableLayout
 from shardembed.kernels.row_packing import pack_rows, unpack_rows
 from shardembed.kernels.simd import LANE_COUNT
@@ -143,14 +142,14 @@ def is_entry_valid(entry: ChunkEntry, layouts: Sequence[TableLayout], data_bytes
 
 
 def decode_index(
-    content: memoryview, segment: Segment, layouts: Sequence[TableLayout]
+    content: memoryview, file_name: str, data_bytes: int, layouts: Sequence[TableLayout]
 ) -> list[ChunkEntry]:
     field_count = len(ChunkEntry._fields)
     if len(content) % (8 * field_count):
-        raise CorruptFileError(f"the index of {segment.name} has {len(content)} bytes")
+        raise CorruptFileError(f"the index of {file_name} has {len(content)} bytes")
     fields = np.frombuffer(content, "<u8").reshape(-1, field_count)
     entries = [ChunkEntry(*values) for values in fields.tolist()]
     for entry in entries:
-        if not is_entry_valid(entry, layouts, segment.index_offset):
-            raise CorruptFileError(f"the index of {segment.name} has an invalid entry: {entry}")
+        if not is_entry_valid(entry, layouts, data_bytes):
+            raise CorruptFileError(f"the index of {file_name} has an invalid entry: {entry}")
     return entries

@@ -69,7 +69,7 @@ def read_index(
     content = reader.read_verified(
         segment.file, segment.index_offset, byte_count, segment.index_checksum
     )
-    return decode_index(content, segment, layouts)
+    return decode_index(content, segment.name, segment.index_offset, layouts)
 
 
 def read_chunk(

@@ -1,0 +1,216 @@
+"""Describing, verifying and exporting a stored commit in one process, in bounded memory."""
+
+import contextlib
+import datetime
+import functools
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from shardembed.checkpoint.cancellation import Cancellation
+from shardembed.checkpoint.chunks import ChunkEntry, get_row_bytes
+from shardembed.checkpoint.errors import DigestMismatchError
+from shardembed.checkpoint.files import STORE_ERRORS, verify_file
+from shardembed.checkpoint.reader import StoredCommit, check_readable, open_commit
+from shardembed.checkpoint.records import Segment, StoredFile
+from shardembed.checkpoint.restore import RowLoader, read_index
+from shardembed.checkpoint.stripes import get_piece_size, is_readable
+from shardembed.checkpoint.tracker import RowTracker
+from shardembed.errors import RecoverableError, ShardembedError
+from shardembed.export.rows import build_array_source
+from shardembed.export.threads import map_in_threads
+from shardembed.export.writer import check_output, create_attempt_id, publish_export, write_part
+from shardembed.kernels.digest import format_digest
+from shardembed.storage.plan import Shard
+from shardembed.storage.shards import LocalShard
+
+# The rows that are in memory at one time.
+GROUP_BYTES = 2**28
+INITIALIZATION_ROW_COUNT = 2**14
+
+
+@contextlib.contextmanager
+def open_stored_commit(locations: list[str], job_id: str | None) -> Iterator[StoredCommit]:
+    """Like `open_commit`, but no error is recoverable, since no other host will appear."""
+    try:
+        with open_commit(locations, job_id) as commit:
+            yield commit
+    except RecoverableError as error:
+        raise ShardembedError(str(error)) from error
+
+
+def list_required_pieces(commit: StoredCommit, file: StoredFile) -> range:
+    """With `commit.url`, the full copy on the writing host is only a cache."""
+    if commit.manifest.job.commit.url is None:
+        return range(len(file.pieces))
+    return range(1) if file.pieces[-1].is_missing else range(1, len(file.pieces))
+
+
+def describe_commit(commit: StoredCommit) -> dict[str, Any]:
+    """Return a JSON-serializable description. Only the manifest is read."""
+    head, manifest = commit.head, commit.manifest
+    pieces = [
+        (file.pieces[index], get_piece_size(file, index))
+        for file in commit.files
+        for index in list_required_pieces(commit, file)
+    ]
+    created_at = datetime.datetime.fromtimestamp(head.time, datetime.UTC)
+    return {
+        "kind": "commit",
+        "job_id": head.job_id,
+        "sequence": head.sequence,
+        "created_at": created_at.isoformat(timespec="seconds"),
+        "step": head.step,
+        "sample_count": head.sample_count,
+        "train_loss": manifest.progress.train_loss,
+        "model_digest": head.model_digest,
+        "host_count": manifest.plan.host_count,
+        "segment_count": len(manifest.segments),
+        "live_row_byte_count": sum(segment.live_bytes for segment in manifest.segments),
+        "file_count": len(pieces),
+        "byte_count": sum(size for _, size in pieces),
+        "is_complete": all(map(is_readable, commit.files)),
+        "missing_files": [piece.name for piece, _ in pieces if piece.is_missing],
+        "tables": [
+            {
+                "name": table.name,
+                "num_embeddings": table.num_embeddings,
+                "embedding_dim": table.embedding_dim,
+                "row_blocks": len(table_plan.position_boundaries) - 1,
+                "column_blocks": table_plan.column_block_count,
+            }
+            for table, table_plan in zip(manifest.job.tables, manifest.plan.tables, strict=False)
+        ],
+    }
+
+
+def divide_tables(commit: StoredCommit) -> Iterator[list[Shard]]:
+    """Cut the tables into groups of about GROUP_BYTES, in the row order of the commit's plan."""
+    group: list[Shard] = []
+    free_bytes = GROUP_BYTES
+    for index, layout in enumerate(commit.layouts):
+        row_bytes, start = get_row_bytes(layout, layout.width), 0
+        multiplier = commit.manifest.plan.tables[index].row_multiplier
+        while start < layout.row_count:
+            if free_bytes < row_bytes and group:
+                yield group
+                group, free_bytes = [], GROUP_BYTES
+            stop = min(layout.row_count, start + max(1, free_bytes // row_bytes))
+            group.append(Shard(index, start, stop, 0, layout.width, multiplier))
+            free_bytes -= (stop - start) * row_bytes
+            start = stop
+    yield group
+
+
+def create_seeded_shards(
+    commit: StoredCommit, shards: list[Shard], buffer: np.ndarray
+) -> list[LocalShard]:
+    local_shards, offset = [], 0
+    for shard in shards:
+        layout, arrays = commit.layouts[shard.table_index], []
+        for width in (layout.width, layout.get_state_width(layout.width)):
+            size = shard.row_count * width
+            arrays.append(buffer[offset : offset + size].reshape(shard.row_count, width))
+            offset += size
+        local_shards.append(LocalShard(shard, layout, *arrays))
+    ranges = (
+        (local, start, min(local.shard.row_count, start + INITIALIZATION_ROW_COUNT))
+        for local in local_shards
+        for start in range(0, local.shard.row_count, INITIALIZATION_ROW_COUNT)
+    )
+    list(map_in_threads(lambda task: task[0].initialize_range(*task[1:]), ranges))
+    return local_shards
+
+
+def iterate_restored_shards(commit: StoredCommit) -> Iterator[list[LocalShard]]:
+    """Yield all rows, each group overwriting the previous one. Finally check the model digest."""
+    check_readable(commit.head, commit.files)
+    segments = commit.manifest.segments
+
+    @functools.cache
+    def read_table_entries(segment: Segment) -> defaultdict[int, list[ChunkEntry]]:
+        entries = defaultdict(list)
+        for entry in read_index(commit.reader, segment, commit.layouts):
+            entries[entry.table_index].append(entry)
+        return entries
+
+    max_row_bytes = max(get_row_bytes(layout, layout.width) for layout in commit.layouts)
+    buffer = np.empty(max(GROUP_BYTES, max_row_bytes) // 4, np.float32)
+    digest = 0
+    for shards in divide_tables(commit):
+
+        def get_index(segment: Segment, shards: list[Shard] = shards) -> list[ChunkEntry]:
+            entries = read_table_entries(segment)
+            return [entry for shard in shards for entry in entries.get(shard.table_index, ())]
+
+        cancellation, names = Cancellation(), [segment.name for segment in segments]
+        tracker = RowTracker(create_seeded_shards(commit, shards, buffer), names, cancellation)
+        loader = RowLoader(tracker, commit.layouts, commit.reader, cancellation)
+        loader.load_segments(segments, get_index)
+        digest += tracker.digest
+        yield tracker.shards
+    if (actual := format_digest(digest)) != commit.head.model_digest:
+        raise DigestMismatchError(
+            f"the rows of the commit of step {commit.head.step} have the model digest {actual}, "
+            f"expected {commit.head.model_digest}"
+        )
+
+
+def verify_commit(commit: StoredCommit) -> dict[str, Any]:
+    """Verify every piece, and recompute the model digest.
+
+    Raise an error if the model cannot be restored. `problems` lists any lost redundancy.
+    """
+
+    def verify_piece(task: tuple[StoredFile, int]) -> str | None:
+        file, index = task
+        piece, size = file.pieces[index], get_piece_size(file, index)
+        if piece.is_missing:
+            return f"{piece.name} is missing"
+        try:
+            verify_file(commit.stores[piece.address], piece.name, size, lambda block: None)
+        except STORE_ERRORS as error:
+            return f"{piece.address}: {error}"
+        return None
+
+    tasks = [(file, i) for file in commit.files for i in list_required_pieces(commit, file)]
+    problems = [problem for problem in map_in_threads(verify_piece, tasks) if problem]
+    for _ in iterate_restored_shards(commit):
+        pass
+    return {
+        "kind": "commit",
+        "step": commit.head.step,
+        "model_digest": commit.head.model_digest,
+        "file_count": len(tasks),
+        "byte_count": sum(get_piece_size(*task) for task in tasks),
+        "problems": problems,
+    }
+
+
+def export_commit(commit: StoredCommit, output_url: str) -> dict[str, Any]:
+    """Write the commit as an export, which is published only if its digest is the commit's."""
+    check_output(output_url)
+    head, manifest, attempt_id = commit.head, commit.manifest, create_attempt_id()
+    parts = []
+    for index, shards in enumerate(iterate_restored_shards(commit)):
+        sources = [build_array_source(local.shard, local.weights, local.state) for local in shards]
+        parts += write_part(output_url, manifest.job, commit.layouts, attempt_id, index, sources)
+    summary = {
+        "committed_step": head.step,
+        "committed_samples": head.sample_count,
+        "model_digest": head.model_digest,
+        "stop_reason": "exported_commit",
+        "train_loss": manifest.progress.train_loss,
+    }
+    publish_export(
+        output_url,
+        manifest.job,
+        commit.layouts,
+        manifest.dense_layout,
+        parts,
+        summary,
+        manifest.progress,
+    )
+    return summary

@@ -1,0 +1,39 @@
+"""`shardembed verify`."""
+
+from shardembed.cli.commit_options import JobIdOption, LocationsArgument
+from shardembed.cli.console import error_console, output_console, print_json
+from shardembed.cli.options import JsonOption
+from shardembed.errors import ShardembedError
+
+
+def run_verify(
+    locations: LocationsArgument, job_id: JobIdOption = None, as_json: JsonOption = False
+) -> None:
+    """Check every checksum of the latest commit or of an export, and recompute its model digest.
+
+    The exit status is 0 only if every file, each redundant one included, is intact.
+
+    Example: shardembed verify state
+    """
+    from shardembed.checkpoint.inspection import open_stored_commit, verify_commit
+    from shardembed.export.inspection import is_export, verify_export
+
+    if len(locations) == 1 and is_export(locations[0]):
+        result = verify_export(locations[0])
+    else:
+        with open_stored_commit(locations, job_id) as commit:
+            result = verify_commit(commit)
+    if as_json:
+        print_json(result)
+    if problems := result.get("problems"):
+        error_console.print("\n".join(problems))
+        raise ShardembedError(
+            f"the commit of step {result['step']} can be restored, but {len(problems)} of its "
+            f"{result['file_count']} files are missing or damaged; resuming the job rewrites them"
+        )
+    if not as_json:
+        output_console.print(
+            f"The {result['kind']} of step {result['step']} is intact: {result['file_count']} "
+            f"files, {result['byte_count']:,} bytes, model digest {result['model_digest']}.",
+            soft_wrap=True,
+        )

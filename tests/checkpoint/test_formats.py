@@ -1,0 +1,161 @@
+"""Round trips of the encodings, and seeded fuzzing of their parsers."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+from shardembed.checkpoint.chunks import (
+    CHUNK_BUFFER_BYTES,
+    ChunkRows,
+    decode_chunk,
+    decode_index,
+    encode_chunk,
+    encode_index,
+)
+from shardembed.checkpoint.directory import CommitDirectory
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.files import BLOCK_BYTES, PieceWriter, verify_file
+from shardembed.checkpoint.records import (
+    CommitHead,
+    Manifest,
+    decode_record,
+    encode_record,
+)
+from shardembed.checkpoint.remote import FILE_METHOD, FileRequest
+from shardembed.config.tables import build_table_layouts
+from shardembed.errors import ShardembedError
+from shardembed.kernels.digest import hash_rows
+from shardembed.kernels.rows import initialize_rows
+from shardembed.storage.plan import Shard
+from tests.support.checkpoints import build_job
+
+
+def mutate_bytes(content, rng):
+    mutated = bytearray(content)
+    for _ in range(rng.integers(1, 4)):
+        start = int(rng.integers(len(mutated) + 1))
+        size = int(rng.integers(1, 5))
+        replaced_count = size if rng.random() < 0.8 else int(rng.integers(40))
+        mutated[start : start + replaced_count] = rng.bytes(size)
+    return memoryview(bytes(mutated))
+
+
+def draw_chunk(width, density, rng, optimizer="adam"):
+    layouts = build_table_layouts(build_job(((2000, width),), optimizer), 1)
+    positions = np.flatnonzero(rng.random(300 if density > 0.1 else 2000) < density)
+    bit_counts = rng.integers(1, 39, (len(positions), 1))
+    units = rng.integers(-(2**bit_counts), 2**bit_counts, (len(positions), width))
+    weights = (units * layouts[0].weight_grid).astype(np.float32)
+    weights[0, 0], weights[1, -1], weights[2] = -0.0, 1e-30, 0.0
+    state = rng.random((len(positions), layouts[0].get_state_width(width)), np.float32)
+    rows, buffer = ChunkRows(positions, weights, state), np.empty(CHUNK_BUFFER_BYTES, np.uint8)
+    entry = encode_chunk(layouts[0], Shard(0, 0, 2000, 0, width, 1), rows, 0, buffer)
+    return layouts, rows, entry, buffer[: entry.byte_count].tobytes()
+
+
+@pytest.mark.parametrize("width", [1, 3, 16, 40, 128])
+@pytest.mark.parametrize("density", [0.01, 0.9])
+def test_chunk_round_trip_keeps_every_bit(width, density):
+    layouts, rows, entry, content = draw_chunk(width, density, np.random.default_rng(width))
+    decoded = decode_chunk(layouts[0], entry, memoryview(content), "file")
+    assert [array.tobytes() for array in decoded] == [array.tobytes() for array in rows]
+
+
+@pytest.mark.parametrize("width", [3, 40])
+@pytest.mark.parametrize("density", [0.01, 0.9])
+def test_mutated_chunks_and_indices_are_refused_or_stay_in_bounds(width, density):
+    rng = np.random.default_rng(0)
+    layouts, _, entry, content = draw_chunk(width, density, rng, "sgd")
+    refusal_count = 0
+    for index in range(2000):
+        try:
+            chunk, entries = mutate_bytes(content, rng), [entry]
+            if index % 2:
+                mutated = mutate_bytes(encode_index(entries), rng)
+                chunk, entries = (
+                    memoryview(content),
+                    decode_index(mutated, "file", len(content), layouts),
+                )
+            for item in entries:
+                rows = decode_chunk(layouts[item.table_index], item, chunk, "file")
+                assert item.position_start <= rows.positions[0] <= rows.positions[-1] < 2000
+                assert rows.weights.shape == (len(rows.positions), item.region.column_count)
+        except CorruptFileError:
+            refusal_count += 1
+    assert refusal_count > 500
+
+
+def test_mutated_records_raise_only_corrupt_file_error(cluster):
+    cluster.begin_generation(range(3))
+    cluster.train(2)
+    rng = np.random.default_rng(0)
+    for record, record_type in [
+        (cluster.head, CommitHead),
+        (cluster.coordinator.manifest, Manifest),
+    ]:
+        content = encode_record(record)
+        assert decode_record(content, record_type, "file") == record
+        for _ in range(3000):
+            with contextlib.suppress(CorruptFileError):
+                decode_record(mutate_bytes(content, rng), record_type, "file")
+
+
+def test_invalid_file_requests_are_refused_without_harm(cluster):
+    cluster.begin_generation(range(2))
+    cluster.train()
+    host, rng = cluster.members[0], np.random.default_rng(0)
+    name = cluster.list_files("*-h0-*.full")[0].name
+
+    def send_request(request):
+        return host.client.call(host.server.address, FILE_METHOD, bytes(request), b"data")
+
+    for request in [
+        FileRequest("read", "../events.jsonl", 0, 1),
+        FileRequest("read", name, 0, 2**40),
+        FileRequest("append", name.replace("-g1-", "-g0-")),
+        FileRequest("append", name, 5),
+    ]:
+        with pytest.raises(ShardembedError):
+            send_request(encode_record(request))
+    assert b"exists" in send_request(encode_record(FileRequest("finish", name)))[0]
+    send_request(encode_record(FileRequest("discard", name)))
+    for _ in range(500):
+        with contextlib.suppress(ShardembedError):
+            send_request(mutate_bytes(encode_record(FileRequest("read", name, 1, 99)), rng))
+    cluster.begin_generation(range(2), is_full=True)
+    assert not cluster.needs_commit
+
+
+@pytest.mark.parametrize("size", [0, 1, BLOCK_BYTES - 24, BLOCK_BYTES, 2 * BLOCK_BYTES + 5])
+def test_trailer_detects_changed_contents_and_names(tmp_path, size):
+    directory, payload = CommitDirectory(tmp_path), np.random.default_rng(size).bytes(size)
+    writer = PieceWriter(directory, "a")
+    writer.append(payload[:7])
+    writer.append(payload[7:])
+    writer.finish()
+    blocks, content = [], (tmp_path / "a").read_bytes()
+    verify_file(directory, "a", len(content), blocks.append)
+    assert b"".join(blocks) == payload
+    for name, changed in [("b", content), ("a", content[:-1]), ("a", b"x" + content)]:
+        (tmp_path / name).write_bytes(changed)
+        with pytest.raises(CorruptFileError):
+            verify_file(directory, name, len(changed), blocks.append)
+
+
+@pytest.mark.parametrize("optimizer", ["sgd", "adagrad", "rowwise_adagrad", "adam"])
+def test_digest_depends_on_every_value_and_on_its_position(optimizer):
+    layout = build_table_layouts(build_job(((10, 70),), optimizer), 1)[0]
+    value_count = 70 + layout.get_state_width(70)
+    row_ids, values = np.full(value_count, 3), np.zeros((value_count, value_count), np.float32)
+    weights = np.empty((value_count, 70), np.float32)
+    initialize_rows(layout, row_ids, 0, weights)
+    values[:, :70] = weights
+
+    def hash_values(table_index, ids):
+        return hash_rows(layout, table_index, ids, 0, values[:, :70], values[:, 70:]).tolist()
+
+    assert set(hash_values(0, row_ids)) == {0}
+    values.view(np.uint32)[np.diag_indices(value_count)] ^= 1
+    hashes = hash_values(0, row_ids) + hash_values(1, row_ids) + hash_values(0, row_ids + 1)
+    assert len(set(hashes) - {0}) == 3 * value_count

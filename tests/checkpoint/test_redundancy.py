@@ -1,0 +1,225 @@
+import errno
+import itertools
+import shutil
+
+import pytest
+
+from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
+from shardembed.checkpoint.inspection import verify_commit
+from shardembed.checkpoint.reader import open_commit
+from tests.support.checkpoints import CheckpointCluster, build_job, flip_byte, inject_faults
+
+
+def check_two_host_tolerance(cluster, numbers):
+    """Any two of the hosts `numbers` can be lost."""
+    cluster.list_files()
+    for kept in itertools.combinations(numbers, len(numbers) - 2):
+        with open_commit([str(cluster.directory / f"host-{number}") for number in kept]) as commit:
+            assert verify_commit(commit)["model_digest"] == cluster.head.model_digest
+
+
+@pytest.mark.parametrize(
+    ("host_count", "redundancy"), [(3, "auto"), (4, "copies"), (4, "parity"), (6, "parity")]
+)
+def test_commit_survives_any_two_lost_hosts(tmp_path, host_count, redundancy):
+    with CheckpointCluster(tmp_path, build_job(redundancy=redundancy)) as cluster:
+        cluster.begin_generation(range(host_count))
+        cluster.train(2)
+        check_two_host_tolerance(cluster, range(host_count))
+
+
+def test_large_files_are_reconstructed_from_stripes(tmp_path):
+    with CheckpointCluster(tmp_path, build_job(((50_000, 128),))) as cluster:
+        cluster.begin_generation(range(4))
+        cluster.train(fraction=1.0)
+        cluster.destroy_hosts(0, 1)
+        cluster.begin_generation([2, 3, 4])
+        assert cluster.needs_commit
+
+
+@pytest.mark.parametrize(("redundancy", "factor"), [("copies", 2), ("parity", 1.5)])
+def test_traffic_of_each_redundancy(tmp_path, redundancy, factor):
+    with CheckpointCluster(tmp_path, build_job(((4000, 128),), redundancy=redundancy)) as cluster:
+        cluster.begin_generation(range(4))
+        cluster.train(fraction=1.0)
+        segment = cluster.host_commits[1].segment
+        assert segment.file.byte_count < 0.85 * segment.row_bytes
+        sent_bytes = cluster.members[1].checkpointer.get_sent_bytes()
+        assert sent_bytes == pytest.approx(factor * segment.file.byte_count, abs=3)
+
+
+def test_two_hosts_survive_the_loss_of_one(cluster):
+    cluster.begin_generation([0, 1])
+    cluster.train(2)
+    cluster.destroy_hosts(0)
+    cluster.begin_generation([1])
+    cluster.commit()
+    assert not cluster.needs_commit
+
+
+def test_three_lost_hosts_give_a_message(cluster):
+    cluster.begin_generation(range(4))
+    cluster.train()
+    cluster.destroy_hosts(1, 2, 3)
+    with pytest.raises(CommitUnavailableError, match=r"step 1 cannot be restored.*-h1-.*last at"):
+        cluster.begin_generation(range(4))
+
+
+def test_next_commit_restores_redundancy_after_a_loss(cluster):
+    cluster.begin_generation(range(5))
+    cluster.train(2)
+    cluster.destroy_hosts(1, 3)
+    cluster.begin_generation([0, 2, 4, 5])
+    assert cluster.needs_commit
+    cluster.commit()
+    assert not cluster.needs_commit
+    check_two_host_tolerance(cluster, [0, 2, 4, 5])
+
+
+def test_growth_from_one_host_adds_redundancy(cluster):
+    cluster.begin_generation([0])
+    cluster.train()
+    cluster.begin_generation(range(3))
+    assert cluster.needs_commit
+    cluster.commit()
+    check_two_host_tolerance(cluster, range(3))
+
+
+def test_files_move_off_hosts_that_are_no_longer_members(cluster):
+    cluster.begin_generation(range(4))
+    cluster.train()
+    cluster.begin_generation(range(3))
+    cluster.commit()
+    assert [path.name.split("-")[-1] for path in cluster.list_files(host=3)] == ["head"]
+
+
+def test_intact_restart_needs_no_commit(cluster):
+    cluster.begin_generation(range(4))
+    cluster.train(2)
+    cluster.stop_hosts(*range(4))
+    cluster.begin_generation([3, 1, 0, 2])
+    assert not cluster.needs_commit
+
+
+DAMAGES = {
+    "deleted": lambda path: path.unlink(),
+    "truncated": lambda path: path.write_bytes(path.read_bytes()[:100]),
+    "corrupt": lambda path: flip_byte(path, 50),
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("pattern", ["*-h0-*.full", "*-h0-*.parity", "*manifest*.full"])
+def test_verification_finds_damage_and_commits_repair_it(cluster, damage, pattern):
+    cluster.begin_generation(range(4))
+    cluster.train()
+    assert not cluster.needs_commit
+    DAMAGES[damage](cluster.list_files(pattern)[0])
+    for host in cluster.members:
+        host.checkpointer.maintainer.verify_files()
+    assert cluster.needs_commit
+    cluster.commit()
+    if cluster.needs_commit:  # The first commit told the owner of the rows about the damage.
+        cluster.commit()
+    assert not cluster.needs_commit
+    check_two_host_tolerance(cluster, range(4))
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("stripe", ["1of2", "2of2", "parity"])
+def test_restore_reads_around_two_damaged_pieces(cluster, damage, stripe):
+    cluster.begin_generation(range(4))
+    cluster.train()
+    cluster.stop_hosts(*range(4))
+    for suffix in ("full", stripe):
+        DAMAGES[damage](cluster.list_files(f"*-h0-*.{suffix}")[0])
+    cluster.begin_generation(range(4))
+    assert cluster.needs_commit
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_damage_without_another_copy_names_the_file(cluster, damage):
+    cluster.begin_generation([0])
+    cluster.train()
+    cluster.stop_hosts(0)
+    (path,) = cluster.list_files("*-h0-*")
+    DAMAGES[damage](path)
+    with pytest.raises(CommitUnavailableError, match=path.name):
+        cluster.begin_generation([0])
+
+
+def test_directory_deleted_under_a_running_host_is_rewritten(cluster):
+    cluster.begin_generation([0])
+    cluster.train(2)
+    cluster.list_files()
+    shutil.rmtree(cluster.directory / "host-0" / "commits")
+    cluster.commit()
+    cluster.stop_hosts(0)
+    cluster.begin_generation([0])
+    assert cluster.head.step == 2
+
+
+def fail_disk(host_number, point, code, pattern="*"):
+    failed_paths = []
+
+    def fail(name, path=None, **context):
+        if name == point and f"host-{host_number}" in path.parts and path.match(pattern):
+            assert path not in failed_paths, "a failed operation was retried"
+            failed_paths.append(path)
+            raise OSError(code, "injected")
+
+    return inject_faults(fail)
+
+
+FAILURES = [
+    ("commit.create", errno.EROFS),
+    ("commit.write", errno.ENOSPC),
+    ("commit.fsync", errno.EIO),
+]
+
+
+@pytest.mark.parametrize(("point", "code"), FAILURES)
+def test_stripe_on_a_failing_disk_is_placed_elsewhere(cluster, point, code):
+    cluster.begin_generation(range(4))
+    with fail_disk(2, point, code, "*.[12p]*[2y1]"):
+        cluster.train()
+    assert not cluster.needs_commit
+    check_two_host_tolerance(cluster, range(4))
+
+
+@pytest.mark.parametrize(("point", "code"), FAILURES)
+def test_host_with_a_failing_disk_continues_after_one_recovery(cluster, point, code):
+    cluster.begin_generation(range(4))
+    cluster.train()
+    with fail_disk(0, point, code):
+        with pytest.raises(CommitWriteError, match=r"host-0|injected"):
+            cluster.train()
+        with pytest.raises(CommitWriteError):
+            cluster.update_rows()
+        cluster.begin_generation(range(4))
+        assert cluster.step == 1
+        cluster.train(2, fraction=1.0)
+    check_two_host_tolerance(cluster, [1, 2, 3])
+
+
+def test_commit_fails_while_too_few_disks_work(cluster):
+    cluster.begin_generation(range(3))
+    cluster.train()
+    with fail_disk(1, "commit.write", errno.ENOSPC):
+        for _ in range(2):
+            with pytest.raises(CommitWriteError, match="injected"):
+                cluster.train()
+            cluster.begin_generation(range(3))
+    cluster.train()
+    assert cluster.head.sequence == 1
+    check_two_host_tolerance(cluster, range(3))
+
+
+def test_copy_that_the_disk_corrupts_is_not_committed(cluster):
+    def corrupt_copy(name, path=None, **context):
+        if name == "commit.synced" and path.match("*-h0-*.full"):
+            flip_byte(path, 10)
+
+    cluster.begin_generation(range(2))
+    with inject_faults(corrupt_copy), pytest.raises(CommitWriteError, match="differ"):
+        cluster.train()

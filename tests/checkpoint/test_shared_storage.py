@@ -1,0 +1,84 @@
+import errno
+import secrets
+
+import pytest
+
+from shardembed.checkpoint.errors import CommitWriteError
+from shardembed.checkpoint.inspection import verify_commit
+from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.reader import open_commit, read_latest_head
+from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults
+from tests.support.s3 import start_s3
+
+
+@pytest.fixture(scope="module")
+def bucket_url(tmp_path_factory):
+    with start_s3(tmp_path_factory.mktemp("s3")) as url:
+        yield url
+
+
+@pytest.fixture(params=["directory", "s3"])
+def url(request, tmp_path):
+    if request.param == "s3":
+        return f"{request.getfixturevalue('bucket_url')}/{secrets.token_hex(4)}"
+    return str(tmp_path / "shared")
+
+
+def test_commit_survives_the_loss_of_all_hosts_and_the_metadata(tmp_path, url):
+    with CheckpointCluster(tmp_path, build_job(((60_000, 128), (9, 3)), url=url)) as cluster:
+        cluster.begin_generation(range(2))
+        cluster.train(fraction=1.0)
+        cluster.train(fraction=0.1)
+        assert cluster.members[1].checkpointer.get_sent_bytes() == 0
+        cluster.destroy_hosts(0, 1)
+        assert read_latest_head(url) == cluster.head
+        cluster.begin_generation([2, 3, 4])
+        assert cluster.members[0].checkpointer.find_latest_head([]) == cluster.head
+        assert not cluster.needs_commit
+
+
+def test_obsolete_objects_are_deleted(tmp_path, url):
+    with CheckpointCluster(tmp_path, build_job(url=url)) as cluster:
+        cluster.begin_generation(range(2))
+        cluster.train(3, fraction=1.0)
+    assert all("-c000002-" in name for name in open_store(url).list_files())
+    with open_commit([url]) as commit:
+        result = verify_commit(commit)
+    assert (result["problems"], result["file_count"]) == ([], 3)
+
+
+def test_deleted_object_is_rewritten(tmp_path, url):
+    with CheckpointCluster(tmp_path, build_job(url=url)) as cluster:
+        cluster.begin_generation(range(2))
+        cluster.train()
+        store = open_store(url)
+        store.delete_file(next(name for name in store.list_files() if "-h1-" in name))
+        cluster.commit()
+        assert cluster.needs_commit
+        cluster.commit()
+        cluster.destroy_hosts(0, 1)
+        cluster.begin_generation([2])
+
+
+def test_full_shared_directory_fails_the_commit(tmp_path):
+    def fail_write(name, path=None, **context):
+        if name == "commit.write" and "shared" in path.parts:
+            raise OSError(errno.ENOSPC, "injected")
+
+    with CheckpointCluster(tmp_path, build_job(url=str(tmp_path / "shared"))) as cluster:
+        cluster.begin_generation(range(3))
+        with inject_faults(fail_write), pytest.raises(CommitWriteError, match=r"commit\.url"):
+            cluster.train()
+
+
+def test_setting_the_url_later_moves_the_commit_there(tmp_path):
+    with CheckpointCluster(tmp_path) as cluster:
+        cluster.begin_generation(range(3))
+        cluster.train()
+        cluster.stop_hosts(0, 1, 2)
+        cluster.job = build_job(url=str(tmp_path / "shared"))
+        cluster.begin_generation(range(3))
+        assert cluster.needs_commit
+        cluster.commit()
+        cluster.destroy_hosts(0, 1, 2)
+        cluster.begin_generation([3])
