@@ -105,6 +105,7 @@ class PlanConfig(Section, frozen=True, kw_only=True):
     hot_rows: Auto | NonNegativeInt = "auto"
     round_count: Auto | PositiveInt = "auto"
     packing: Auto | bool = "auto"
+    relocation: Auto | bool = "auto"
 
 
 class WarmStartConfig(Section, frozen=True, kw_only=True):

@@ -42,6 +42,10 @@ class TablePlan(Struct, frozen=True, kw_only=True):
     # Every host has a read-only replica of all rows, or of `hot_rows` (sorted row indices).
     is_replicated: bool = False
     hot_rows: tuple[int, ...] = ()
+    # Rows move to the hosts that use them. Requires `dedup` on the control route, one column block,
+    # no replicas, `sgd` or `rowwise_adagrad`, and the same width, learning rate and weight grid as
+    # the other relocated tables.
+    is_relocated: bool = False
 
     @property
     def column_block_count(self) -> int:
@@ -59,6 +63,8 @@ class Plan(Struct, frozen=True, kw_only=True):
     is_packed: bool = True
     # The route of samples, dense gradients, dense parameters and replicas.
     control_route: Route = "host"
+    # The number of relocated rows of other hosts that each host can hold.
+    guest_row_count: int = 0
 
     def iterate_shards(self) -> Iterator[tuple[int, Shard]]:
         """Yield the host and the shard, by table, then row block, then column block."""
