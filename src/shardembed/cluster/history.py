@@ -114,13 +114,21 @@ class JobHistory:
         is_training = False
         for event in sorted([*self.starts.values(), *self.pauses], key=lambda event: event.time):
             if event.event == "training_started":
-                if interruptions and interruptions[-1].resumption is None:
+                if is_training:
+                    interruptions.append(Interruption(self._infer_pause(event), event))
+                elif interruptions:
                     interruptions[-1].resumption = event
                 is_training = True
             elif is_training:
                 interruptions.append(Interruption(event, None))
                 is_training = False
         return interruptions
+
+    def _infer_pause(self, start: Event) -> Event:
+        """Return a pause at the last sign of training before `start`."""
+        times = [*self.means_by_second, *(event.time for event in self.starts.values())]
+        last_time = max((time for time in times if time < start.time), default=start.time)
+        return Event("training_paused", last_time, reason="all agents ended without an event")
 
 
 def keep_earliest(events: dict[Any, Event], key: object, event: Event) -> None:

@@ -163,6 +163,8 @@ def compute_document_checksum(document: dict[str, Any]) -> str:
 
 def encode_index(index: ExportIndex) -> bytes:
     document = msgspec.json.decode(msgspec.json.encode(index))
+    # These sections do not affect the model, and older readers would refuse a new key in them.
+    del document["job"]["plan"], document["job"]["commit"]
     return msgspec.json.encode(document | {"checksum": compute_document_checksum(document)}) + b"\n"
 
 

@@ -1,0 +1,130 @@
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+import safetensors.torch
+import torch
+import torch.distributed.checkpoint as distributed_checkpoint
+
+from shardembed.config.loader import load_job
+from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.export.inspection import verify_export
+from shardembed.export.model import load_model
+from shardembed.export.torchrec import flatten_tensors, import_checkpoint
+from shardembed.training.reference import ReferenceTrainer
+from tests.support.etcd import reserve_addresses
+from tests.support.exports import run_command
+
+EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "torchrec"
+ITEM_KEY = "sparse.embedding_bags.item.weight"
+
+
+def draw_checkpoint():
+    """The keys that train_with_torchrec.py saves."""
+    torch.manual_seed(0)
+    model = {
+        "sparse.embedding_bags.user.weight": torch.randn(1000, 16).half(),
+        "sparse.embedding_bags.retired.weight": torch.randn(4, 16),
+        ITEM_KEY: torch.randn(5000, 32) / 100,
+        "dense.hidden.weight": torch.randn(32, 80),
+        "dense.hidden.bias": torch.randn(32),
+        "dense.output.weight": torch.randn(1, 32),
+        "dense.output.bias": torch.randn(1),
+    }
+    state = {ITEM_KEY: {"item.momentum1": torch.rand(5000)}}
+    return {"model": model, "optimizer": {"state": state}}
+
+
+def load_warm_trainer(directory):
+    overrides = [f"warm_start.path={directory / 'model'}"]
+    return ReferenceTrainer(load_job(EXAMPLE_DIRECTORY / "job.toml", overrides))
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+@pytest.mark.parametrize("file_name", ["checkpoint", "state.pt", "state.safetensors"])
+def test_import_from_each_format(tmp_path, file_name):
+    state, path = draw_checkpoint(), tmp_path / file_name
+    if path.suffix == ".pt":
+        torch.save(state, path)
+    elif path.suffix:
+        safetensors.torch.save_file(dict(flatten_tensors(state)), path)
+    else:
+        distributed_checkpoint.save(state, checkpoint_id=path, no_dist=True)
+    job = load_job(EXAMPLE_DIRECTORY / "job.toml")
+    entries = import_checkpoint(job, path, str(tmp_path / "model"), "model.dense")
+    assert [(entry.kind, entry.name) for entry in entries if entry.action != "loaded"] == [
+        ("optimizer state", "user"),
+        ("table", "retired"),
+    ]
+    model = load_model(tmp_path / "model")
+    rows = model.read_rows("item", range(5000))
+    np.testing.assert_allclose(rows, state["model"][ITEM_KEY], rtol=0, atol=2.0**-32)
+    assert torch.equal(model.dense_module.hidden.weight, state["model"]["dense.hidden.weight"])
+    trainer = load_warm_trainer(tmp_path)
+    assert trainer.get_digest() == verify_export(tmp_path / "model")["model_digest"]
+    chunk = trainer.get_chunks()[1]
+    accumulators = state["optimizer"]["state"][ITEM_KEY]["item.momentum1"]
+    np.testing.assert_array_equal(chunk.state[:, 0], accumulators[chunk.row_ids])
+
+
+@pytest.mark.parametrize(
+    ("overrides", "prefix", "value", "message"),
+    [
+        (["tables.item.hash=true"], None, 0, "would select other rows"),
+        (["tables.item.num_embeddings=7"], None, 0, r"shape \[7, 32\]"),
+        ([], "dense", 0, "no dense tensor 'dense.hidden.weight'"),
+        ([], None, np.nan, "row 9 of table 'item'"),
+        ([], None, 1e6, "row 9 of table 'item'"),
+    ],
+)
+def test_mismatched_checkpoint_is_refused(tmp_path, overrides, prefix, value, message):
+    state = draw_checkpoint()
+    state["model"][ITEM_KEY][9, 3] = value
+    torch.save(state, tmp_path / "state.pt")
+    job = load_job(EXAMPLE_DIRECTORY / "job.toml", overrides)
+    with pytest.raises(InvalidJobError, match=message):
+        import_checkpoint(job, tmp_path / "state.pt", str(tmp_path / "model"), prefix)
+    assert not (tmp_path / "model" / "model.json").exists()
+
+
+def test_unreadable_checkpoint_is_refused(tmp_path):
+    job = load_job(EXAMPLE_DIRECTORY / "job.toml")
+    torch.save(torch.nn.Linear(1, 1), tmp_path / "module.pt")
+    for name in ("text.pt", "text.safetensors"):
+        (tmp_path / name).write_text("not a checkpoint")
+    for path in (*tmp_path.iterdir(), tmp_path, tmp_path / "missing.pt"):
+        with pytest.raises(InvalidInputError, match=path.name):
+            import_checkpoint(job, path, str(tmp_path / "model"))
+
+
+@pytest.mark.skipif(
+    "TORCHREC_PYTHON" not in os.environ, reason="set TORCHREC_PYTHON to a Python with torchrec"
+)
+def test_predictions_equal_those_of_sharded_torchrec(tmp_path):
+    shutil.copytree(EXAMPLE_DIRECTORY, tmp_path, dirs_exist_ok=True)
+    host, port = reserve_addresses(1)[0].split(":")
+    launcher = [os.environ["TORCHREC_PYTHON"], "-m", "torch.distributed.run", "--nproc-per-node=2"]
+    subprocess.run(
+        [
+            *launcher,
+            f"--master-addr={host}",
+            f"--master-port={port}",
+            "train_with_torchrec.py",
+            ".",
+        ],
+        cwd=tmp_path,
+        env=os.environ | {"GLOO_SOCKET_IFNAME": "lo"},
+        check=True,
+    )
+    paths = (tmp_path / "job.toml", tmp_path / "checkpoint", "--output", tmp_path / "model")
+    output = run_command("import-torchrec", *paths, "--dense-prefix", "model.dense").stdout
+    assert "initialized" not in output
+    samples = pq.read_table(tmp_path / "samples.parquet")
+    actual = load_model(tmp_path / "model").predict(samples)
+    np.testing.assert_allclose(actual, samples["torchrec_probability"], rtol=0, atol=1e-6)
+    assert np.ptp(actual) > 0.1
+    assert all(chunk.state.any() for chunk in load_warm_trainer(tmp_path).get_chunks()[:2])
