@@ -46,9 +46,10 @@ def test_faulty_model_is_refused_before_training(tmp_path, fault, message):
 
 
 @pytest.mark.parametrize(
-    ("factory", "kwargs"), [("FaultyModel", {"fault": "harmless_cache"}), ("NormalizedModel", {})]
+    ("factory", "kwargs"),
+    [("FaultyModel", {"fault": "harmless_cache"}), ("NormalizedModel", {}), ("SqueezedModel", {})],
 )
-def test_caches_dropout_and_buffers_are_accepted(tmp_path, factory, kwargs):
+def test_caches_dropout_buffers_and_squeezed_outputs_are_accepted(tmp_path, factory, kwargs):
     runner = create_runner(tmp_path, factory, {"kwargs": kwargs})
     assert runner.describe_model() == DenseRunner(runner.job).describe_model()
 

@@ -66,6 +66,11 @@ class LinearModel(nn.Module):
         return self.last(self.transform(self.first(inputs)))
 
 
+class SqueezedModel(LinearModel):
+    def forward(self, dense, embeddings):
+        return super().forward(dense, embeddings).squeeze()
+
+
 class NormalizedModel(LinearModel):
     """Batch normalization and dropout."""
 

@@ -10,8 +10,6 @@ from shardembed.kernels import simd
 from shardembed.kernels.compilation import kernel
 from shardembed.kernels.simd import LANE_COUNT
 
-PREFETCH_BYTES = 2048
-
 
 @kernel
 def sum_feature_groups(

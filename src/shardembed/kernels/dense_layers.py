@@ -24,6 +24,7 @@ from shardembed.kernels.dense_tiles import (
 from shardembed.kernels.simd import CACHE_LINE_BYTES, LANE_COUNT
 
 # What `multiply_matrices` does with the product. ADD_ROUNDED adds to float64 values.
+# They are NumPy integers because Numba would compile one version for each literal.
 STORE, ADD, ADD_ROUNDED = np.arange(3)
 
 # The address of element (0, 0), and the row and column strides in bytes.
@@ -57,7 +58,7 @@ def pack_panel(right: Matrix, depth: int, width: int, panel: int) -> None:
 def prefetch_panel(right: Matrix, depth: int, part: int, part_count: int) -> None:
     """Prefetch one of `part_count` parts of the values that `pack_panel` reads."""
     address, depth_stride, column_stride = right
-    run_count, stride, byte_count = np.int64(TILE_WIDTH), column_stride, 4 * depth
+    run_count, stride, byte_count = TILE_WIDTH, column_stride, 4 * depth
     if column_stride == 4:
         run_count, stride, byte_count = depth, depth_stride, TILE_ROW_BYTES
     for run in range(part, run_count, part_count):
@@ -70,7 +71,7 @@ def multiply_matrices(
     right: Matrix,
     output: Matrix,
     shape: tuple[int, int, int],
-    mode: int,
+    mode: np.integer,
     shift: float,
     next_right: int,
 ) -> int:

@@ -10,9 +10,8 @@ from typing import Any
 import llvmlite.binding
 from llvmlite import ir
 from numba.core import cgutils, types
-from numba.extending import intrinsic
 
-from shardembed.kernels.simd import LANE_COUNT, Lowering, emit_broadcast, emit_call
+from shardembed.kernels.simd import LANE_COUNT, Lowering, emit_broadcast, emit_call, intrinsic
 
 TILE_ROW_COUNT = 6
 TILE_VECTOR_COUNT = 4

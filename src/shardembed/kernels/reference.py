@@ -15,7 +15,7 @@ EMPTY = -1
 
 
 @inline_kernel
-def get_bucket(row_id: int, bucket_count: int) -> int:
+def get_bucket(row_id: int, bucket_count: int) -> np.int64:
     return np.int64(mix_bits(np.uint64(row_id)) >> np.uint64(1)) & (bucket_count - 1)
 
 

@@ -120,9 +120,10 @@ class CompiledPerceptron:
         for layer in reversed(range(len(self._inputs))):
             weight, inputs = parameters[2 * layer], self._inputs[layer]
             results[:0] = WeightGradient(inputs, gradients, weight.shape), gradients.sum(axis=0)
-            values, *index = inputs[0]
+            values = inputs[0].values
             target = np.empty_like(values) if layer else first_input_gradients
-            compute_input_gradients(target, *index, weight, gradients, np.empty_like(gradients))
+            buffer = np.empty_like(gradients)
+            compute_input_gradients(target, *inputs[0][1:], weight, gradients, buffer)
             if layer:
                 gradients = np.multiply(target, values > 0, out=target).reshape(len(gradients), -1)
         return results

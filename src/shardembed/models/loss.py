@@ -20,8 +20,12 @@ def describe_value(value: object) -> str:
 
 
 def check_shape(value: object, shape: tuple[int, int], subject: str) -> Tensor:
-    """Return `value` as a float32 matrix of `shape`. A single column may be given as a vector."""
-    shapes = [shape[:1], shape] if shape[1] == 1 else [shape]
+    """Return `value` as a float32 matrix of `shape`. It may omit dimensions of size 1."""
+    shapes = [
+        shape[:1] if shape[1] == 1 else shape,
+        shape,
+        tuple(size for size in shape if size != 1),
+    ]
     if not isinstance(value, Tensor) or value.shape not in shapes:
         raise InvalidJobError(
             f"{subject} has {describe_value(value)} for {shape[0]} samples; expected a tensor of "

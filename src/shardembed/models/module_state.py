@@ -159,7 +159,7 @@ class ModuleState:
 
     def collect_buffer_changes(self) -> list[NDArray[np.float32]]:
         """Return the flat change of each buffer since `load_copies`."""
-        changes = []
+        changes: list[NDArray[np.float32]] = []
         for entry, _ in self._copied:
             current = getattr(*self._find_owner(entry.name)).detach().numpy()
             previous = entry.read(self.values)

@@ -74,7 +74,7 @@ def hash_array(array: NDArray[Any]) -> str:
 def hash_training_result(runner: "DenseRunner", probe: ProbeInput) -> dict[str, str]:
     result = runner.train_micro_batch(probe.batch, probe.vectors, 0, 0)
     hashes = {
-        "the loss": result.loss_sum.hex(),
+        "the loss": f"{result.loss_sum:.9g}",
         "the gradient of the embeddings": hash_array(result.vector_gradients),
     }
     for tensor, gradient in zip(runner.layout.tensors, result.dense_gradients, strict=False):

@@ -1,13 +1,15 @@
 """The single-process reference, which defines the model that every cluster must reproduce.
 
 It shares the kernels and the dense model with the cluster, but no plan, exchange or commit code.
+Micro-batches run in order. Threads only pool their inputs, and work on separate tables.
 """
 
-import contextlib
 import math
 import os
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import msgspec
@@ -38,6 +40,15 @@ from shardembed.training.grid import (
 )
 from shardembed.training.reference_table import SparseTable
 
+MAX_THREAD_COUNT = 4
+
+# Samples and their vectors.
+MicroBatch = tuple[SampleBatch, NDArray[np.float32]]
+
+
+class SumBuffer(ReusableBuffer, threading.local):
+    """Each thread has its own memory."""
+
 
 class Lookups(NamedTuple):
     """Each array has one element per ID of a batch."""
@@ -67,7 +78,8 @@ class ReferenceTrainer:
         self.redo_count = 0
         self._features = build_feature_arrays(job)
         self._dense_sums = np.zeros(self.dense_values.shape)
-        self._vector_buffer, self._sum_buffer = ReusableBuffer(), ReusableBuffer()
+        self._vector_buffer, self._sum_buffer = ReusableBuffer(), SumBuffer()
+        self._executor = ThreadPoolExecutor(min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
         if job.warm_start is not None:
             self._load_warm_start(WarmStart(job, self.layouts, dense_layout))
         self.runner.bind_values(self.dense_values)
@@ -137,27 +149,34 @@ class ReferenceTrainer:
         bounds = batch.offsets[first_features * batch.sample_count].tolist()
         slots, row_addresses, vector_addresses = np.empty((3, len(batch.ids)), np.int64)
         table_ranges = list(map(slice, bounds, bounds[1:]))
-        for table, table_range in zip(self.tables, table_ranges, strict=True):
+
+        def find_table_rows(table: SparseTable, table_range: slice) -> None:
             slots[table_range] = table.find_slots(batch.ids[table_range])
             row_addresses[table_range] = table.get_addresses(slots[table_range])
+
+        list(self._executor.map(find_table_rows, self.tables, table_ranges))
         return Lookups(slots, row_addresses, vector_addresses, table_ranges)
 
-    def _iterate_micro_batches(
-        self, batch: SampleBatch, lookups: Lookups
-    ) -> Iterator[tuple[SampleBatch, NDArray[np.float32]]]:
+    def _iterate_micro_batches(self, batch: SampleBatch, lookups: Lookups) -> Iterator[MicroBatch]:
         """Yield each micro-batch and its vectors, which stay in memory until the next batch."""
         spec, size = self.runner.spec, self.job.training.micro_batch_size
         memory = self._vector_buffer.get_array(index_engine_vectors(spec, batch).value_starts[-1])
         # The dense model never reads IDs, so they can carry each lookup's index in the batch.
         numbered = batch._replace(ids=np.arange(len(batch.ids)))
+        parts, part_vectors = [], []
         for start in range(0, batch.sample_count, size):
-            part = slice_batch(numbered, start, min(start + size, batch.sample_count))
-            value_count = index_engine_vectors(spec, part).value_starts[-1]
-            vectors, memory = memory[:value_count], memory[value_count:]
+            parts.append(slice_batch(numbered, start, min(start + size, batch.sample_count)))
+            value_count = index_engine_vectors(spec, parts[-1]).value_starts[-1]
+            part_vectors.append(memory[:value_count])
+            memory = memory[value_count:]
+
+        def pool_part(part: SampleBatch, vectors: NDArray[np.float32]) -> MicroBatch:
             rows, addresses = lookups.row_addresses[part.ids], np.empty_like(part.ids)
             pool_rows(rows, part.offsets, part.sample_count, self._features, vectors, addresses)
             lookups.vector_addresses[part.ids] = addresses
-            yield part, vectors
+            return part, vectors
+
+        return self._executor.map(pool_part, parts, part_vectors)
 
     def _compute_gradients(
         self, batch: SampleBatch, lookups: Lookups, exponents: tuple[int, ...]
@@ -180,10 +199,10 @@ class ReferenceTrainer:
         return loss_sum, magnitudes
 
     def _update_tables(self, lookups: Lookups, sample_count: int) -> None:
-        for table, table_range in zip(self.tables, lookups.table_ranges, strict=True):
+        def update_table(table: SparseTable, table_range: slice) -> None:
             slots, width = lookups.slots[table_range], table.layout.width
             if table.layout.is_frozen or not len(slots):
-                continue
+                return
             memory = self._sum_buffer.get_array(2 * width * min(len(slots), table.slot_count))
             sums = memory.view(np.float64).reshape(-1, width)
             addresses = lookups.vector_addresses[table_range]
@@ -191,6 +210,8 @@ class ReferenceTrainer:
             self._apply_gradients(
                 table.table_index, sample_count, table.weights, table.state, rows, sums[: len(rows)]
             )
+
+        list(self._executor.map(update_table, self.tables, lookups.table_ranges))
 
     def _update_dense_rows(self, sample_count: int, micro_batch_count: int) -> None:
         layout = self.runner.layout
@@ -246,12 +267,11 @@ def run_reference(
         check_output(os.fspath(output))
     trainer = ReferenceTrainer(job)
     step_times = [time.monotonic()]
-    with contextlib.closing(iterate_batches(job, train_listing, "train")) as batches:
-        for batch in batches:
-            trainer.run_step(batch)
-            if on_step is not None:
-                on_step(trainer)
-            step_times.append(time.monotonic())
+    for batch in iterate_batches(job, train_listing, "train"):
+        trainer.run_step(batch)
+        if on_step is not None:
+            on_step(trainer)
+        step_times.append(time.monotonic())
     progress = trainer.progress
     is_complete = progress.sample_count == train_listing.sample_count * job.training.epochs
     summary: dict[str, Any] = {
@@ -261,8 +281,7 @@ def run_reference(
         "stop_reason": "completed" if is_complete else "max_steps",
         "train_loss": progress.train_loss,
     }
-    with contextlib.closing(iterate_batches(job, eval_listing, "eval")) as batches:
-        evaluation = trainer.evaluate(batches)
+    evaluation = trainer.evaluate(iterate_batches(job, eval_listing, "eval"))
     summary["eval_auc"] = evaluation.auc
     summary["eval_sample_count"] = evaluation.sample_count
     summary["eval_metrics"] = msgspec.to_builtins(evaluation.labels)
