@@ -10,9 +10,9 @@ import pytest
 from shardembed.errors import AbortedError, PeerError
 from shardembed.transport import server as server_module
 from shardembed.transport.grid import HostGrid
-from shardembed.transport.io_loop import MeshTuning
 from shardembed.transport.mesh import Mesh
 from shardembed.transport.server import Server
+from shardembed.transport.tuning import MeshTuning
 from tests.support.mesh import (
     JOB_ID,
     TIMEOUT_SECONDS,

@@ -52,13 +52,13 @@ def skip_sent_bytes(buffers: list[Buffer], byte_count: int) -> list[Buffer]:
 class OutgoingMessage:
     """Cuts the concatenation of `views` into `part_count` parts, and each part into frames."""
 
-    __slots__ = ("_byte_count", "_offset", "_part_index", "_views", "key", "part_count")
+    __slots__ = ("_offset", "_part_index", "_views", "byte_count", "key", "part_count")
 
     def __init__(self, key: MessageKey, views: list[memoryview], part_count: int = 1) -> None:
         self.key = key
         self.part_count = part_count
         self._views = views[::-1]
-        self._byte_count = sum(map(len, views))
+        self.byte_count = sum(map(len, views))
         self._offset = 0
         self._part_index = 0
 
@@ -69,7 +69,7 @@ class OutgoingMessage:
     def encode_frame(self, stream_id: int, max_frame_bytes: int) -> list[Buffer]:
         """Return the header and the payload buffers of the next frame."""
         offset = self._offset
-        part_stop = self._byte_count * (self._part_index + 1) // self.part_count
+        part_stop = self.byte_count * (self._part_index + 1) // self.part_count
         frame_bytes = min(max_frame_bytes, part_stop - offset)
         self._offset += frame_bytes
         self._part_index += self._offset == part_stop
@@ -93,7 +93,7 @@ class OutgoingMessage:
             for buffer in buffers:
                 hasher.update(buffer)
             checksum = hasher.intdigest()
-        lengths = (frame_bytes, self._byte_count, offset)
+        lengths = (frame_bytes, self.byte_count, offset)
         return [encode_header(stream_id, *self.key, self.is_encoded, *lengths, checksum), *buffers]
 
 

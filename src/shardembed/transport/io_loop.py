@@ -1,7 +1,6 @@
 """The threads that move the frames of a mesh."""
 
 import collections
-import dataclasses
 import functools
 import heapq
 import itertools
@@ -13,19 +12,7 @@ from collections.abc import Callable
 
 from shardembed.transport.frames import Buffer, MessageReader, OutgoingMessage, skip_sent_bytes
 from shardembed.transport.transfers import TransferTable
-
-
-@dataclasses.dataclass(frozen=True)
-class MeshTuning:
-    """journal/mesh-transport.md has the measurements behind each default."""
-
-    # A message with a lower priority value overtakes another at a frame boundary.
-    frame_bytes: int = 2**18
-    # TCP_NOTSENT_LOWAT: the bytes in a socket that TCP has not sent and that nothing can overtake.
-    unsent_bytes: int = 2**19
-    # SO_RCVLOWAT: wake when the rest of the frame has arrived, instead of for each packet.
-    wait_for_whole_frames: bool = True
-    workers_per_thread: int = 4
+from shardembed.transport.tuning import MeshTuning, tune_connection
 
 
 class PeerConnection:
@@ -40,7 +27,7 @@ class PeerConnection:
         tuning: MeshTuning,
     ) -> None:
         connection.setblocking(False)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, tuning.unsent_bytes)
+        tune_connection(connection, tuning)
         self.peer = peer
         self.socket = connection
         self.sent_bytes = 0

@@ -21,7 +21,7 @@ from shardembed.transport.frames import (
     get_byte_views,
 )
 from shardembed.transport.grid import HostGrid, decode_bundle, encode_bundle
-from shardembed.transport.io_loop import IoLoop, MeshTuning, PeerConnection
+from shardembed.transport.io_loop import IoLoop, PeerConnection
 from shardembed.transport.server import Server
 from shardembed.transport.transfers import (
     MAX_MESSAGE_BYTES,
@@ -30,6 +30,7 @@ from shardembed.transport.transfers import (
     Transfer,
     TransferTable,
 )
+from shardembed.transport.tuning import MeshTuning
 
 Tag = tuple[int, int, int]
 
@@ -144,10 +145,6 @@ class Mesh:
             for host in self._other_hosts
             if (buffers := payloads[host]) is not None or sources is None
         }
-        if (byte_count := sum(len(v) for p in views.values() for v in p)) > MAX_MESSAGE_BYTES:
-            raise ShardembedError(
-                f"exchange {tag} has {byte_count} bytes; the limit is {MAX_MESSAGE_BYTES}"
-            )
         source_set = set(self._other_hosts if sources is None else map(int, sources))
         source_set.discard(self.host_index)
         exchange = Exchange(tag, priority, views, source_set, self._table.create_future())
@@ -205,11 +202,22 @@ class Mesh:
         on_complete: Callable[[dict[int, Extent]], None],
         part_count: int = 1,
     ) -> None:
+        outgoing = {
+            peer: OutgoingMessage(key, views, part_count) for peer, views in messages.items()
+        }
+        byte_count = max((message.byte_count for message in outgoing.values()), default=0)
+        if byte_count > MAX_MESSAGE_BYTES:
+            self._table.fail(
+                ShardembedError(
+                    f"a message between two hosts has {byte_count} bytes and the limit is "
+                    f"{MAX_MESSAGE_BYTES}: reduce training.batch_size"
+                )
+            )
         transfer = Transfer(key, set(messages), set(sources) - {self.host_index}, on_complete)
         if self._table.add_transfer(transfer) and messages:
-            for peer, views in messages.items():
+            for peer, message in outgoing.items():
                 connection, loop = self._connections[peer]
-                loop.add_message(connection, priority, OutgoingMessage(key, views, part_count))
+                loop.add_message(connection, priority, message)
             self._wake_loops()
 
     def _complete_exchange(

@@ -9,7 +9,7 @@ from typing import Any, Protocol
 from shardembed.errors import PeerError
 from shardembed.transport.frames import MessageKey, ProtocolError
 
-MAX_MESSAGE_BYTES = 2**36
+MAX_MESSAGE_BYTES = 2**32
 # Per peer: messages that are incomplete, or that arrived before the local call.
 MAX_UNCLAIMED_MESSAGE_COUNT = 4096
 

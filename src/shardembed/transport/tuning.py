@@ -1,0 +1,46 @@
+"""The performance settings of a mesh. journal/mesh-transport.md measures each default."""
+
+import contextlib
+import dataclasses
+import socket
+import sys
+from pathlib import Path
+
+# The offset of tcpi_min_rtt, in microseconds, in the kernel's struct tcp_info.
+MIN_ROUND_TRIP_OFFSET = 148
+# The send buffer does not limit a connection that is slower than this (100 Gbit/s).
+MAX_BYTES_PER_MICROSECOND = 12_500
+SEND_BUFFER_LIMIT_PATH = Path("/proc/sys/net/core/wmem_max")
+
+
+@dataclasses.dataclass(frozen=True)
+class MeshTuning:
+    # A message with a lower priority value overtakes another at a frame boundary.
+    frame_bytes: int = 2**19
+    # TCP_NOTSENT_LOWAT: the bytes in a socket that TCP has not sent and that nothing can overtake.
+    unsent_bytes: int = 2**19
+    # The unacknowledged bytes of a connection, in addition to its bandwidth-delay product. Equal
+    # limits keep the link's queue short and give each peer an equal share. None is no limit.
+    queued_bytes: int | None = 3 * 2**18
+    # SO_RCVLOWAT: wake when the rest of the frame has arrived, instead of for each packet.
+    wait_for_whole_frames: bool = True
+    # BBR's estimates lag behind the bursts of an all-to-all, and it throttles a connection for
+    # 200 ms every 10 s. Any other system default is kept. Reno is always available.
+    replace_bbr: bool = True
+    workers_per_thread: int = 4
+
+
+def tune_connection(connection: socket.socket, tuning: MeshTuning) -> None:
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, tuning.unsent_bytes)
+    algorithm = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+    if tuning.replace_bbr and algorithm.startswith(b"bbr"):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    if tuning.queued_bytes is not None:
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, MIN_ROUND_TRIP_OFFSET + 4)
+        round_trip_microseconds = int.from_bytes(info[MIN_ROUND_TRIP_OFFSET:], sys.byteorder)
+        buffer_bytes = tuning.queued_bytes + round_trip_microseconds * MAX_BYTES_PER_MICROSECOND
+        # The kernel doubles SO_SNDBUF, after truncating it to wmem_max. A truncated size could
+        # limit the throughput, so automatic sizing then remains in effect.
+        with contextlib.suppress(FileNotFoundError):  # Some kernels hide it in a namespace.
+            if buffer_bytes // 2 <= int(SEND_BUFFER_LIMIT_PATH.read_text()):
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, buffer_bytes // 2)
