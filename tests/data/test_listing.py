@@ -93,16 +93,16 @@ def test_files_may_differ_in_column_order_and_types(tmp_path):
 
 @pytest.mark.parametrize("column_name", ["unused", "item"])
 def test_only_used_columns_are_read_and_their_checksums_are_verified(tmp_path, column_name):
-    job = create_job(tmp_path, sample_counts=[100])
+    job = create_job(tmp_path, sample_counts=[300])
     path = tmp_path / "train/part-00000.parquet"
-    table = pq.read_table(path).append_column("unused", pa.array(range(100)))
+    table = pq.read_table(path).append_column("unused", pa.array(range(300)))
     pq.write_table(table, path, write_page_checksum=True, compression="none", use_dictionary=False)
     column = pq.read_metadata(path).row_group(0).column(table.column_names.index(column_name))
     content = bytearray(path.read_bytes())
     content[column.data_page_offset + column.total_compressed_size - 8] ^= 1
     path.write_bytes(content)
     if column_name == "unused":
-        assert read_split(job).sample_count == 100
+        assert read_split(job).sample_count == 300
     else:
         with pytest.raises(InvalidInputError, match=r"00000\.parquet.*checksum"):
             read_split(job)

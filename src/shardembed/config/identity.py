@@ -75,7 +75,9 @@ def check_same_arithmetic(stored: Mapping[str, str], current: Mapping[str, str])
             continue
         if key.startswith("tables.") and key in stored and key in current:
             old_table, new_table = msgspec.json.decode(old), msgspec.json.decode(new)
-            defaults = {field.name: field.default for field in TABLE_FIELDS} | {"features": {}}
+            defaults: dict[str, Any] = {field.name: field.default for field in TABLE_FIELDS} | {
+                "features": {}
+            }
             old_table, new_table = defaults | old_table, defaults | new_table
             name = next(name for name in old_table if old_table[name] != new_table.get(name))
             key = f"{key}.{name}"

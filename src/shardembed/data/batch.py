@@ -89,9 +89,8 @@ def concatenate_batches(batches: Sequence[SampleBatch]) -> SampleBatch:
     parts = [batch for batch in batches if batch.sample_count]
     if len(parts) <= 1:
         return (parts or batches)[0]
-    id_counts = np.sum(
-        [np.diff(part.offsets[:: part.sample_count]) for part in parts], axis=0, dtype=np.int64
-    )
+    part_id_counts = [np.diff(part.offsets[:: part.sample_count]) for part in parts]
+    id_counts = np.array(part_id_counts, np.int64).sum(axis=0)
     cursors = np.cumsum(id_counts) - id_counts
     offsets, ids, id_weights = allocate_bags(
         len(id_counts) * sum(part.sample_count for part in parts),

@@ -54,7 +54,6 @@ class SchemaPlan(NamedTuple):
     schema: pa.Schema
     is_text: bool
     conversions: list[tuple[str, Conversion]]
-    number_indices: list[int]
     feature_indices: list[int]
 
 
@@ -127,12 +126,13 @@ class SampleDecoder:
             batch = pa.record_batch([*batch.columns, *arrays], names)
         if self.descriptors is None:
             self.descriptors = self.describe_features(batch.schema, plan.feature_indices)
-        numbers = self.decode_numbers(rows, batch.select(plan.number_indices))
-        return SampleBatch(*numbers, *self.decode_bags(rows, batch, self.descriptors))
+        return SampleBatch(
+            *self.decode_numbers(rows), *self.decode_bags(rows, batch, self.descriptors)
+        )
 
     def plan_schema(self, schema: pa.Schema, is_text: bool, source: str) -> SchemaPlan:
         check_schema(self.job, schema, source, self.has_labels)
-        plan = SchemaPlan(schema, is_text, [], [], [])
+        plan = SchemaPlan(schema, is_text, [], [])
         separator = self.job.data.list_separator
         is_text = is_text or separator is not None or self.job.data.format in ("csv", "tsv")
 
@@ -146,11 +146,6 @@ class SampleDecoder:
             convert = partial(columns.convert_ids, is_text=is_text, is_hashed=is_hashed)
             return columns.convert_elements(columns.split_text(values, separator), convert)
 
-        for name in self.number_names:
-            is_native = columns.is_native_number(schema.field(name).type)
-            plan.number_indices.append(
-                select_column(name, None if is_native else columns.convert_numbers)
-            )
         for feature in self.job.features:
             data_type = schema.field(feature.name).type
             element_type = data_type.value_type if columns.is_list(data_type) else data_type
@@ -184,10 +179,16 @@ class SampleDecoder:
         return np.array(descriptors, arrow_bags.FEATURE_DTYPE)
 
     def decode_numbers(
-        self, rows: RawRows, batch: pa.RecordBatch
+        self, rows: RawRows
     ) -> tuple[NDArray[np.float32], NDArray[np.float32], NDArray[np.float32]]:
         """Return the labels, sample weights and dense features."""
         data, sample_count = self.job.data, rows.batch.num_rows
+        batch = rows.batch.select(self.number_names)
+        if not all(map(columns.is_native_number, set(batch.schema.types))):
+            arrays = [
+                convert_column(rows, name, columns.convert_numbers) for name in self.number_names
+            ]
+            batch = pa.record_batch(arrays, self.number_names)
         values = np.empty((sample_count, 0), np.float32)
         if batch.num_columns:
             with np.errstate(over="ignore"):

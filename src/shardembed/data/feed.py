@@ -80,7 +80,7 @@ class HostFeed:
         for host_index, fragment in fragments:
             pieces[host_index].append(fragment)
         return {
-            host_index: memoryview(parts[0] if len(parts) == 1 else np.concatenate(parts))
+            host_index: (parts[0] if len(parts) == 1 else np.concatenate(parts)).data
             for host_index, parts in pieces.items()
         }
 

@@ -69,7 +69,7 @@ class InputFile(Struct, frozen=True, array_like=True):
 def translate_read_errors(url: str) -> Iterator[None]:
     try:
         yield
-    except (OSError, pa.ArrowException) as error:
+    except (OSError, UnicodeDecodeError, pa.ArrowException) as error:
         is_transient = getattr(error, "errno", None) in TRANSIENT_ERROR_NUMBERS
         if is_transient or TRANSIENT_S3_ERROR_PATTERN.search(str(error)):
             raise InputUnavailableError(f"Cannot reach {url}: {error}") from None

@@ -12,9 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
-from shardembed.data.batch import SampleBatch, allocate_bags
+from shardembed.data.batch import SampleBatch, allocate_array, allocate_bags
 from shardembed.errors import PeerError
-from shardembed.kernels.fragments import pack_bags, unpack_bags
+from shardembed.kernels.fragments import measure_bags, pack_bags, unpack_bags
 
 Buffer = bytes | bytearray | memoryview | NDArray[np.uint8]
 
@@ -52,16 +52,13 @@ class PieceCodec:
         self, batch: SampleBatch, start: int, stop: int, position: int
     ) -> NDArray[np.uint8]:
         """Encode samples `start` to `stop` of `batch`, which belong at `position` in their step."""
-        content, id_count = pack_bags(
-            batch.offsets,
-            batch.ids,
-            batch.id_weights,
-            self.id_widths,
-            self.has_weights,
-            start,
-            stop,
-            self.get_prefix_bytes(stop - start),
-        )
+        selection = (self.id_widths, self.has_weights, start, stop)
+        headers, bag_bytes, id_count = measure_bags(batch.offsets, *selection)
+        prefix_bytes = self.get_prefix_bytes(stop - start)
+        # A multiple of 8 bytes keeps the floats of the next fragment of a piece aligned.
+        content = allocate_array((prefix_bytes + bag_bytes + 7) & -8, np.uint8)
+        output = content[prefix_bytes:]
+        pack_bags(batch.offsets, batch.ids, batch.id_weights, *selection, headers, output)
         FRAGMENT_HEADER.pack_into(content.data, 0, len(content), position, stop - start, id_count)
         floats = self.view_floats(content, stop - start)
         floats[:, : self.label_count] = batch.labels[start:stop]

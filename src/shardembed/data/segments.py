@@ -1,6 +1,5 @@
 """The segments of a listing, and the decoding of their rows."""
 
-import functools
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -9,18 +8,15 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
-from shardembed.data.decode import RawRows, SampleDecoder
+from shardembed.data.decode import SampleDecoder
 from shardembed.data.files import (
     InputFile,
-    create_changed_file_error,
     get_file_format,
     translate_read_errors,
 )
 from shardembed.data.listing import Listing, get_file_url, get_patterns
-from shardembed.data.parquet import ParquetSource
+from shardembed.data.parquet import ParquetDecoder
 from shardembed.data.text import TextSource
-
-CACHED_FOOTER_COUNT = 8
 
 
 class Segments(NamedTuple):
@@ -53,28 +49,19 @@ class FileReader:
         self.patterns = patterns
         self.decoder = SampleDecoder(job, has_labels)
         self.column_names = job.get_column_names(has_labels)
-        self.open_parquet = functools.lru_cache(CACHED_FOOTER_COUNT)(self.read_footer)
+        self.parquet_decoder = ParquetDecoder(self.decoder)
 
     @classmethod
     def create_for_listing(cls, job: Job, listing: Listing) -> "FileReader":
         return cls(job, get_patterns(job, listing.source_key))
 
-    def read_footer(self, url: str, size: int, checksum: int) -> tuple[ParquetSource, list[int]]:
-        source = ParquetSource(url)
-        if (source.size, source.checksum) != (size, checksum):
-            raise create_changed_file_error(url)
-        return source, source.find_leaf_columns(self.column_names)
-
-    def read_raw_rows(self, file: InputFile, start: int, stop: int) -> Iterator[RawRows]:
+    def read_batches(self, file: InputFile, start: int, stop: int) -> Iterator[SampleBatch]:
+        """Yield rows `start` to `stop` of `file` in non-empty batches of bounded size."""
         url = get_file_url(self.job, self.patterns[file.pattern_index], file.name)
         with translate_read_errors(url):
             if get_file_format(self.job.data, url) == "parquet":
-                source, leaf_columns = self.open_parquet(url, file.size, file.checksum)
-                yield from source.read_rows(leaf_columns, start, stop)
+                yield from self.parquet_decoder.read_batches(url, file, start, stop)
             else:
                 text = TextSource(url, self.job.data)
-                yield from text.read_rows(file.text_blocks, self.column_names, start, stop)
-
-    def read_batches(self, file: InputFile, start: int, stop: int) -> Iterator[SampleBatch]:
-        """Yield rows `start` to `stop` of `file` in non-empty batches of bounded size."""
-        return map(self.decoder.decode, self.read_raw_rows(file, start, stop))
+                rows = text.read_rows(file.text_blocks, self.column_names, start, stop)
+                yield from map(self.decoder.decode, rows)

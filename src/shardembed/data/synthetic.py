@@ -85,7 +85,7 @@ def generate_workload(
 def draw_bag_lengths(
     table: SyntheticTable, sample_count: int, rng: np.random.Generator
 ) -> NDArray[np.int64]:
-    is_present = rng.random(sample_count) < table.presence
+    is_present = (rng.random(sample_count) < table.presence).astype(np.int64)
     if table.max_length is None:
         return is_present * int(table.mean_length)
     lengths = rng.geometric(1 / table.mean_length, sample_count)

@@ -4,11 +4,10 @@ from typing import Any
 
 import numpy as np
 from numba import carray, types
-from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from shardembed.kernels.compilation import inline_kernel
-from shardembed.kernels.simd import load_scalar
+from shardembed.kernels.simd import intrinsic, load_scalar
 
 
 @intrinsic
@@ -23,6 +22,11 @@ def convert_to_pointer(typing_context: Any, address: Any) -> Any:
 def load_word(address: int) -> int:
     """Return the int64 at `address`, which need not be aligned."""
     return load_scalar(address, np.int64)
+
+
+@inline_kernel
+def load_byte(address: int) -> int:
+    return int(np.int64(load_scalar(address, np.uint8)))
 
 
 @inline_kernel

@@ -60,9 +60,13 @@ def widen(source: NDArray, output: NDArray[np.int64]) -> None:
 
 
 @kernel
-def read_integers(array: int, integer_format: int, start: int, output: NDArray[np.int64]) -> None:
+def read_integers(
+    array: int, integer_format: int, start: int | np.int64, output: NDArray[np.int64]
+) -> None:
     """Fill `output` from element `start` of buffer 1: the values or the offsets of `array`."""
-    address = get_buffer(array, 1) + abs(integer_format) * (load_word(array + OFFSET_FIELD) + start)
+    address = get_buffer(array, 1) + abs(integer_format) * (
+        load_word(array + OFFSET_FIELD) + int(start)
+    )
     length = len(output)
     if integer_format == -4:
         widen(view_memory(address, length, np.int32), output)
@@ -166,7 +170,7 @@ def count_null_list_elements(column: int, bounds: NDArray[np.int64]) -> int:
 
 
 @inline_kernel
-def find_max_length(bounds: NDArray[np.int64]) -> int:
+def find_max_length(bounds: NDArray) -> int:
     longest = 0
     for sample in range(len(bounds) - 1):
         longest = max(longest, bounds[sample + 1] - bounds[sample])

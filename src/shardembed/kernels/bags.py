@@ -66,12 +66,17 @@ def gather_bags(
     for base in range(0, len(offsets) - 1, sample_count):
         for sample in range(sample_count):
             new_offsets[base + sample] = cursor
-            bag = base + order[sample]
-            for index in range(offsets[bag], offsets[bag + 1]):
-                new_ids[cursor] = ids[index]
-                if len(id_weights):
-                    new_weights[cursor] = id_weights[index]
-                cursor += 1
+            bag = np.uint64(base + order[sample])
+            first, length = offsets[bag], offsets[bag + np.uint64(1)] - offsets[bag]
+            # A branch between 0 and 1 IDs would be mispredicted, so one ID is always copied. After
+            # an empty bag, the next one overwrites it.
+            if max(first, cursor) < len(ids):
+                new_ids[np.uint64(cursor)] = ids[np.uint64(first)]
+            for index in range(1, length):
+                new_ids[np.uint64(cursor + index)] = ids[np.uint64(first + index)]
+            for index in range(length if len(id_weights) else 0):
+                new_weights[cursor + index] = id_weights[first + index]
+            cursor += length
     new_offsets[-1] = cursor
 
 

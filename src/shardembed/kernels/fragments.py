@@ -1,6 +1,6 @@
 """The bit-packed form in which consecutive samples wait in memory and cross between hosts.
 
-After a prefix that the caller fills, each feature has 3 bytes with its shortest bag length and the
+Each feature has 3 bytes with its shortest bag length and the
 bit width of the differences from it, these differences, its IDs at the bit width of its table, and
 its float32 weights if it has any. Each section begins at a byte boundary.
 """
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from shardembed.kernels.addresses import load_word, view_memory
 from shardembed.kernels.bags import copy_values
 from shardembed.kernels.compilation import inline_kernel, kernel
-from shardembed.kernels.simd import get_address, store
+from shardembed.kernels.simd import get_address, load_scalar, store
 
 FEATURE_HEADER_BYTES = 3
 # Sections are read and written in 8-byte words, which may extend past their end.
@@ -47,9 +47,18 @@ def unpack_value(address: int, index: int, width: int) -> int:
 @inline_kernel
 def pack_lengths(bounds: NDArray[np.int32], shortest: int, width: int, address: int) -> int:
     count = len(bounds) - 1
+    # Most features have 0 or 1 ID per sample. LLVM vectorizes this loop, unlike the general one.
+    block_count = count >> 6 if width == 1 else 0
+    for block in range(block_count):
+        block_address = get_address(bounds) + 256 * block
+        word = 0
+        for bit in range(64):
+            first = load_scalar(block_address + 4 * bit, np.int32)
+            word |= (load_scalar(block_address + 4 * bit + 4, np.int32) - first - shortest) << bit
+        store(address + 8 * block, word)
     word = bit_count = 0
-    cursor = address
-    for index in range(count if width else 0):
+    cursor = address + 8 * block_count
+    for index in range(64 * block_count, count if width else 0):
         word |= (np.int64(bounds[index + 1]) - bounds[index] - shortest) << bit_count
         bit_count += width
         store(cursor, word)
@@ -71,21 +80,18 @@ def unpack_lengths(
 
 
 @kernel
-def pack_bags(
+def measure_bags(
     offsets: NDArray[np.int32],
-    ids: NDArray[np.int64],
-    id_weights: NDArray[np.float32],
     id_widths: NDArray[np.int64],
     has_weights: NDArray[np.bool_],
     start: int,
     stop: int,
-    prefix_bytes: int,
-) -> tuple[NDArray[np.uint8], int]:
-    """Return the fragment of samples `start` to `stop`, a multiple of 8 bytes, and its ID count."""
+) -> tuple[NDArray[np.int64], int, int]:
+    """Return the feature headers, padded byte count and ID count of samples `start` to `stop`."""
     feature_count = len(id_widths)
     sample_count = (len(offsets) - 1) // feature_count
     headers = np.empty(feature_count, np.int64)
-    byte_count = prefix_bytes + feature_count * FEATURE_HEADER_BYTES + PADDING_BYTES
+    byte_count = feature_count * FEATURE_HEADER_BYTES + PADDING_BYTES
     id_count = 0
     for feature in range(feature_count):
         bounds = offsets[feature * sample_count + start : feature * sample_count + stop + 1]
@@ -101,10 +107,25 @@ def pack_bags(
         byte_count += count_bytes(stop - start, width) + count_bytes(count, id_widths[feature])
         byte_count += 4 * count * has_weights[feature]
         id_count += count
-    fragment = np.empty((byte_count + 7) & -8, np.uint8)
-    fragment[byte_count - PADDING_BYTES :] = 0
-    address = get_address(fragment) + prefix_bytes
-    for feature in range(feature_count):
+    return headers, byte_count, id_count
+
+
+@kernel
+def pack_bags(
+    offsets: NDArray[np.int32],
+    ids: NDArray[np.int64],
+    id_weights: NDArray[np.float32],
+    id_widths: NDArray[np.int64],
+    has_weights: NDArray[np.bool_],
+    start: int,
+    stop: int,
+    headers: NDArray[np.int64],
+    output: NDArray[np.uint8],
+) -> None:
+    """Write samples `start` to `stop`, with the results of `measure_bags`."""
+    sample_count = (len(offsets) - 1) // len(headers)
+    address = get_address(output)
+    for feature in range(len(headers)):
         bounds = offsets[feature * sample_count + start : feature * sample_count + stop + 1]
         header = headers[feature]
         store(address, header)
@@ -114,7 +135,7 @@ def pack_bags(
             weights = id_weights[bounds[0] : bounds[-1]].view(np.uint8)
             copy_values(weights, view_memory(address, len(weights), np.uint8))
             address += len(weights)
-    return fragment, id_count
+    output[address - get_address(output) :] = 0
 
 
 @kernel
