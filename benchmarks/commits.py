@@ -93,18 +93,20 @@ class Host:
             print(json.dumps({"phase": phase, **result}), flush=True)
 
     def restore(self, host_count: int) -> None:
-        """Give the tables of the hosts from `host_count` on to the others, and ignore their files."""
+        """Restore on the first `host_count` hosts, without the files of the others."""
         self.generation += 1
-        owners = [index % self.arguments.hosts for index in range(len(self.store.layouts))]
+        owners = [
+            owner if owner < host_count else group % host_count
+            for index in range(len(self.store.layouts))
+            for group, owner in [divmod(index, self.arguments.hosts)]
+        ]
         tables = tuple(
             TablePlan(
                 position_boundaries=(0, layout.row_count),
                 column_boundaries=(0, WIDTH),
-                hosts=(
-                    owner if owner < host_count else index // self.arguments.hosts % host_count,
-                ),
+                hosts=(owner,),
             )
-            for index, (layout, owner) in enumerate(zip(self.store.layouts, owners, strict=True))
+            for layout, owner in zip(self.store.layouts, owners, strict=True)
         )
         plan = Plan(host_count=host_count, tables=tables)
         self.checkpointer.fence()

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from shardembed.checkpoint.chunks import (
-    CHUNK_BUFFER_BYTES,
     ChunkRows,
     decode_chunk,
     decode_index,
@@ -49,16 +48,15 @@ def draw_chunk(width, density, rng, optimizer="adam"):
     weights = (units * layouts[0].weight_grid).astype(np.float32)
     weights[0, 0], weights[1, -1], weights[2] = -0.0, 1e-30, 0.0
     state = rng.random((len(positions), layouts[0].get_state_width(width)), np.float32)
-    rows, buffer = ChunkRows(positions, weights, state), np.empty(CHUNK_BUFFER_BYTES, np.uint8)
-    entry = encode_chunk(layouts[0], Shard(0, 0, 2000, 0, width, 1), rows, 0, buffer)
-    return layouts, rows, entry, buffer[: entry.byte_count].tobytes()
+    rows = ChunkRows(positions, weights, state)
+    return layouts, rows, *encode_chunk(layouts[0], Shard(0, 0, 2000, 0, width, 1), rows, 0)
 
 
 @pytest.mark.parametrize("width", [1, 3, 16, 40, 128])
 @pytest.mark.parametrize("density", [0.01, 0.9])
 def test_chunk_round_trip_keeps_every_bit(width, density):
     layouts, rows, entry, content = draw_chunk(width, density, np.random.default_rng(width))
-    decoded = decode_chunk(layouts[0], entry, memoryview(content), "file")
+    decoded = decode_chunk(layouts[0], entry, content, "file")
     assert [array.tobytes() for array in decoded] == [array.tobytes() for array in rows]
 
 
@@ -74,7 +72,7 @@ def test_mutated_chunks_and_indices_are_refused_or_stay_in_bounds(width, density
             if index % 2:
                 mutated = mutate_bytes(encode_index(entries), rng)
                 chunk, entries = (
-                    memoryview(content),
+                    content,
                     decode_index(mutated, "file", len(content), layouts),
                 )
             for item in entries:

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.checkpoint.errors import CorruptFileError
-from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, compute_checksum
+from shardembed.checkpoint.files import BLOCK_BYTES, compute_checksum
 from shardembed.config.tables import TableLayout
 from shardembed.kernels.row_packing import pack_rows, unpack_rows
 from shardembed.kernels.simd import LANE_COUNT
@@ -17,7 +17,7 @@ from shardembed.storage.plan import Shard
 MAX_CHUNK_BYTES = BLOCK_BYTES
 MAX_CHUNK_SPAN = 2**20
 # With 4 bytes of position and 2 of header for each row of at least 4 bytes.
-CHUNK_BUFFER_BYTES = 3 * MAX_CHUNK_BYTES
+MAX_ENCODED_BYTES = 3 * MAX_CHUNK_BYTES
 
 
 class ChunkEntry(NamedTuple):
@@ -60,9 +60,10 @@ def is_packed(layout: TableLayout, column_count: int) -> bool:
 
 
 def encode_chunk(
-    layout: TableLayout, shard: Shard, rows: ChunkRows, offset: int, buffer: ByteArray
-) -> ChunkEntry:
-    """Write the positions, state and weights of `rows` to the start of `buffer`."""
+    layout: TableLayout, shard: Shard, rows: ChunkRows, offset: int
+) -> tuple[ChunkEntry, memoryview]:
+    """Encode the positions, state and weights of `rows` as the chunk at `offset` of a segment."""
+    buffer = np.empty(rows.weights.nbytes + rows.state.nbytes + 6 * len(rows.positions), np.uint8)
     start, stop = int(rows.positions[0]), int(rows.positions[-1]) + 1
     is_bitmap, size = get_position_bytes(stop - start, len(rows.positions))
     if is_bitmap:
@@ -78,7 +79,7 @@ def encode_chunk(
     else:
         buffer[size : size + rows.weights.nbytes].view("<f4")[:] = rows.weights.reshape(-1)
         size += rows.weights.nbytes
-    return ChunkEntry(
+    entry = ChunkEntry(
         shard.table_index,
         start,
         stop,
@@ -90,6 +91,7 @@ def encode_chunk(
         size,
         compute_checksum(buffer[:size].data),
     )
+    return entry, buffer[:size].data
 
 
 def decode_chunk(
@@ -106,7 +108,8 @@ def decode_chunk(
     if weight_offset > len(encoded):
         raise error
     if is_bitmap:
-        offsets = np.flatnonzero(np.unpackbits(encoded[:position_bytes], bitorder="little"))
+        is_present = np.unpackbits(encoded[:position_bytes], bitorder="little").view(np.bool_)
+        offsets = np.flatnonzero(is_present)
     else:
         offsets = encoded[:position_bytes].view("<u4").astype(np.int64)
     if len(offsets) != entry.row_count or offsets[-1] >= span or (np.diff(offsets) <= 0).any():
@@ -137,7 +140,7 @@ def is_entry_valid(entry: ChunkEntry, layouts: Sequence[TableLayout], data_bytes
         and np.gcd(entry.row_multiplier, layout.row_count) == 1
         and 0 < entry.row_count <= region.row_count <= MAX_CHUNK_SPAN
         and entry.row_count * get_row_bytes(layout, region.column_count) <= MAX_CHUNK_BYTES
-        and 0 < entry.byte_count <= min(CHUNK_BUFFER_BYTES, data_bytes - entry.offset)
+        and 0 < entry.byte_count <= min(MAX_ENCODED_BYTES, data_bytes - entry.offset)
     )
 
 

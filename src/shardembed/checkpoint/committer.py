@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.checkpoint.cancellation import Cancellation, start_thread
-from shardembed.checkpoint.chunks import CHUNK_BUFFER_BYTES, ChunkEntry, encode_chunk, encode_index
+from shardembed.checkpoint.chunks import ChunkEntry, encode_chunk, encode_index
 from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
 from shardembed.checkpoint.distribution import Append, Pace, RedundantWriter
 from shardembed.checkpoint.files import compute_checksum
@@ -137,11 +137,12 @@ class HostCommitter:
         entries: list[ChunkEntry] = []
 
         def write_chunks(append: Append) -> None:
-            buffer, offset = np.empty(CHUNK_BUFFER_BYTES, np.uint8), 0
+            offset = 0
             for local, rows in self.tracker.sweep_snapshot():
-                entries.append(encode_chunk(local.layout, local.shard, rows, offset, buffer))
-                append(buffer[: entries[-1].byte_count].data)
-                offset += entries[-1].byte_count
+                entry, content = encode_chunk(local.layout, local.shard, rows, offset)
+                entries.append(entry)
+                append(content)
+                offset += len(content)
             self.tracker.end_snapshot()
             append(encode_index(entries))
 

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import Self
 
 import numpy as np
 import xxhash
@@ -24,9 +25,10 @@ from shardembed.checkpoint.stripes import MAX_TRANSFER_BYTES, encode_group
 
 # Below this rate, pacing would delay the commit without any effect on the step time.
 MIN_BYTES_PER_SECOND = 2**24
-# While one group is on the links, the holders write the previous one and the next one is read.
-MAX_PENDING_GROUP_COUNT = 4
+# Per piece, so that producing, sending and writing overlap.
+MAX_PENDING_BLOCK_COUNT = 4
 
+# Takes ownership of the bytes.
 Append = Callable[[Bytes], None]
 
 
@@ -52,36 +54,50 @@ def attribute_disk_errors(piece: Piece) -> Iterator[None]:
         raise DiskError(piece.address, piece.name, error) from error
 
 
-class StripeSender:
-    """Writes one stripe in its own thread."""
+class PieceSender:
+    """Writes one piece in its own thread. As a context manager, it discards the piece on error."""
 
-    def __init__(self, store: FileStore, piece: Piece) -> None:
+    def __init__(self, store: FileStore, piece: Piece, cancellation: Cancellation) -> None:
         self._piece = piece
+        self._cancellation = cancellation
         self._executor = ThreadPoolExecutor(1, "commit-send")
+        self._pending: deque[Future[None]] = deque()
         self._has_stopped = False
         with attribute_disk_errors(piece):
-            self._writer = PieceWriter(store, piece.name)
+            self.writer = PieceWriter(store, piece.name)
 
-    def submit_unit(self, unit: ByteArray) -> Future[None]:
-        return self._executor.submit(self._run, self._writer.append, unit.data)
+    def __enter__(self) -> Self:
+        return self
 
-    def submit_finish(self) -> Future[None]:
-        return self._executor.submit(self._run, self._writer.finish)
-
-    def close(self, is_complete: bool) -> None:
-        if not is_complete:
+    def __exit__(self, error_type: type | None, *details: object) -> None:
+        if error_type:
             self._has_stopped = True
-            self._executor.submit(self._writer.discard)
+            self._executor.submit(self.writer.discard)
         self._executor.shutdown(wait=False)
 
-    def _run(self, function: Callable[..., None], *arguments: Bytes) -> None:
-        if not self._has_stopped:
-            try:
-                with attribute_disk_errors(self._piece):
-                    function(*arguments)
-            except BaseException:
-                self._has_stopped = True
-                raise
+    def append(self, content: Bytes) -> None:
+        self._submit(self.writer.append, content)
+        self.wait(MAX_PENDING_BLOCK_COUNT)
+
+    def begin_finish(self) -> None:
+        self._submit(self.writer.finish)
+
+    def wait(self, max_pending_count: int = 0) -> None:
+        while len(self._pending) > max_pending_count:
+            self._cancellation.get_result(self._pending.popleft())
+
+    def _submit(self, function: Callable[..., None], *arguments: Bytes) -> None:
+        def run() -> None:
+            if not self._has_stopped:
+                try:
+                    with attribute_disk_errors(self._piece):
+                        function(*arguments)
+                except BaseException:
+                    self._has_stopped = True
+                    raise
+                self._cancellation.notify()
+
+        self._pending.append(self._executor.submit(run))
 
 
 class RedundantWriter:
@@ -104,8 +120,12 @@ class RedundantWriter:
         self._report_sent_bytes = report_sent_bytes
         address = locations.choose_placement(candidates, max_stripe_count).addresses[0]
         self._copy = Piece(name.extend_uniquely("full"), address)
-        self._byte_count = 0
+        self._copy_writer: PieceWriter | None = None
         self._start_time = time.monotonic()
+
+    @property
+    def _byte_count(self) -> int:
+        return self._copy_writer.byte_count if self._copy_writer else 0
 
     def write_file(self, produce: Callable[[Append], None], pace: Pace) -> StoredFile:
         """Store what `produce` appends. Return when every piece is durable."""
@@ -133,21 +153,18 @@ class RedundantWriter:
 
     def _write_copy(self, produce: Callable[[Append], None]) -> int:
         def append(content: Bytes) -> None:
-            self._cancellation.check()
-            writer.append(content)
-            self._byte_count = writer.byte_count
+            sender.append(content)
             self._count_bytes(self._copy.address, len(content))
-            self._cancellation.notify()
 
-        with attribute_disk_errors(self._copy):
-            writer = PieceWriter(self._locations.get_store(self._copy.address), self._copy.name)
-            try:
-                produce(append)
-                writer.finish()
-            except BaseException:
-                writer.discard()
-                raise
-        return writer.hasher.intdigest()
+        with self._create_sender(self._copy) as sender:
+            self._copy_writer = sender.writer
+            produce(append)
+            sender.begin_finish()
+            sender.wait()
+        return sender.writer.hasher.intdigest()
+
+    def _create_sender(self, piece: Piece) -> PieceSender:
+        return PieceSender(self._locations.get_store(piece.address), piece, self._cancellation)
 
     def _write_stripes(self, placement: Placement, pace: Pace) -> list[Piece]:
         stripe_count = placement.data_stripe_count
@@ -159,26 +176,17 @@ class RedundantWriter:
         if not pieces:
             self._cancellation.get_result(self._checksum)
             return []
-        senders: list[StripeSender] = []
-        pending: deque[Future[None]] = deque()
-        is_complete = False
-        try:
-            for piece in pieces:
-                senders.append(StripeSender(self._locations.get_store(piece.address), piece))
+        with contextlib.ExitStack() as stack:
+            senders = [stack.enter_context(self._create_sender(piece)) for piece in pieces]
             for group in self._read_groups(stripe_count * BLOCK_BYTES, pace):
                 units = encode_group(group, stripe_count, len(pieces) > stripe_count)
                 for sender, piece, unit in zip(senders, pieces, units, strict=True):
-                    pending.append(sender.submit_unit(unit))
+                    sender.append(unit.data)
                     self._count_bytes(piece.address, len(unit))
-                while len(pending) > MAX_PENDING_GROUP_COUNT * len(pieces):
-                    self._cancellation.get_result(pending.popleft())
-            pending.extend(sender.submit_finish() for sender in senders)
-            for future in pending:
-                self._cancellation.get_result(future)
-            is_complete = True
-        finally:
             for sender in senders:
-                sender.close(is_complete)
+                sender.begin_finish()
+            for sender in senders:
+                sender.wait()
         return pieces
 
     def _read_groups(self, group_bytes: int, pace: Pace) -> Iterator[ByteArray]:
@@ -187,11 +195,14 @@ class RedundantWriter:
         hasher = xxhash.xxh3_64()
         offset = 0
         while (stop := self._wait_for_group(offset, offset + group_bytes, pace)) > offset:
-            with attribute_disk_errors(self._copy):
+            try:
                 parts = [
                     store.read_range(self._copy.name, start, min(MAX_TRANSFER_BYTES, stop - start))
                     for start in range(offset, stop, MAX_TRANSFER_BYTES)
                 ]
+            except (OSError, CorruptFileError) as error:
+                self._cancellation.get_result(self._checksum)  # A failed writer deletes the copy.
+                raise DiskError(self._copy.address, self._copy.name, error) from error
             arrays = [np.frombuffer(part, np.uint8) for part in parts]
             group = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
             hasher.update(group.data)
@@ -213,8 +224,6 @@ class RedundantWriter:
             delay = min(pace.duration_seconds * start / total_bytes, start / MIN_BYTES_PER_SECOND)
             timeout = self._start_time + delay - time.monotonic()
             self._cancellation.wait_until(lambda: not pace.duration_seconds, max(0.0, timeout))
-        if checksum.done():
-            checksum.result()  # A failed copy has been deleted, which must not hide its error.
         return min(stop, total_bytes)
 
     def _count_bytes(self, address: str, byte_count: int) -> None:

@@ -15,6 +15,7 @@ from shardembed.checkpoint.committer import HostCommitter
 from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
 from shardembed.checkpoint.distribution import RedundantWriter
 from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
 from shardembed.checkpoint.locations import MAX_DATA_STRIPE_COUNT, Locations
 from shardembed.checkpoint.maintenance import FileMaintainer
 from shardembed.checkpoint.names import MANIFEST_LABEL, FileName, get_job_tag
@@ -152,6 +153,7 @@ class HostCheckpointer:
         Shards that the host already has keep their unchanged rows, unless `is_full`.
         """
         view, cancellation = self._view, self.cancellation
+        load_checkpoint_kernels()
         cancellation.check()
         if view is None or view.generation != generation:
             raise AbortedError(f"generation {generation} is not current on this host")

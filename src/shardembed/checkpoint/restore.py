@@ -3,7 +3,7 @@
 import itertools
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -33,7 +33,7 @@ from shardembed.storage.plan import Shard
 
 # The threads wait for disks and peers about as long as they compute.
 THREAD_COUNT = 8
-RANGE_BYTES = 4 * MAX_CHUNK_BYTES
+RANGE_BYTES = 8 * MAX_CHUNK_BYTES
 
 
 class Baseline(NamedTuple):
@@ -102,6 +102,7 @@ class RowLoader:
         self._baseline = baseline
         self._report_activity = report_activity
         self._is_stale = [np.ones(local.shard.row_count, np.bool_) for local in tracker.shards]
+        self._retained: set[int] = set()  # The shards whose stale rows have not been reset.
         self._lock = threading.Lock()
         self._shard_indices: defaultdict[int, list[int]] = defaultdict(list)
         for index, local in enumerate(tracker.shards):
@@ -121,14 +122,25 @@ class RowLoader:
             THREAD_COUNT,
         )
         pairs = sorted(zip(segments, indices, strict=True), key=lambda pair: pair[0].sequence)
+        # A stale row that is not stored needs its seeded value. Most are stored, so resetting comes
+        # last, except where a chunk may overwrite only some columns of a row.
+        split_tables = {
+            entry.table_index
+            for entry in itertools.chain(*indices)
+            if entry.column_stop - entry.column_start < self._layouts[entry.table_index].width
+        }
+        shards = self._tracker.shards
+        split = {i for i in self._retained if shards[i].shard.table_index in split_tables}
+        self._process_ranges(self._reset_range, split)
         # The chunks of one commit are disjoint. Interleaving its segments uses all their holders.
         for _, group in itertools.groupby(pairs, key=lambda pair: pair[0].sequence):
             tasks = itertools.zip_longest(*(self._iterate_tasks(*pair) for pair in group))
             run(self._load_chunk, filter(None, itertools.chain(*tasks)), THREAD_COUNT)
-        self._process_ranges(self._hash_range, range(len(self._tracker.shards)))
+        self._retained -= split
+        self._process_ranges(self._finish_range, range(len(shards)))
 
     def _process_ranges(
-        self, process: Callable[[int, slice], None], shard_indices: Sequence[int]
+        self, process: Callable[[int, slice], None], shard_indices: Iterable[int]
     ) -> None:
         def process_range(task: tuple[int, slice]) -> None:
             with self._cancellation.access_rows():
@@ -144,7 +156,7 @@ class RowLoader:
         self._cancellation.map_in_threads(process_range, tasks, THREAD_COUNT)
 
     def _apply_baseline(self, previous: RowTracker) -> None:
-        """Keep each row that is seeded or in a segment of both commits, and reset the others."""
+        """Keep rows that are seeded or in a segment of both commits, and mark the others stale."""
         tracker = self._tracker
         new_versions = np.full(previous.dirty_version + 1, -1, np.int32)
         new_versions[SEEDED_VERSION] = SEEDED_VERSION
@@ -152,23 +164,25 @@ class RowLoader:
             new_versions[version] = tracker.segment_versions.get(name, -1)
         previous_indices = {local: index for index, local in enumerate(previous.shards)}
 
-        def reset_range(index: int, rows: slice) -> None:
-            local = tracker.shards[index]
-            versions = new_versions[previous.versions[previous_indices[local]][rows]]
+        def copy_range(index: int, rows: slice) -> None:
+            previous_index = previous_indices[tracker.shards[index]]
+            versions = new_versions.take(previous.versions[previous_index][rows])
             is_stale = self._is_stale[index][rows] = versions < 0
             tracker.versions[index][rows] = np.maximum(versions, SEEDED_VERSION)
-            tracker.hashes[index][rows] = previous.hashes[previous_indices[local]][rows] * ~is_stale
-            stale_rows = np.flatnonzero(is_stale) + rows.start
-            weights = np.empty((len(stale_rows), local.shard.column_count), np.float32)
-            initialize_rows(
-                local.layout, local.get_row_ids(stale_rows), local.shard.column_start, weights
-            )
-            source_rows = np.arange(len(stale_rows))
-            copy_rows(local.weights, stale_rows, 0, weights, source_rows, 0, weights.shape[1])
-            local.state[stale_rows] = 0
+            tracker.hashes[index][rows] = previous.hashes[previous_index][rows] * ~is_stale
 
-        retained = [i for i, local in enumerate(tracker.shards) if local in previous_indices]
-        self._process_ranges(reset_range, retained)
+        self._retained = {i for i, local in enumerate(tracker.shards) if local in previous_indices}
+        self._process_ranges(copy_range, self._retained)
+
+    def _reset_range(self, index: int, rows: slice) -> None:
+        local = self._tracker.shards[index]
+        is_seeded = self._tracker.versions[index][rows] == SEEDED_VERSION
+        if len(reset := np.flatnonzero(self._is_stale[index][rows] & is_seeded) + rows.start):
+            weights = np.empty((len(reset), local.shard.column_count), np.float32)
+            row_ids = local.get_row_ids(reset)
+            initialize_rows(local.layout, row_ids, local.shard.column_start, weights)
+            copy_rows(local.weights, reset, 0, weights, np.arange(len(reset)), 0, weights.shape[1])
+            local.state[reset] = 0
 
     def _is_after_baseline(self, segment: Segment) -> bool:
         return self._baseline is None or segment.sequence > self._baseline.sequence
@@ -229,7 +243,9 @@ class RowLoader:
             else self._tracker.dirty_version
         )
 
-    def _hash_range(self, index: int, rows: slice) -> None:
+    def _finish_range(self, index: int, rows: slice) -> None:
+        if index in self._retained:
+            self._reset_range(index, rows)
         tracker = self._tracker
         local, versions = tracker.shards[index], tracker.versions[index][rows]
         is_loaded = self._is_stale[index][rows] & (versions != SEEDED_VERSION)

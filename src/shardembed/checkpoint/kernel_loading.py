@@ -1,0 +1,33 @@
+"""Compiles or loads the kernels of commits and restores, so that no step waits for the compiler."""
+
+import functools
+
+import numpy as np
+
+from shardembed.checkpoint.cancellation import Cancellation
+from shardembed.checkpoint.chunks import decode_chunk, encode_chunk
+from shardembed.checkpoint.tracker import RowTracker
+from shardembed.config.job import DataConfig, Job, TableConfig
+from shardembed.config.tables import build_table_layouts
+from shardembed.kernels.simd import LANE_COUNT
+from shardembed.kernels.snapshot import copy_rows
+from shardembed.storage.plan import Shard
+from shardembed.storage.shards import LocalShard
+
+
+@functools.cache
+def load_checkpoint_kernels() -> None:
+    """Snapshot, encode and decode one row."""
+    table = TableConfig(name="table", num_embeddings=1, embedding_dim=LANE_COUNT)
+    layout = build_table_layouts(Job(data=DataConfig(train=""), tables=(table,)), 1)[0]
+    weights, state = np.zeros((1, LANE_COUNT), np.float32), np.zeros((1, 1), np.float32)
+    local = LocalShard(Shard(0, 0, 1, 0, LANE_COUNT, 1), layout, weights, state)
+    rows = np.zeros(1, np.int64)
+    tracker = RowTracker([local], [], Cancellation())
+    tracker.mark_rows(rows)
+    tracker.allocate_buffer(1, None)
+    tracker.begin_snapshot([])
+    for _, chunk in tracker.sweep_snapshot():
+        entry, content = encode_chunk(layout, local.shard, chunk, 0)
+        decode_chunk(layout, entry, content, "")
+    copy_rows(weights, rows, 0, weights, rows, 0, LANE_COUNT)
