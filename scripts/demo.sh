@@ -4,5 +4,5 @@ set -euo pipefail
 # shellcheck source=scripts/environment.sh
 source "$(dirname "$0")/environment.sh"
 
-install_package
+install_package ""
 exec shardembed demo "$@"

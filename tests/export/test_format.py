@@ -14,7 +14,7 @@ import torch
 
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.index import ExportError, InvalidExportError
-from shardembed.export.inspection import describe_export, is_export, verify_export
+from shardembed.export.inspection import describe_export, has_model, is_export, verify_export
 from shardembed.export.model import load_model
 from shardembed.export.writer import check_output
 from tests.support.exports import (
@@ -86,7 +86,8 @@ def test_description_has_no_credentials(tmp_path):
     description = describe_export(tmp_path / "model")
     assert (description["step"], description["model_digest"]) == (5, values.get_digest())
     assert [table["name"] for table in description["tables"]] == ["user", "item", "tag"]
-    assert is_export(tmp_path / "model")
+    assert is_export(tmp_path / "model") and has_model(tmp_path / "model", values.get_digest())
+    assert not has_model(tmp_path / "model", "0" * 16) and not has_model(tmp_path, "0" * 16)
     assert not is_export(tmp_path / "train") and not is_export(tmp_path / "job.toml")
 
 

@@ -20,6 +20,17 @@ def is_export(url: str | os.PathLike[str]) -> bool:
     return INDEX_FILE_NAME in names or any(map(get_export_id, names))
 
 
+def has_model(url: str | os.PathLike[str], model_digest: str) -> bool:
+    """Return whether `url` has all files of a published export of the model with this digest."""
+    directory = ExportDirectory(url)
+    try:
+        index = directory.read_index()
+        directory.check_file_sizes(index.get_files())
+    except (InvalidExportError, OSError):
+        return False
+    return index.summary.get("model_digest") == model_digest
+
+
 def describe_export(url: str | os.PathLike[str]) -> dict[str, Any]:
     """Return a JSON-serializable description. Only the index is read."""
     index = ExportDirectory(url).read_index()
