@@ -33,12 +33,12 @@ class KernelConstants(Struct, frozen=True):
 
     # The part of a cost per row or vector that does not shrink with its width.
     width_independent_fraction: float = 0.2
-    read_seconds: float = 45e-9  # Read a row from a shard, or a reply, and add it to a sum.
+    read_seconds: float = 45e-9  # Add a row of a shard to a sum.
+    add_seconds: float = 35e-9  # Decode a reply or a gradient and add it to a sum.
     encode_seconds: float = 35e-9
-    decode_seconds: float = 25e-9
-    accumulate_seconds: float = 35e-9  # Add a gradient to the sum of one row.
     update_seconds: float = 90e-9
-    index_seconds: float = 15e-9  # Per lookup at the requester, and per row at the owner.
+    requester_index_seconds: float = 15e-9  # Per lookup.
+    owner_index_seconds: float = 15e-9  # Per requested row.
     input_seconds: float = 20e-9  # Decode and forward one ID.
     model_vector_seconds: float = 200e-9  # Per vector that the dense model receives.
     model_parameter_seconds: float = 50e-12  # Per dense parameter and sample.

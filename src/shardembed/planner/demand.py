@@ -51,6 +51,11 @@ class Demand:
         return self.cluster.host_count
 
     @property
+    def remote_share(self) -> float:
+        """The mean fraction of a shard's lookups that come from other hosts."""
+        return 1 - 1 / self.host_count
+
+    @property
     def table_count(self) -> int:
         return len(self.job.tables)
 
@@ -116,6 +121,11 @@ class Demand:
     def bag_counts(self) -> FloatArray:
         """[table, length bucket]"""
         return pad_rows([table.bag_rates for table in self.statistics.tables]) * self.batch_size
+
+    @cached_property
+    def vector_counts(self) -> FloatArray:
+        """The vectors that the dense model receives from each table."""
+        return self.bag_counts.sum(axis=1) + self.access_counts[:, LOOKUPS] * self.per_id_fractions
 
     @cached_property
     def bag_lengths(self) -> FloatArray:

@@ -9,22 +9,13 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 
-from shardembed.config.job import Route
 from shardembed.planner import memory
-from shardembed.planner.demand import LOOKUPS, Demand, FloatArray, IntArray
+from shardembed.planner.demand import LOOKUPS, Demand, FloatArray
 from shardembed.planner.loads import (
     REFERENCE_WIDTH,
-    VECTOR_HEADER_BYTES,
-    ShardLoads,
-    ShardShapes,
-    get_value_bits,
 )
-from shardembed.storage.plan import Plan
+from shardembed.planner.traffic import TrafficModel
 
-# Interface bytes per payload byte: TCP/IP headers and acknowledgements.
-LINK_OVERHEAD_FACTOR = 1.005
-MESSAGE_HEADER_BYTES = 200
-SAMPLE_ID_BYTES = 4
 COMMIT_INTERVAL_SECONDS = (10, 15, 20, 30, 45, 60, 90, 120, 180, 300, 450, 600)
 MAX_COMMIT_COST_FRACTION = 0.05
 
@@ -74,16 +65,6 @@ class Estimate(Struct, frozen=True):
     hosts: tuple[HostEstimate, ...]
 
 
-class Phase(NamedTuple):
-    """The payload that each host exchanges in one kind of all-to-all per step."""
-
-    name: str
-    route: Route
-    sent_bytes: FloatArray
-    received_bytes: FloatArray
-    has_rounds: bool = False
-
-
 class StepTime(NamedTuple):
     total_seconds: float
     link_seconds: float
@@ -96,97 +77,9 @@ def compute_imbalance(values: FloatArray) -> float:
     return float(values.max() / values.mean()) if values.any() else 1.0
 
 
-def get_peer_count(demand: Demand, route: Route) -> float:
-    """Return the messages that a host sends in one all-to-all."""
-    if route == "grid":
-        column_count = math.ceil(math.sqrt(demand.host_count))
-        return column_count + math.ceil(demand.host_count / column_count) - 2
-    frame_count = float(demand.worker_counts.mean()) ** 2 if route == "direct" else 1
-    return (demand.host_count - 1) * frame_count
-
-
-def get_hop_count(demand: Demand, route: Route) -> float:
-    """Return the mean number of links that a payload crosses."""
-    if route != "grid" or demand.host_count == 1:
-        return 1.0
-    return 2 - get_peer_count(demand, route) / (demand.host_count - 1)
-
-
 @dataclass(frozen=True, eq=False)
-class CostModel:
-    """The cost of `plan` for any round count. `shapes` and `loads` describe its shards."""
-
-    demand: Demand
-    plan: Plan
-    shard_hosts: IntArray
-    shapes: ShardShapes
-    loads: ShardLoads
-
-    def sum_by_host(self, values: FloatArray) -> FloatArray:
-        return np.bincount(self.shard_hosts, values, self.demand.host_count).astype(np.float64)
-
-    def split_by_direction(self, values: FloatArray) -> tuple[FloatArray, FloatArray]:
-        """Return each host's remote traffic as an owner and as a requester."""
-        owned, shares = self.sum_by_host(values), self.demand.sample_shares
-        return owned * (1 - shares), (owned.sum() - owned) * shares
-
-    @cached_property
-    def phases(self) -> list[Phase]:
-        loads, phases = self.loads, self.list_control_phases()
-        routes = np.array([table.route for table in self.plan.tables])[self.shapes.table_indices]
-        for route in sorted({table.route for table in self.plan.tables[:-1]}):
-            mask = routes == route
-            owner_ids, requester_ids = self.split_by_direction(loads.id_bytes * mask)
-            owner_replies, requester_replies = self.split_by_direction(loads.reply_bytes * mask)
-            owner_sums, requester_sums = self.split_by_direction(loads.gradient_bytes * mask)
-            phases += [
-                Phase("ids", route, requester_ids, owner_ids),
-                Phase("replies", route, owner_replies, requester_replies, has_rounds=True),
-                Phase("gradients", route, requester_sums, owner_sums, has_rounds=True),
-            ]
-        return phases
-
-    def list_control_phases(self) -> list[Phase]:
-        demand, route = self.demand, self.plan.control_route
-        peer_count = demand.host_count - 1
-        dense_table, bits = self.plan.tables[-1], get_value_bits(self.plan.is_packed)
-        dense_rows = np.bincount(
-            dense_table.hosts, np.diff(dense_table.position_boundaries), demand.host_count
-        )
-        width = dense_table.column_boundaries[-1]
-        gradients = dense_rows * (VECTOR_HEADER_BYTES + bits.dense_gradient * width / 8)
-        parameters = dense_rows * (VECTOR_HEADER_BYTES + bits.dense_parameter * width / 8)
-        parameters = parameters + self.sum_by_host(self.loads.replica_update_bytes)
-        data = demand.job.data
-        sample_bytes = SAMPLE_ID_BYTES * demand.access_counts[:, LOOKUPS].sum() + (
-            demand.batch_size
-            * (len(demand.job.features) + 4 * (len(data.dense_features) + len(data.label_names)))
-        )
-        samples = sample_bytes * demand.sample_shares * peer_count / demand.host_count
-        phases = [
-            Phase("samples", route, np.full_like(samples, samples.mean()), samples),
-            Phase("parameters", route, parameters * peer_count, parameters.sum() - parameters),
-            Phase("dense_gradients", route, gradients.sum() - gradients, gradients * peer_count),
-        ]
-        if peer_count and self.loads.block_sum_bytes.any():
-            block_sums = self.sum_by_host(self.loads.block_sum_bytes)
-            phases.append(Phase("block_sums", route, block_sums, block_sums))
-        return phases
-
-    def count_messages(self, phase: Phase, round_count: int) -> float:
-        """Return the messages that one host sends in `phase`."""
-        if phase.name == "samples" and phase.route != "grid":  # One or two hosts send them.
-            return min(self.demand.host_count - 1, 1)
-        return get_peer_count(self.demand, phase.route) * (round_count if phase.has_rounds else 1)
-
-    def compute_link_bytes(self, phase: Phase, round_count: int) -> tuple[FloatArray, FloatArray]:
-        """Return the bytes that each host's interface sends and receives in `phase`."""
-        extra_bytes = (get_hop_count(self.demand, phase.route) - 1) * phase.sent_bytes.mean()
-        extra_bytes += MESSAGE_HEADER_BYTES * self.count_messages(phase, round_count)
-        return (
-            (phase.sent_bytes + extra_bytes) * LINK_OVERHEAD_FACTOR,
-            (phase.received_bytes + extra_bytes) * LINK_OVERHEAD_FACTOR,
-        )
+class CostModel(TrafficModel):
+    """Adds time, memory and disk space to the traffic of a plan."""
 
     @cached_property
     def embedding_seconds(self) -> FloatArray:
@@ -278,8 +171,39 @@ class CostModel:
             "process_bytes": memory.compute_process_bytes(demand),
         }
 
+    def estimate_counters(self) -> dict[str, FloatArray]:
+        """Return the counts that each host reports per step, by field of HostEstimate."""
+        demand, loads, shares = self.demand, self.loads, self.demand.sample_shares
+        # A host lists its own rows without deduplication, by bag if it has the whole table.
+        tables = self.shapes.table_indices
+        is_whole = self.shapes.row_counts == demand.row_counts[tables]
+        local_requests = np.where(is_whole, demand.vector_counts[tables], loads.lookup_counts)
+        local_requests = np.where(self.shapes.is_pooled, loads.request_counts, local_requests)
+        is_trained = ~demand.is_frozen[tables]
+        dense_rows = self.dense_row_counts
+        local_dense_rows = (shares > 0) * dense_rows * (demand.worker_counts - 1)
+        is_first_column = np.array(
+            [
+                index % table.column_block_count == 0
+                for table in self.plan.tables[:-1]
+                for index in range(len(table.hosts))
+            ]
+        )
+        return {
+            "lookup_count": demand.access_counts[:, LOOKUPS].sum() * shares,
+            "request_count": self.split_by_direction(loads.request_counts)[1]
+            + self.sum_by_host(local_requests * is_trained) * shares
+            + (shares > 0) * dense_rows.sum()
+            + local_dense_rows,
+            "served_row_count": self.split_by_direction(loads.served_row_counts)[0]
+            + self.sum_by_host(loads.lookup_counts * is_trained) * shares
+            + (shares > 0).sum() * dense_rows
+            + local_dense_rows,
+            "updated_row_count": self.sum_by_host(loads.updated_row_counts * is_first_column),
+        }
+
     def build_estimate(self, round_count: int) -> Estimate:
-        demand, loads = self.demand, self.loads
+        demand = self.demand
         step_time = self.compute_step_time(round_count)
         interval_steps, changed_bytes = self.estimate_commits(step_time.total_seconds)
         commit_bytes = changed_bytes * memory.get_commit_traffic_factor(demand)
@@ -310,10 +234,7 @@ class CostModel:
             "commit_bytes": commit_bytes,
             "embedding_seconds": self.embedding_seconds,
             "dense_seconds": compute_dense_seconds(demand),
-            "lookup_count": demand.access_counts[:, LOOKUPS].sum() * demand.sample_shares,
-            "request_count": loads.request_counts.sum() * demand.sample_shares,
-            "served_row_count": self.sum_by_host(loads.served_row_counts),
-            "updated_row_count": self.sum_by_host(loads.updated_row_counts),
+            **self.estimate_counters(),
         }
         host_values = zip(*(column.tolist() for column in columns.values()), strict=True)
         return Estimate(
@@ -345,10 +266,8 @@ def compute_dense_seconds(demand: Demand) -> FloatArray:
     """Return the time of each host in the dense model, summed over its workers."""
     kernels, layout = demand.cluster.kernels, demand.layouts[-1]
     parameter_count = layout.row_count * layout.width
-    vector_counts = demand.bag_counts.sum(axis=1)
-    vector_counts += demand.access_counts[:, LOOKUPS] * demand.per_id_fractions
     batch_seconds = (
-        kernels.model_vector_seconds * (vector_counts * demand.widths / REFERENCE_WIDTH).sum()
+        kernels.model_vector_seconds * (demand.vector_counts @ demand.widths) / REFERENCE_WIDTH
         + kernels.model_parameter_seconds * parameter_count * demand.batch_size
     )
     micro_batch_seconds = (

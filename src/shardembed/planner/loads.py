@@ -23,6 +23,7 @@ VECTOR_HEADER_BYTES = 2
 ID_BYTES = 4
 REQUEST_BYTES = 1
 BLOCK_SUM_BYTES = 4
+REPLICA_HEADER_BYTES = 8
 # Dirty marks and digest terms, per row of each shard.
 BOOKKEEPING_BYTES = 16
 # The width for which KernelConstants are stated.
@@ -37,11 +38,10 @@ class ValueBits(NamedTuple):
     gradient: float
     gradient_sum: float
     dense_gradient: float
-    dense_parameter: float
 
 
-PACKED_BITS = ValueBits(26, 28, 24, 28, 36, 32)
-UNPACKED_BITS = ValueBits(32, 32, 32, 64, 64, 32)
+PACKED_BITS = ValueBits(26, 28, 24, 28, 36)
+UNPACKED_BITS = ValueBits(32, 32, 32, 64, 64)
 
 
 class ShardShapes(NamedTuple):
@@ -67,6 +67,7 @@ class ShardLoads(NamedTuple):
     block_sum_bytes: FloatArray  # Sent to the owners of the other column blocks together.
     owner_seconds: FloatArray
     requester_seconds: FloatArray
+    lookup_counts: FloatArray
     request_counts: FloatArray
     served_row_counts: FloatArray
     updated_row_counts: FloatArray
@@ -97,6 +98,8 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     gradient_count = (reply_count + replicated[:, REQUESTS]) * is_trained
     gradient_sum_count = (repeated_requests + replicated[:, REPEATED_REQUESTS]) * is_trained
     gradient_rows = (served_rows + replicated[:, REQUESTS]) * is_trained
+    request_counts = np.maximum(reply_count, gradient_count)
+    requested_rows = np.maximum(served_rows, gradient_rows)
     replica_updates = replicated[:, UPDATES] * is_trained
     updates = sharded[:, UPDATES] * is_trained + replica_updates
 
@@ -113,19 +116,24 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     kernels = demand.cluster.kernels
     fixed_fraction = kernels.width_independent_fraction
     width_factors = fixed_fraction + (1 - fixed_fraction) * columns / REFERENCE_WIDTH
-    owner_seconds = width_factors * (
-        served_rows * kernels.read_seconds
-        + (reply_count + replica_updates) * kernels.encode_seconds
-        + gradient_count * kernels.decode_seconds
-        + gradient_rows * kernels.accumulate_seconds * np.where(peer_counts > 0, 2, 1)
+    # A host reads its own rows directly, without requests or deduplication.
+    remote_share = demand.remote_share
+    lookups = sharded[:, LOOKUPS] + replicated[:, LOOKUPS]
+    local_lookups = lookups * (1 - remote_share)
+    indexed_rows = remote_share * requested_rows + local_lookups * is_trained
+    pass_counts = np.where(peer_counts > 0, 2, 1)
+    owner_seconds = kernels.owner_index_seconds * indexed_rows + width_factors * (
+        remote_share * (served_rows * kernels.read_seconds + reply_count * kernels.encode_seconds)
+        + indexed_rows * is_trained * pass_counts * kernels.add_seconds
         + updates * kernels.update_seconds
-    ) + kernels.index_seconds * np.maximum(served_rows, gradient_rows)
-    addends = bag_requests + row_lookups + replicated[:, LOOKUPS]
-    requester_seconds = width_factors * (
-        addends * (kernels.read_seconds + kernels.accumulate_seconds * is_trained)
-        + (reply_count + replica_updates * (demand.host_count - 1)) * kernels.decode_seconds
-        + gradient_count * kernels.encode_seconds
-    ) + kernels.index_seconds * (sharded[:, LOOKUPS] + replicated[:, LOOKUPS])
+    )
+    remote_addends = remote_share * (bag_requests + row_lookups + replicated[:, LOOKUPS])
+    requester_seconds = kernels.requester_index_seconds * lookups + width_factors * (
+        local_lookups * kernels.read_seconds
+        + remote_addends * (1 + is_trained) * kernels.add_seconds
+        + remote_share * gradient_count * kernels.encode_seconds
+        + replica_updates * demand.host_count * kernels.add_seconds
+    )
 
     fixed_state_width = layout.get_state_width(0)
     state_widths = fixed_state_width + (layout.get_state_width(1) - fixed_state_width) * columns
@@ -133,14 +141,14 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     return ShardLoads(
         reply_bytes=bag_requests * pooled + row_requests * weight,
         gradient_bytes=gradient_count * gradient + gradient_sum_count * (gradient_sum - gradient),
-        id_bytes=ID_BYTES * np.maximum(served_rows, gradient_rows)
-        + REQUEST_BYTES * np.maximum(reply_count, gradient_count),
-        replica_update_bytes=replica_updates * (weight + ID_BYTES),
+        id_bytes=ID_BYTES * requested_rows + REQUEST_BYTES * request_counts,
+        replica_update_bytes=replica_updates * (REPLICA_HEADER_BYTES + 4 * columns),
         block_sum_bytes=block_sum_bytes,
         owner_seconds=owner_seconds,
         requester_seconds=requester_seconds,
-        request_counts=reply_count,
-        served_row_counts=served_rows,
+        lookup_counts=lookups,
+        request_counts=request_counts,
+        served_row_counts=requested_rows,
         updated_row_counts=updates,
         value_bytes=value_bytes,
         stored_bytes=value_bytes + shapes.row_counts * BOOKKEEPING_BYTES,
