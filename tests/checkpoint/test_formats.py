@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from shardembed.checkpoint.chunks import (
-    ChunkRows,
     decode_chunk,
     decode_index,
     encode_chunk,
@@ -24,6 +23,7 @@ from shardembed.checkpoint.records import (
 from shardembed.checkpoint.remote import FILE_METHOD, FileRequest
 from shardembed.config.tables import build_table_layouts
 from shardembed.errors import ShardembedError
+from shardembed.kernels.chunks import ChunkRows
 from shardembed.kernels.digest import hash_rows
 from shardembed.kernels.rows import initialize_rows
 from shardembed.storage.plan import Shard

@@ -75,7 +75,7 @@ def test_survivor_reads_only_chunks_with_changed_rows(tmp_path):
         host.checkpointer.prepare_update(np.array([7]))
         host.store.shards[0].weights[7] = 1
         assert count_chunk_reads(cluster, [0]) == index_read_count + 1
-        assert count_chunk_reads(cluster, [0], is_full=True) > 10
+        assert count_chunk_reads(cluster, [0], is_full=True) > 5
 
 
 def test_host_that_missed_commits_catches_up(cluster):

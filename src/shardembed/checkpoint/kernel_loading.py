@@ -9,8 +9,8 @@ from shardembed.checkpoint.chunks import decode_chunk, encode_chunk
 from shardembed.checkpoint.tracker import RowTracker
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
+from shardembed.kernels.chunks import ShardTarget, place_rows
 from shardembed.kernels.simd import LANE_COUNT
-from shardembed.kernels.snapshot import copy_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 
@@ -29,5 +29,5 @@ def load_checkpoint_kernels() -> None:
     tracker.begin_snapshot([])
     for _, chunk in tracker.sweep_snapshot():
         entry, content = encode_chunk(layout, local.shard, chunk, 0)
-        decode_chunk(layout, entry, content, "")
-    copy_rows(weights, rows, 0, weights, rows, 0, LANE_COUNT)
+        target = ShardTarget(weights, state, tracker.versions[0], rows == 0, 1, 1, 0, 0, True)
+        place_rows(decode_chunk(layout, entry, content, ""), target, 0, False)

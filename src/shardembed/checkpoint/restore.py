@@ -11,9 +11,7 @@ from numpy.typing import NDArray
 
 from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.chunks import (
-    MAX_CHUNK_BYTES,
     ChunkEntry,
-    ChunkRows,
     decode_chunk,
     decode_index,
 )
@@ -26,14 +24,14 @@ from shardembed.checkpoint.tracker import (
     hash_local_rows,
 )
 from shardembed.config.tables import TableLayout
+from shardembed.kernels.chunks import ChunkRows, ShardTarget, place_rows
 from shardembed.kernels.digest import DIGEST_MODULUS
-from shardembed.kernels.rows import initialize_rows, permute_rows
-from shardembed.kernels.snapshot import copy_rows
+from shardembed.kernels.rows import initialize_rows
 from shardembed.storage.plan import Shard
 
 # The threads wait for disks and peers about as long as they compute.
 THREAD_COUNT = 8
-RANGE_BYTES = 8 * MAX_CHUNK_BYTES
+RANGE_BYTES = 2**24
 
 
 class Baseline(NamedTuple):
@@ -181,7 +179,7 @@ class RowLoader:
             weights = np.empty((len(reset), local.shard.column_count), np.float32)
             row_ids = local.get_row_ids(reset)
             initialize_rows(local.layout, row_ids, local.shard.column_start, weights)
-            copy_rows(local.weights, reset, 0, weights, np.arange(len(reset)), 0, weights.shape[1])
+            local.weights[reset] = weights
             local.state[reset] = 0
 
     def _is_after_baseline(self, segment: Segment) -> bool:
@@ -220,28 +218,22 @@ class RowLoader:
         local = self._tracker.shards[index]
         shard, row_count = local.shard, local.layout.row_count
         multiplier = pow(entry.row_multiplier, -1, row_count) * shard.row_multiplier % row_count
-        rows = permute_rows(chunk.positions, multiplier, row_count) - shard.position_start
-        selected = np.flatnonzero((rows >= 0) & (rows < shard.row_count))
-        if not self._is_after_baseline(segment):
-            selected = selected[self._is_stale[index][rows[selected]]]
-        rows = rows[selected]
-        start = max(entry.column_start, shard.column_start)
-        count = min(entry.column_stop, shard.column_stop) - start
-        target, source = start - shard.column_start, start - entry.column_start
-        copy_rows(local.weights, rows, target, chunk.weights, selected, source, count)
-        if local.layout.optimizer.name == "rowwise_adagrad":
-            copy_rows(local.state, rows, 0, chunk.state, selected, 0, 1)
-        else:
-            for _ in range(local.layout.get_state_width(1)):
-                copy_rows(local.state, rows, target, chunk.state, selected, source, count)
-                target, source = target + shard.column_count, source + chunk.weights.shape[1]
-        self._is_stale[index][rows] = True
-        # One version cannot name the several segments of a row that was stored in column shards.
-        self._tracker.versions[index][rows] = (
-            self._tracker.segment_versions[segment.name]
-            if count == shard.column_count
-            else self._tracker.dirty_version
+        target = ShardTarget(
+            weights=local.weights,
+            state=local.state,
+            versions=self._tracker.versions[index],
+            is_stale=self._is_stale[index],
+            multiplier=multiplier,
+            modulus=row_count,
+            position_start=shard.position_start,
+            column_shift=shard.column_start - entry.column_start,
+            is_state_row_wise=local.layout.optimizer.name == "rowwise_adagrad",
         )
+        # One version cannot name the several segments of a row that was stored in column shards.
+        version = self._tracker.dirty_version
+        if entry.column_start <= shard.column_start and shard.column_stop <= entry.column_stop:
+            version = self._tracker.segment_versions[segment.name]
+        place_rows(chunk, target, version, not self._is_after_baseline(segment))
 
     def _finish_range(self, index: int, rows: slice) -> None:
         if index in self._retained:

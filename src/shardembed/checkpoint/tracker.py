@@ -9,16 +9,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.checkpoint.cancellation import Cancellation
-from shardembed.checkpoint.chunks import MAX_CHUNK_BYTES, MAX_CHUNK_SPAN, ChunkRows, get_row_bytes
+from shardembed.checkpoint.chunks import MAX_CHUNK_BYTES, MAX_CHUNK_SPAN, get_row_bytes
 from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.checkpoint.files import ByteArray
 from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.kernels.chunks import ChunkRows
 from shardembed.kernels.digest import DIGEST_MODULUS, hash_rows
 from shardembed.kernels.snapshot import (
     POOL_DTYPE,
     SHARD_DTYPE,
     SnapshotArrays,
     mark_rows,
+    replace_hashes,
     sweep_rows,
 )
 from shardembed.storage.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, libc
@@ -200,11 +202,10 @@ class RowTracker:
     def _update_hashes(self, index: int, chunk: ChunkRows, is_clean: NDArray[np.bool_]) -> None:
         local, rows = self.shards[index], chunk.positions
         hashes = hash_local_rows(local, *chunk)
-        changes = hashes - self.hashes[index][rows]
-        if changes[is_clean].any():
-            row_id = local.get_row_ids(rows[is_clean & (changes != 0)])[0]
+        change, corrupt_row = replace_hashes(self.hashes[index], rows, hashes, is_clean)
+        if corrupt_row >= 0:
+            row_id = local.get_row_ids(np.array([corrupt_row]))[0]
             raise DigestMismatchError(
                 f"row {row_id} of table {local.layout.name} has changed in memory without an update"
             )
-        self.hashes[index][rows] = hashes
-        self.digest = (self.digest + int(changes.sum())) % DIGEST_MODULUS
+        self.digest = (self.digest + int(change)) % DIGEST_MODULUS

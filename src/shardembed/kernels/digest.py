@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, TableLayout
 from shardembed.kernels import simd
 from shardembed.kernels.compilation import inline_kernel, kernel
-from shardembed.kernels.rows import initialize_rows, mix_bits
+from shardembed.kernels.rows import INITIALIZER_CODES, mix_bits, write_initial_rows
 from shardembed.kernels.simd import LANE_COUNT
 
 DIGEST_MODULUS = 2**64
@@ -19,8 +19,8 @@ MULTIPLIERS = np.array(
     [pow(0x9E3779B97F4A7C15, (index + 2) ** 3, 2**89 - 1) % 2**64 | 1 for index in range(128)],
     np.uint64,
 ).reshape(4, COLUMN_BLOCK_WIDTH)
-# Seeded values are generated in pieces of this many floats, which stay in the L2 cache.
-SEEDED_VALUE_COUNT = 2**17
+# Seeded values are generated in pieces of this many floats, which stay in the L1 cache.
+SEEDED_VALUE_COUNT = 2**12
 
 
 @inline_kernel
@@ -43,16 +43,23 @@ def write_row_hashes(
     row_ids: NDArray[np.int64],
     column_start: int,
     weights: NDArray[np.float32],
-    seeded_weights: NDArray[np.float32],
     state: NDArray[np.float32],
+    initializer: tuple[int, int, float, float],
+    seeded_weights: NDArray[np.float32],
     is_state_row_wise: bool,
     multipliers: NDArray[np.uint64],
 ) -> None:
+    """`initializer` is the last arguments of `write_initial_rows`. `seeded_weights` is scratch."""
     width, state_width = weights.shape[1], state.shape[1]
     slot_count = 0 if is_state_row_wise else state_width // width
     table_key = mix_bits(np.uint64(table_index + 1))
     factors = simd.get_address(multipliers)
     for index in range(len(row_ids)):
+        seeded_index = index % len(seeded_weights)
+        if seeded_index == 0:
+            next_ids = row_ids[index : index + len(seeded_weights)]
+            write_initial_rows(seeded_weights, next_ids, column_start, *initializer)
+        seeded_address = simd.get_address(seeded_weights) + 4 * seeded_index * width
         row_key = mix_bits(np.uint64(row_ids[index]) + table_key)
         state_address = simd.get_address(state) + 4 * index * state_width
         total = np.uint64(0)
@@ -66,7 +73,7 @@ def write_row_hashes(
             current = simd.reduce_integer_sum(products)
             if is_state_row_wise and column_start + column == 0:
                 current += simd.load_scalar(state_address, np.uint32) * multipliers[3, 0]
-            products = multiply_block(simd.get_address(seeded_weights) + offset, count, factors)
+            products = multiply_block(seeded_address + 4 * column, count, factors)
             seeded = simd.reduce_integer_sum(products)
             block_key = mix_bits(row_key + np.uint64(column_start + column))
             total += mix_bits(current + block_key) - mix_bits(seeded + block_key)
@@ -93,23 +100,24 @@ def hash_rows(
         raise ValueError(f"{len(row_ids)} row IDs, weights {weights.shape}, state {state.shape}")
     is_state_row_wise = layout.optimizer.name == "rowwise_adagrad"
     hashes = np.empty(row_count, np.uint64)
-    stride = SEEDED_VALUE_COUNT // width
-    seeded_buffer = np.empty((min(stride, row_count), width), np.float32)
-    for start in range(0, row_count, stride):
-        rows = slice(start, start + stride)
-        seeded_weights = seeded_buffer[: row_count - start]
-        initialize_rows(layout, row_ids[rows], column_start, seeded_weights)
-        write_row_hashes(
-            hashes[rows],
-            table_index,
-            row_ids[rows],
-            column_start,
-            weights[rows],
-            seeded_weights,
-            state[rows],
-            is_state_row_wise,
-            MULTIPLIERS,
-        )
+    initializer = (
+        layout.initializer_key,
+        INITIALIZER_CODES[layout.initializer],
+        float(layout.initializer_scale),
+        layout.weight_grid,
+    )
+    write_row_hashes(
+        hashes,
+        table_index,
+        row_ids,
+        column_start,
+        weights,
+        state,
+        initializer,
+        np.empty((max(1, SEEDED_VALUE_COUNT // width), width), np.float32),
+        is_state_row_wise,
+        MULTIPLIERS,
+    )
     return hashes
 
 

@@ -164,27 +164,17 @@ def sweep_rows(
 
 
 @kernel
-def copy_rows(
-    target: NDArray[np.float32],
-    target_rows: NDArray[np.int64],
-    target_column: int,
-    source: NDArray[np.float32],
-    source_rows: NDArray[np.int64],
-    source_column: int,
-    column_count: int,
-) -> None:
-    """Copy `column_count` columns of the given rows between two C-contiguous 2-D arrays."""
-    target_address = simd.get_address(target) + 4 * target_column
-    source_address = simd.get_address(source) + 4 * source_column
-    target_stride, source_stride = 4 * target.shape[1], 4 * source.shape[1]
-    prefetch_bytes = min(4 * column_count, 1024)
-    for index in range(len(target_rows)):
-        ahead = index + PREFETCH_DISTANCE
-        if ahead < len(target_rows):
-            prefetch_range(target_address + target_rows[ahead] * target_stride, prefetch_bytes)
-            prefetch_range(source_address + source_rows[ahead] * source_stride, prefetch_bytes)
-        copy_words(
-            target_address + target_rows[index] * target_stride,
-            source_address + source_rows[index] * source_stride,
-            column_count,
-        )
+def replace_hashes(
+    stored: NDArray[np.uint64],
+    rows: NDArray[np.int64],
+    hashes: NDArray[np.uint64],
+    is_clean: NDArray[np.bool_],
+) -> tuple[np.uint64, int]:
+    """Return the change of the sum, and the first clean row whose hash differs, or -1."""
+    change = np.uint64(0)
+    for index in range(len(rows)):
+        if is_clean[index] and stored[rows[index]] != hashes[index]:
+            return change, rows[index]
+        change += hashes[index] - stored[rows[index]]
+        stored[rows[index]] = hashes[index]
+    return change, -1

@@ -1,0 +1,170 @@
+"""The encoding of rows in commit files, and their placement in a shard.
+
+A chunk is positions, optimizer state and weights; see docs/commit-format.md. Each function handles
+a whole chunk, because threads that release the GIL many times per chunk spend their time waking.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.kernels import codec, simd
+from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.rows import multiply_modulo
+from shardembed.kernels.simd import LANE_COUNT
+from shardembed.kernels.snapshot import PREFETCH_DISTANCE, copy_words
+
+NEGATIVE_ZERO_BITS = 0x80000000
+# The bytes per row that a chunk can have in addition to its values: a position and a header.
+MAX_ROW_OVERHEAD_BYTES = 6
+
+
+class ChunkRows(NamedTuple):
+    positions: NDArray[np.int64]  # Strictly increasing.
+    weights: NDArray[np.float32]
+    state: NDArray[np.float32]
+
+
+@inline_kernel
+def get_position_bytes(span: int, row_count: int) -> int:
+    """Positions are a bitmap if that is smaller than one uint32 each."""
+    return 4 * min((span + 31) >> 5, row_count)
+
+
+@inline_kernel
+def has_negative_zero(address: int, width: int) -> bool:
+    other_lanes = 0xFFFF
+    for column in range(0, width, LANE_COUNT):
+        bits = simd.load_prefix(address + 4 * column, np.uint32, width - column)
+        other_lanes &= simd.extract_mask(bits ^ NEGATIVE_ZERO_BITS)
+    return other_lanes != 0xFFFF
+
+
+@kernel
+def encode_rows(
+    rows: ChunkRows, is_packed: bool, scratch: NDArray[np.float64], output: NDArray[np.uint8]
+) -> int:
+    """Return the bytes written to `output`. `scratch` has `width + LANE_COUNT` values."""
+    positions, weights, state = rows
+    row_count, width = weights.shape
+    address, scratch_address = simd.get_address(output), simd.get_address(scratch)
+    offset = get_position_bytes(positions[-1] + 1 - positions[0], row_count)
+    output[:offset] = 0
+    for row in range(row_count):
+        position = positions[row] - positions[0]
+        if offset < 4 * row_count:
+            output[position >> 3] |= 1 << (position & 7)
+        else:
+            simd.store(address + 4 * row, np.uint32(position))
+    copy_words(address + offset, simd.get_address(state), state.size)
+    offset += 4 * state.size
+    if not is_packed:
+        copy_words(address + offset, simd.get_address(weights), weights.size)
+        return offset + 4 * weights.size
+    headers = address + offset
+    offset += 2 * row_count
+    for row in range(row_count):
+        source = simd.get_address(weights) + 4 * row * width
+        codec.add_vector(scratch_address, source, codec.FLOAT32_HEADER, width, True)
+        is_packable = not has_negative_zero(source, width)  # The codec drops its sign.
+        header = codec.encode_vector(scratch_address, address + offset, width, is_packable)
+        simd.store(headers + 2 * row, np.uint16(header))
+        offset += codec.get_encoded_size(header, width)
+    return offset
+
+
+@kernel
+def decode_rows(
+    encoded: NDArray[np.uint8],
+    position_start: int,
+    span: int,
+    is_packed: bool,
+    scratch: NDArray[np.float64],
+    rows: ChunkRows,
+) -> bool:
+    """Fill `rows`, and return whether `encoded` is a valid chunk of exactly their shape."""
+    positions, weights, state = rows
+    row_count, width = weights.shape
+    address, scratch_address = simd.get_address(encoded), simd.get_address(scratch)
+    offset = get_position_bytes(span, row_count)
+    if offset + 4 * state.size + row_count * (2 if is_packed else 4 * width) > len(encoded):
+        return False
+    position = -1
+    for row in range(row_count):
+        previous = position
+        if offset < 4 * row_count:
+            position += 1
+            while position < span and not encoded[position >> 3] >> (position & 7) & 1:
+                position += 1
+        else:
+            position = simd.load_scalar(address + 4 * row, np.uint32) & 0xFFFFFFFF
+        if not previous < position < span:
+            return False
+        positions[row] = position_start + position
+    copy_words(simd.get_address(state), address + offset, state.size)
+    offset += 4 * state.size
+    if not is_packed:
+        copy_words(simd.get_address(weights), address + offset, weights.size)
+        return offset + 4 * weights.size == len(encoded)
+    headers = address + offset
+    offset += 2 * row_count
+    for row in range(row_count):
+        header = np.int64(simd.load_scalar(headers + 2 * row, np.uint16))
+        size = codec.get_encoded_size(header, width)
+        if 0 < header & codec.BIT_COUNT_MASK < codec.MIN_BIT_COUNT or offset + size > len(encoded):
+            return False
+        codec.add_vector(scratch_address, address + offset, header, width, True)
+        codec.write_float32(scratch_address, simd.get_address(weights) + 4 * row * width, width)
+        offset += size
+    return offset == len(encoded)
+
+
+class ShardTarget(NamedTuple):
+    """A shard, and how a chunk maps to it."""
+
+    weights: NDArray[np.float32]
+    state: NDArray[np.float32]
+    versions: NDArray[np.int32]
+    is_stale: NDArray[np.bool_]
+    # A chunk's position p is the local row `p * multiplier % modulus - position_start`.
+    multiplier: int
+    modulus: int
+    position_start: int
+    # The shard's first column minus the chunk's.
+    column_shift: int
+    is_state_row_wise: bool
+
+
+@kernel
+def place_rows(rows: ChunkRows, target: ShardTarget, version: int, only_stale: bool) -> None:
+    """Copy the values that lie in the shard, give their rows `version`, and mark them stale."""
+    positions, weights, state = rows
+    target_weights, target_state, versions, is_stale = target[:4]
+    source_width, target_width = weights.shape[1], target_weights.shape[1]
+    source_column, target_column = max(0, target.column_shift), max(0, -target.column_shift)
+    count = min(source_width - source_column, target_width - target_column)
+    slot_count = 0 if target.is_state_row_wise else state.shape[1] // source_width
+    weight_address = simd.get_address(target_weights) + 4 * target_column
+    for index in range(len(positions)):
+        ahead = positions[min(index + PREFETCH_DISTANCE, len(positions) - 1)]
+        row = multiply_modulo(ahead, target.multiplier, target.modulus) - target.position_start
+        if 0 <= row < len(versions) and (is_stale[row] or not only_stale):
+            codec.prefetch_range(weight_address + 4 * row * target_width, min(4 * count, 1024))
+        row = multiply_modulo(positions[index], target.multiplier, target.modulus)
+        row -= target.position_start
+        if not 0 <= row < len(versions) or (only_stale and not is_stale[row]):
+            continue
+        source = simd.get_address(weights) + 4 * (index * source_width + source_column)
+        copy_words(weight_address + 4 * row * target_width, source, count)
+        if target.is_state_row_wise:
+            target_state[row, 0] = state[index, 0]
+        for slot in range(slot_count):
+            source_offset = (index * slot_count + slot) * source_width + source_column
+            target_offset = (row * slot_count + slot) * target_width + target_column
+            copy_words(
+                simd.get_address(target_state) + 4 * target_offset,
+                simd.get_address(state) + 4 * source_offset,
+                count,
+            )
+        versions[row], is_stale[row] = version, True
