@@ -8,8 +8,8 @@ from pathlib import Path
 
 # The offset of tcpi_min_rtt, in microseconds, in the kernel's struct tcp_info.
 MIN_ROUND_TRIP_OFFSET = 148
-# The send buffer does not limit a connection that is slower than this (100 Gbit/s).
-MAX_BYTES_PER_MICROSECOND = 12_500
+# The send buffer does not limit a connection that is slower than this (25 Gbit/s).
+MAX_BYTES_PER_MICROSECOND = 3125
 SEND_BUFFER_LIMIT_PATH = Path("/proc/sys/net/core/wmem_max")
 
 

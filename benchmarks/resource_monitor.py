@@ -1,0 +1,108 @@
+"""Samples the memory and the network interfaces of all descendants of this process."""
+
+import contextlib
+import os
+import threading
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import psutil
+
+COUNTER_SECONDS = 0.1
+DISCOVERY_SECONDS = 2.0
+# Reading the page tables of a process takes time, which is limited to this fraction of a core.
+MAX_MEMORY_SAMPLING_FRACTION = 0.02
+
+
+class Traffic(NamedTuple):
+    sent_bytes: float
+    # The larger direction of the host with the most traffic.
+    busiest_link_bytes: float
+
+
+def measure_memory(pids: list[int]) -> int:
+    """Return the resident bytes. A shared page counts once; a memfd counts even if unmapped."""
+    private_bytes = 0
+    shared_file_bytes = {}
+    for pid in pids:
+        with contextlib.suppress(OSError, KeyError):  # The process has exited.
+            lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()[1:]
+            kibibytes = {name: int(value) for name, value, _ in map(str.split, lines)}
+            private_bytes += 1024 * (kibibytes["Pss_Anon:"] + kibibytes["Pss_File:"])
+            for path in Path(f"/proc/{pid}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if os.readlink(path).startswith(("/memfd:", "/dev/shm/")):
+                        status = path.stat()
+                        shared_file_bytes[status.st_dev, status.st_ino] = 512 * status.st_blocks
+    return private_bytes + sum(shared_file_bytes.values())
+
+
+def read_interface_counters(pid: int, interface: str) -> tuple[int, int]:
+    """Return the sent and received bytes of `interface` in the network namespace of `pid`."""
+    fields = Path(f"/proc/{pid}/net/dev").read_text().partition(f" {interface}:")[2].split()
+    return int(fields[8]), int(fields[0])
+
+
+class ResourceMonitor:
+    """A context manager. It observes `interface` in each network namespace except its own."""
+
+    def __init__(self, interface: str) -> None:
+        self.peak_memory_bytes = 0
+        self._interface = interface
+        self._pids_by_namespace: dict[str, int] = {}
+        # Rows of time, sent bytes and received bytes.
+        self._counters: dict[str, list[tuple[float, int, int]]] = {}
+        self._stop_event = threading.Event()
+        self._threads = [
+            threading.Thread(target=target)
+            for target in (self._sample_memory, self._sample_counters)
+        ]
+
+    def __enter__(self) -> "ResourceMonitor":
+        for thread in self._threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stop_event.set()
+        for thread in self._threads:
+            thread.join()
+
+    def get_traffic(self, start_time: float, stop_time: float) -> Traffic:
+        """Interpolate the counters at two Unix times."""
+        byte_counts = np.zeros((len(self._counters), 2))
+        for index, rows in enumerate(self._counters.values()):
+            times, *directions = np.array(rows).T
+            for direction, values in enumerate(directions):
+                start_value, stop_value = np.interp([start_time, stop_time], times, values)
+                byte_counts[index, direction] = stop_value - start_value
+        return Traffic(byte_counts[:, 0].sum(), byte_counts.max(initial=0))
+
+    def _sample_memory(self) -> None:
+        wait_seconds = 0.0
+        while not self._stop_event.wait(wait_seconds):
+            start_time = time.monotonic()
+            pids = [process.pid for process in psutil.Process().children(recursive=True)]
+            self.peak_memory_bytes = max(self.peak_memory_bytes, measure_memory(pids))
+            wait_seconds = max(1, (time.monotonic() - start_time) / MAX_MEMORY_SAMPLING_FRACTION)
+
+    def _discover_namespaces(self) -> None:
+        self._pids_by_namespace = {}
+        for process in psutil.Process().children(recursive=True):
+            with contextlib.suppress(OSError):
+                namespace = os.readlink(f"/proc/{process.pid}/ns/net")
+                self._pids_by_namespace.setdefault(namespace, process.pid)
+        self._pids_by_namespace.pop(os.readlink("/proc/self/ns/net"), None)
+
+    def _sample_counters(self) -> None:
+        start_time = discovery_time = time.monotonic()
+        while not self._stop_event.wait(COUNTER_SECONDS):
+            if (now := time.monotonic()) >= discovery_time:
+                self._discover_namespaces()
+                discovery_time = now + min(DISCOVERY_SECONDS, (now - start_time) / 4)
+            for namespace, pid in self._pids_by_namespace.items():
+                with contextlib.suppress(OSError, IndexError):
+                    row = (time.time(), *read_interface_counters(pid, self._interface))
+                    self._counters.setdefault(namespace, []).append(row)

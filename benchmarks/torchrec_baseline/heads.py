@@ -1,0 +1,109 @@
+"""The dense models of the baseline. They work on the non-empty bags, without padding."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+
+class Segments(NamedTuple):
+    """An assignment of matrix rows to output rows, in the form that embedding_bag takes."""
+
+    targets: Tensor
+    sorted_rows: Tensor
+    offsets: Tensor
+
+
+class BagLayout(NamedTuple):
+    """The meaning of the rows of a matrix with one vector for each of some bags."""
+
+    samples: Tensor
+    # The target is (sample, group) for deepfm, and (sample, position of the feature) for mlp.
+    segments: Segments
+
+
+def build_segments(targets: np.ndarray, target_count: int) -> Segments:
+    sorted_rows = np.argsort(targets, kind="stable")
+    offsets = np.searchsorted(targets[sorted_rows], np.arange(target_count))
+    return Segments(*map(torch.tensor, (targets, sorted_rows, offsets)))
+
+
+def sum_segments(vectors: Tensor, segments: Segments) -> Tensor:
+    return nn.functional.embedding_bag(
+        segments.sorted_rows, vectors.detach(), segments.offsets, mode="sum"
+    )
+
+
+class SegmentSum(torch.autograd.Function):
+    """Each row has one target, so the backward pass is a gather."""
+
+    @staticmethod
+    def forward(context: Any, vectors: Tensor, segments: Segments) -> Tensor:
+        context.targets = segments.targets
+        return sum_segments(vectors, segments)
+
+    @staticmethod
+    def backward(context: Any, gradient: Tensor) -> tuple[Tensor, None]:
+        return gradient.index_select(0, context.targets), None
+
+
+class FactorizationTerms(torch.autograd.Function):
+    """Returns the group sums and each vector's squared norm, with one gradient buffer for both."""
+
+    @staticmethod
+    def forward(context: Any, vectors: Tensor, segments: Segments) -> tuple[Tensor, Tensor]:
+        context.save_for_backward(vectors, segments.targets)
+        return sum_segments(vectors, segments), vectors.norm(dim=1).square()
+
+    @staticmethod
+    def backward(context: Any, sum_gradient: Tensor, norm_gradient: Tensor) -> tuple[Tensor, None]:
+        vectors, targets = context.saved_tensors
+        gradient = sum_gradient.index_select(0, targets)
+        return gradient.addcmul_(vectors, 2 * norm_gradient.unsqueeze(1)), None
+
+
+class Head(nn.Module):
+    """Maps the padded output of the pooled tables, other bags and dense features to logits."""
+
+    def __init__(self, model: dict, feature_dims: list[int], dense_count: int) -> None:
+        super().__init__()
+        self.group_count = model["group_count"] if model["name"] == "deepfm" else None
+        width = self.group_count * feature_dims[0] if self.group_count else sum(feature_dims)
+        widths = [width + dense_count, *model["hidden_sizes"]]
+        self.mlp = nn.Sequential()
+        for input_width, output_width in zip(widths, widths[1:], strict=False):  # noqa: RUF007
+            self.mlp.extend([nn.Linear(input_width, output_width), nn.ReLU()])
+        self.mlp.append(nn.Linear(widths[-1], 1))
+
+    def build_layout(
+        self, features: np.ndarray, positions: np.ndarray, samples: np.ndarray, sample_count: int
+    ) -> BagLayout:
+        """Row `i` is the bag of feature `features[positions[i]]` and sample `samples[i]`."""
+        column_count = self.group_count or len(features)
+        columns = features[positions] % self.group_count if self.group_count else positions
+        segments = build_segments(samples * column_count + columns, sample_count * column_count)
+        return BagLayout(torch.tensor(samples), segments)
+
+    def forward(
+        self,
+        bags: list[tuple[Tensor, BagLayout]],
+        padded: tuple[Tensor, BagLayout] | None,
+        dense: Tensor,
+    ) -> Tensor:
+        sample_count = len(dense)
+        if not self.group_count:
+            # The features are in collection order, which only permutes the first layer's columns.
+            inputs = [SegmentSum.apply(v, b.segments).view(sample_count, -1) for v, b in bags]
+            inputs += [padded[0]] if padded else []
+            return self.mlp(torch.cat([*inputs, dense], 1)).squeeze(1)
+        if padded:
+            bags = [*bags, (padded[0].reshape(len(padded[1].samples), -1), padded[1])]
+        group_sums: Any = 0
+        square_sums = dense.new_zeros(sample_count)
+        for vectors, layout in bags:
+            sums, squared_norms = FactorizationTerms.apply(vectors, layout.segments)
+            group_sums = group_sums + sums.view(sample_count, self.group_count, -1)
+            square_sums = square_sums.index_add(0, layout.samples, squared_norms)
+        interaction = 0.5 * (group_sums.sum(1).square().sum(1) - square_sums)
+        return interaction + self.mlp(torch.cat([group_sums.flatten(1), dense], 1)).squeeze(1)

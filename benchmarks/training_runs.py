@@ -1,0 +1,195 @@
+"""Runs shardembed or a TorchRec baseline once, and returns the same measurements for each."""
+
+import argparse
+import contextlib
+import ctypes.util
+import dataclasses
+import json
+import os
+import shlex
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+from resource_monitor import ResourceMonitor
+from torchrec_baseline.inputs import write_inputs
+
+from shardembed.cluster.events import EVENT_FILE_NAME
+from shardembed.cluster.namespaces import INTERFACE, TestHost, create_test_hosts
+from shardembed.config.loader import load_job
+
+SHARDEMBED_COMMAND = [sys.executable, "-m", "shardembed"]
+# jemalloc keeps freed memory and uses huge pages, so a step of TorchRec has no page faults.
+JEMALLOC_OPTIONS = "narenas:1,oversize_threshold:0,dirty_decay_ms:-1,muzzy_decay_ms:-1,thp:always"
+
+Measurements = dict[str, float | str | None]
+
+
+@dataclasses.dataclass(frozen=True)
+class Conditions:
+    job_path: Path
+    # These apply to shardembed and its reference.
+    overrides: list[str]
+    host_count: int
+    worker_count: int
+    link_bytes_per_second: float | None
+    work_directory: Path | None
+
+    def create_hosts(self) -> contextlib.AbstractContextManager[list[TestHost]]:
+        rate = self.link_bytes_per_second
+        return create_test_hosts(self.host_count, rate and 8 * rate)
+
+    def create_directory(self) -> tempfile.TemporaryDirectory[str]:
+        return tempfile.TemporaryDirectory(prefix="benchmark-", dir=self.work_directory)
+
+    def get_job_arguments(self) -> list[str]:
+        return [str(self.job_path), *(f"--set={override}" for override in self.overrides)]
+
+
+def run_json_command(command: list[str], environment: dict[str, str] | None = None) -> dict:
+    """Return the last line of the standard output."""
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    if result.returncode:
+        sys.exit(f"{shlex.join(command)}: exit status {result.returncode}\n{result.stderr[-4000:]}")
+    return json.loads(result.stdout.splitlines()[-1])
+
+
+def summarize_resources(
+    monitor: ResourceMonitor, conditions: Conditions, times: list[float], sample_count: int
+) -> Measurements:
+    traffic = monitor.get_traffic(times[0], times[-1])
+    result: Measurements = {
+        "interface_kb_per_sample": traffic.sent_bytes / sample_count / 1000,
+        "peak_memory_gib": monitor.peak_memory_bytes / 2**30,
+    }
+    if (rate := conditions.link_bytes_per_second) and conditions.host_count > 1:
+        link_bytes = rate * (times[-1] - times[0])
+        result["mean_link_utilization"] = traffic.sent_bytes / conditions.host_count / link_bytes
+        result["link_roofline"] = rate * sample_count / traffic.busiest_link_bytes
+    return result
+
+
+def run_product(conditions: Conditions, is_exported: bool) -> Measurements:
+    with conditions.create_directory() as directory:
+        command = [*SHARDEMBED_COMMAND, "train", *conditions.get_job_arguments(), "--pin-cores"]
+        command += [f"--hosts={conditions.host_count}", f"--state-dir={directory}/state"]
+        command += [f"--workers-per-host={conditions.worker_count}"]
+        command += [f"--output={directory}/model"] if is_exported else []
+        with contextlib.ExitStack() as stack:
+            if rate := conditions.link_bytes_per_second:
+                command.append(f"--link-bandwidth={8 * rate:.0f}bit")
+            else:
+                # The hosts then use loopback. A namespace separates its counters from other use.
+                command[:0] = stack.enter_context(create_test_hosts(1, None))[0].command_prefix
+            monitor = stack.enter_context(ResourceMonitor(INTERFACE if rate else "lo"))
+            launch_time = time.time()
+            summary = run_json_command(command)
+        events = [
+            json.loads(line)
+            for path in Path(directory).glob(f"state/host-*/{EVENT_FILE_NAME}")
+            for line in path.read_text().splitlines()
+        ]
+    progress = [event for event in events if event["event"] == "progress" and event["step"]]
+    commits = {
+        event["step"]: event["time"] for event in events if event["event"] == "step_committed"
+    }
+    sample_count, rate = summary["committed_samples"], summary["committed_samples_per_second"]
+    times = [max(commits.values()) - sample_count / rate, max(commits.values())]
+    compute_seconds = np.median([event["compute_seconds"] for event in progress])
+    return {
+        "samples_per_second": rate,
+        "step_ms_p50": 1000 * summary["step_seconds_p50"],
+        "step_ms_p99": 1000 * summary["step_seconds_p99"],
+        **summarize_resources(monitor, conditions, times, sample_count),
+        "compute_roofline": sample_count / summary["committed_step"] / compute_seconds,
+        "exchange_kb_per_sample": summary["exchange_bytes_per_sample"] / 1000,
+        "commit_kb_per_sample": summary["commit_bytes_per_sample"] / 1000,
+        "commit_count": len(commits.keys() - {0}),
+        "launch_seconds": times[0] - launch_time,
+        "launch_to_exit_seconds": summary["wall_seconds"],
+        **{key: summary[key] for key in ("exchange_wait_fraction", "unique_row_fraction")},
+        **{key: summary[key] for key in ("recovery_count", "model_digest")},
+    }
+
+
+def parse_baseline_options(text: str) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="--baseline")
+    parser.add_argument("--steps", type=int, default=20)
+    parser.add_argument("--warmup-steps", type=int, default=5)
+    parser.add_argument("--sequence-threshold", type=float, default=0.5)
+    parser.add_argument("--replication-ratio", type=float, default=0.0)
+    return parser.parse_args(shlex.split(text))
+
+
+def run_ranks(conditions: Conditions, hosts: list[TestHost], python: str, directory: str) -> None:
+    """Each host's ranks share its cores. The first failure ends all ranks."""
+    if not (jemalloc := ctypes.util.find_library("jemalloc")):
+        sys.exit("The TorchRec baseline needs jemalloc: apt-get install libjemalloc2")
+    environment = os.environ | {
+        "LD_PRELOAD": jemalloc,
+        "MALLOC_CONF": JEMALLOC_OPTIONS,
+        "GLOO_SOCKET_IFNAME": INTERFACE,
+        "LOCAL_WORLD_SIZE": str(conditions.worker_count),
+        "OMP_NUM_THREADS": "1",
+    }
+    script = Path(__file__).parent / "torchrec_baseline" / "rank.py"
+    cores = np.array(sorted(os.sched_getaffinity(0))[: len(hosts) * conditions.worker_count])
+    with contextlib.ExitStack() as stack:
+        log = stack.enter_context(tempfile.TemporaryFile("a+"))
+        processes: list[subprocess.Popen] = []
+        for host, host_cores in zip(hosts, np.split(cores, len(hosts)), strict=True):
+            prefix = [*host.command_prefix, "taskset", "-c", ",".join(map(str, host_cores))]
+            for _ in host_cores:
+                command = [*prefix, python, script, directory, str(len(processes))]
+                process = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+                processes.append(stack.enter_context(process))
+                stack.callback(process.kill)
+        while (statuses := {process.poll() for process in processes}) != {0}:
+            if statuses - {None, 0}:
+                log.seek(0)
+                sys.exit(f"A TorchRec rank failed:\n{log.read()[-6000:]}")
+            time.sleep(0.2)
+
+
+def run_baseline(conditions: Conditions, python: str, option_text: str) -> Measurements:
+    options = parse_baseline_options(option_text)
+    job = load_job(conditions.job_path)
+    with conditions.create_directory() as directory, conditions.create_hosts() as hosts:
+        write_inputs(Path(directory), job, conditions.host_count, conditions.worker_count, options)
+        with ResourceMonitor(INTERFACE) as monitor:
+            launch_time = time.time()
+            run_ranks(conditions, hosts, python, directory)
+        result = json.loads(Path(directory, "result.json").read_text())
+    times, sample_count = result["step_times"], options.steps * job.training.batch_size
+    return {
+        "samples_per_second": sample_count / (times[-1] - times[0]),
+        **{f"step_ms_p{q}": 1000 * np.percentile(np.diff(times), q) for q in (50, 99)},
+        **summarize_resources(monitor, conditions, times, sample_count),
+        "launch_seconds": result["ready_time"] - launch_time,
+        "final_loss": result["final_loss"],
+    }
+
+
+def run_external_peer(
+    conditions: Conditions, python: str, launcher: str, option_text: str
+) -> Measurements:
+    """docs/benchmarking.md specifies the arguments, environment and output of `launcher`."""
+    command = [launcher, str(conditions.job_path), str(conditions.host_count)]
+    command += [str(conditions.worker_count), *shlex.split(option_text)]
+    with conditions.create_hosts() as hosts, ResourceMonitor(INTERFACE) as monitor:
+        environment = os.environ | {
+            "PYTHON": python,
+            "HOST_PREFIX": hosts[0].namespace.removesuffix("0"),
+            "FIRST_CORE": str(min(os.sched_getaffinity(0))),
+        }
+        result = run_json_command(command, environment)
+    return {
+        **{key: result[key] for key in ("samples_per_second", "step_ms_p50", "step_ms_p99")},
+        "interface_kb_per_sample": result["inter_host_bytes_per_sample"] / 1000,
+        "peak_memory_gib": monitor.peak_memory_bytes / 2**30,
+        "launch_seconds": result["startup_seconds"],
+        "final_loss": result.get("final_loss"),
+    }

@@ -1,0 +1,74 @@
+"""The parts of the benchmarks that decide whether their figures are right."""
+
+import itertools
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+
+from benchmarks.resource_monitor import measure_memory
+from benchmarks.torchrec_baseline.heads import Head
+from tests.support.etcd import reserve_addresses
+
+SAMPLE_COUNT, FEATURE_COUNT, SPARSE_FEATURE_COUNT, DIM, GROUP_COUNT = 6, 7, 4, 4, 3
+
+
+@pytest.mark.parametrize("name", ["deepfm", "mlp"])
+def test_head_has_the_logits_and_gradients_of_the_padded_formula(name):
+    torch.manual_seed(1)
+    model = {"name": name, "group_count": GROUP_COUNT, "hidden_sizes": [5]}
+    head = Head(model, [DIM] * FEATURE_COUNT, 2)
+    is_present = torch.rand(SAMPLE_COUNT, FEATURE_COUNT) < 0.5
+    is_present[:, SPARSE_FEATURE_COUNT:] = True
+    weights = torch.randn(SAMPLE_COUNT, FEATURE_COUNT, DIM, requires_grad=True)
+    dense = torch.randn(SAMPLE_COUNT, 2)
+
+    vectors = weights * is_present[..., None]
+    interaction = 0
+    if name == "deepfm":
+        pairs = itertools.combinations(vectors.unbind(1), 2)
+        interaction = sum((first * second).sum(1) for first, second in pairs)
+        vectors = torch.stack([vectors[:, g::GROUP_COUNT].sum(1) for g in range(GROUP_COUNT)], 1)
+    expected = interaction + head.mlp(torch.cat([vectors.flatten(1), dense], 1))[:, 0]
+
+    sparse_features, pooled_features = np.split(np.arange(FEATURE_COUNT), [SPARSE_FEATURE_COUNT])
+    positions, samples = np.nonzero(is_present.numpy()[:, sparse_features].T)
+    layout = head.build_layout(sparse_features, positions, samples, SAMPLE_COUNT)
+    bags = [(weights[samples, positions], layout)]
+    samples, positions = np.nonzero(is_present.numpy()[:, pooled_features])
+    layout = head.build_layout(pooled_features, positions, samples, SAMPLE_COUNT)
+    logits = head(bags, (weights[:, pooled_features].flatten(1), layout), dense)
+
+    torch.testing.assert_close(logits, expected)
+    gradients = [torch.autograd.grad(v.square().sum(), weights)[0] for v in (logits, expected)]
+    torch.testing.assert_close(*gradients, rtol=1e-4, atol=1e-4)
+
+
+def test_shared_memory_of_several_processes_counts_once():
+    byte_count = 2**26
+    with open(os.memfd_create("test"), "wb", buffering=0) as file:
+        file.write(bytes(byte_count))
+        children = [subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file) for _ in range(3)]
+        measured_bytes = measure_memory([child.pid for child in children])
+        for child in children:
+            child.communicate()
+    assert byte_count <= measured_bytes < 1.2 * byte_count
+
+
+def test_all_to_all_benchmark_runs_on_given_addresses():
+    methods = ["plain", "host", "grid", "direct"]
+    command = [sys.executable, Path(__file__).parents[2] / "benchmarks" / "all_to_all.py"]
+    command += ["--addresses", ",".join(reserve_addresses(3)), "--methods", *methods]
+    command += ["--pair-bytes=10kB", "--steps=2", "--urgent"]
+    processes = [
+        subprocess.Popen([*command, f"--host-index={index}"], stdout=subprocess.PIPE)
+        for index in range(3)
+    ]
+    outputs = [process.communicate()[0] for process in processes]
+    assert [process.returncode for process in processes] == [0, 0, 0]
+    assert [json.loads(line)["method"] for line in outputs[0].splitlines()] == methods
