@@ -3,7 +3,7 @@ import secrets
 
 import pytest
 
-from shardembed.checkpoint.errors import CommitWriteError
+from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.reader import open_commit, read_latest_head
@@ -69,6 +69,21 @@ def test_full_shared_directory_fails_the_commit(tmp_path):
         cluster.begin_generation(range(3))
         with inject_faults(fail_write), pytest.raises(CommitWriteError, match=r"commit\.url"):
             cluster.train()
+
+
+def test_run_that_falls_behind_another_at_the_same_url_does_not_commit(tmp_path):
+    job = build_job(url=str(tmp_path / "shared"))
+    with (
+        CheckpointCluster(tmp_path / "first", job) as first,
+        CheckpointCluster(tmp_path / "second", job) as second,
+    ):
+        first.begin_generation([0])
+        second.begin_generation([0])
+        first.train()
+        with pytest.raises(CommitUnavailableError, match="commit 0 was made"):
+            second.train()
+        first.destroy_hosts(0)
+        first.begin_generation([1])
 
 
 def test_setting_the_url_later_moves_the_commit_there(tmp_path):

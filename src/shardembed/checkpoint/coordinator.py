@@ -146,6 +146,7 @@ class CommitCoordinator:
         )
         self._damaged_files.update(*(commit.damaged_files for commit in commits))
         shared_sizes = self._checkpointer.list_shared_files()
+        self._check_head_is_latest({SHARED_ADDRESS: shared_sizes})  # Another run may use the URL.
         for name, size in group_pieces(item.file for item in segments)[SHARED_ADDRESS].items():
             if shared_sizes.get(name) != size:
                 self._damaged_files.add(name)
