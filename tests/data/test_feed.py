@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
 from shardembed.data import feed as feed_module
-from shardembed.data import page_decoder, parquet
+from shardembed.data import parquet
 from shardembed.data.batch import concatenate_batches
 from shardembed.data.decode import decode_table
 from shardembed.data.feed import HostFeed
@@ -131,7 +131,6 @@ def test_steps_do_not_depend_on_host_count_or_resume_step(tmp_path, monkeypatch,
             decode_table(job, rows[: epoch.sample_count])
         )
     monkeypatch.setattr(parquet, "MAX_BATCH_ROW_COUNT", draw(1, 40))
-    monkeypatch.setattr(parquet, "MIN_PAGE_DECODER_ROW_COUNT", draw(1, 20))
     monkeypatch.setattr(parquet, "MAX_PREBUFFERED_BYTES", draw(0, 2) << 30)
     monkeypatch.setattr(feed_module, "MAX_BUFFERED_BYTES", draw(0, 5000))
     for host_count in (1, draw(2, 5), draw(5, 20)):
@@ -178,7 +177,6 @@ def test_resuming_does_not_open_finished_files(tmp_path):
 def test_lookahead_is_bounded(tmp_path, monkeypatch, decoded_row_counts):
     monkeypatch.setattr(feed_module, "MAX_BUFFERED_BYTES", 1000)
     monkeypatch.setattr(parquet, "MAX_BATCH_ROW_COUNT", 64)
-    monkeypatch.setattr(page_decoder, "MAX_LEVEL_COUNT", 64)
     job = create_numbered_job(tmp_path, [6400], row_group_size=6400)
     for step, _ in enumerate(iterate_batches(job, list_dataset(job, "train"), "train")):
         assert sum(decoded_row_counts) <= 32 * step + 400

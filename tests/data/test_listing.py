@@ -1,6 +1,7 @@
 import shutil
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -106,3 +107,23 @@ def test_only_used_columns_are_read_and_their_checksums_are_verified(tmp_path, c
     else:
         with pytest.raises(InvalidInputError, match=r"00000\.parquet.*checksum"):
             read_split(job)
+
+
+def test_corrupt_file_gives_valid_samples_or_an_input_error(tmp_path):
+    job = create_job(tmp_path, sample_counts=[100])
+    path = tmp_path / "train/part-00000.parquet"
+    original = np.fromfile(path, np.uint8)
+    rng = np.random.default_rng(0)
+    error_count = 0
+    for _ in range(300):
+        content = original.copy()
+        content[rng.integers(0, len(content), 2)] = rng.integers(0, 256, 2)
+        content.tofile(path)
+        try:
+            batch = read_split(job)
+        except InvalidInputError:
+            error_count += 1
+            continue
+        assert np.all(np.diff(batch.offsets) >= 0) and batch.offsets[-1] == len(batch.ids)
+        assert np.all((batch.ids >= 0) & (batch.ids < 200))
+    assert error_count > 0

@@ -70,8 +70,8 @@ def test_variants_equal_the_typed_table(tmp_path, content, options):
 @pytest.mark.parametrize(
     ("content", "options", "message"),
     [
-        (CLEAN.replace(",", ";"), {}, "no column 'label'.*data.delimiter"),
-        ("Clicks\n" + CLEAN, {}, "remove the lines above"),
+        (CLEAN.replace(",", ";"), {}, 'set data.delimiter = ";"'),
+        ("Clicks\n" + CLEAN, {}, "remove lines above"),
         (BODY, {}, "data.column_names"),
         (CLEAN, COLUMN_NAMES, r"row 0 \(line 1\), column 'price': 'price' is not a number"),
         (CLEAN.replace("note", "item"), {}, "2 columns named 'item'"),
@@ -132,3 +132,12 @@ def test_truncated_compressed_file_is_refused(tmp_path):
     path.write_bytes(path.read_bytes()[:-12])
     with pytest.raises(InvalidInputError, match=r"log\.csv\.gz.*Truncated"):
         list_dataset(job, "train")
+
+
+def test_known_text_file_is_not_scanned_again(tmp_path):
+    job = create_text_job(tmp_path, CLEAN, eval_fraction=0.25)
+    train, expected = list_dataset(job, "train"), list_dataset(job, "eval")
+    create_text_job(tmp_path, "x" * len(CLEAN))
+    assert list_dataset(job, "eval", known=train) == expected
+    create_text_job(tmp_path, CLEAN + BODY)
+    assert list_dataset(job, "eval", known=train).sample_count == 2

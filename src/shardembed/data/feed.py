@@ -1,7 +1,9 @@
 """One host's share of the input: it decodes segments in turn, for the hosts that train on them."""
 
+import atexit
 import heapq
 import threading
+import weakref
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
@@ -20,6 +22,17 @@ from shardembed.faults import reach_fault_point
 # Decoding pauses while either limit is exceeded, unless the next step needs it.
 MAX_BUFFERED_BYTES = 32 << 20
 MAX_LOOKAHEAD_STEPS = 256
+EXIT_TIMEOUT_SECONDS = 5
+
+live_feeds: "weakref.WeakSet[HostFeed]" = weakref.WeakSet()
+
+
+@atexit.register
+def stop_live_feeds() -> None:
+    """A thread that is inside Arrow while the interpreter exits can abort the process."""
+    for feed in list(live_feeds):
+        feed.close()
+        feed.thread.join(EXIT_TIMEOUT_SECONDS)
 
 
 class HostFeed:
@@ -51,6 +64,7 @@ class HostFeed:
         self.is_closed = False
         self.thread = threading.Thread(target=self.run_decoder, name="feed", daemon=True)
         self.thread.start()
+        live_feeds.add(self)
 
     def get_source_hosts(self, step: int) -> list[int]:
         """Return the hosts, possibly this one too, that have a piece of `step` for this host."""

@@ -109,20 +109,20 @@ def split_pattern(pattern: str, base_directory: str) -> tuple[str, str]:
     return pattern[:index], pattern[index + 1 :]
 
 
-def find_files(pattern: str, base_directory: str) -> list[str]:
-    """Return the sorted names, relative to the pattern's directory, of the matching files."""
+def find_files(pattern: str, base_directory: str) -> list[tuple[str, int]]:
+    """Return the sorted names, relative to the pattern's directory, and sizes of its files."""
     directory, rest = split_pattern(pattern, base_directory)
     filesystem, root = resolve_filesystem(directory or "/")
     with translate_read_errors(pattern):
-        paths = set(match_components(filesystem, root, rest.split("/")))
-    if not paths:
+        entries = list(match_components(filesystem, root, rest.split("/")))
+    if not entries:
         raise InvalidInputError(f"No input file matches {pattern}.")
-    return sorted(path[len(root) :].lstrip("/") for path in paths)
+    return sorted({(entry.path[len(root) :].lstrip("/"), entry.size) for entry in entries})
 
 
 def match_components(
     filesystem: fs.FileSystem, directory: str, components: list[str]
-) -> Iterator[str]:
+) -> Iterator[fs.FileInfo]:
     """Yield the files that match `components`, and all files in matching directories."""
     component, *rest = components or ["*"]
     if component == "**":
@@ -142,4 +142,4 @@ def match_components(
         if entry.type == fs.FileType.Directory:
             yield from match_components(filesystem, entry.path, rest)
         elif entry.is_file and not rest:
-            yield entry.path
+            yield entry

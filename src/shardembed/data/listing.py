@@ -24,6 +24,8 @@ from shardembed.data.text import TextSource
 from shardembed.errors import InvalidInputError
 
 Split = Literal["train", "eval"]
+# The pattern index, name and size of a file.
+FileEntry = tuple[int, str, int]
 
 LISTING_THREAD_COUNT = 8
 
@@ -55,12 +57,17 @@ def get_file_url(job: Job, pattern: str, name: str) -> str:
     return f"{split_pattern(pattern, job.base_directory)[0]}/{name}"
 
 
-def list_dataset(job: Job, split: Split) -> Listing:
-    """Find the files of `split`, and check their columns. Text files are read to count rows."""
+def list_dataset(job: Job, split: Split, known: Listing | None = None) -> Listing:
+    """Find the files of `split`, and check their columns.
+
+    A text file is read to count its rows, unless `known`, an earlier listing of the same job, has
+    it with the same size. Reading it later still verifies the checksum of each block.
+    """
     fraction = job.data.eval_fraction
     source_key: Split = "train" if fraction else split
     patterns = get_patterns(job, source_key)
-    files = list_files(job, patterns)
+    known_files = known.files if known and known.source_key == source_key else ()
+    files = list_files(job, patterns, known_files=known_files)
     start, stop = 0, sum(file.row_count for file in files)
     if fraction:
         boundary = stop - round(stop * fraction)
@@ -72,42 +79,48 @@ def list_dataset(job: Job, split: Split) -> Listing:
     return Listing(source_key, files, start, stop, fingerprint)
 
 
-def list_files(job: Job, patterns: Sequence[str], has_labels: bool = True) -> tuple[InputFile, ...]:
+def list_files(
+    job: Job,
+    patterns: Sequence[str],
+    has_labels: bool = True,
+    known_files: Sequence[InputFile] = (),
+) -> tuple[InputFile, ...]:
     """Return the files of each pattern in turn, sorted by name."""
-    entries: dict[str, tuple[int, str]] = {}
+    entries: dict[str, FileEntry] = {}
     for pattern_index, pattern in enumerate(patterns):
-        for name in find_files(pattern, job.base_directory):
+        for name, size in find_files(pattern, job.base_directory):
             if (url := get_file_url(job, pattern, name)) in entries:
                 raise InvalidInputError(f"{url} is listed twice, the second time by {pattern}.")
-            entries[url] = (pattern_index, name)
+            entries[url] = (pattern_index, name, size)
+    known_text_files = {
+        (file.pattern_index, file.name, file.size): file for file in known_files if file.text_blocks
+    }
     column_names = job.get_column_names(has_labels)
     checked_schema = pa.schema([])
 
     def describe_file(url: str) -> InputFile:
         nonlocal checked_schema
+        if entries[url] in known_text_files:
+            return known_text_files[entries[url]]
         with translate_read_errors(url):
             if get_file_format(job.data, url) != "parquet":
                 text = TextSource(url, job.data)
-                return describe_text_file(*entries[url], text, text.list_blocks(column_names))
+                return describe_text_file(entries[url], text, text.list_blocks(column_names))
             source = ParquetSource(url)
             row_counts = source.get_segment_row_counts()
             if row_counts and not (schema := source.get_schema()).equals(checked_schema):
                 check_schema(job, schema, url, has_labels)
                 checked_schema = schema
-            return InputFile(*entries[url], source.size, source.checksum, encode_runs(row_counts))
+            return InputFile(*entries[url], source.checksum, encode_runs(row_counts))
 
     with ThreadPoolExecutor(LISTING_THREAD_COUNT, "listing") as executor:
         return tuple(executor.map(describe_file, entries))
 
 
-def describe_text_file(
-    pattern_index: int, name: str, source: TextSource, blocks: list[TextBlock]
-) -> InputFile:
+def describe_text_file(entry: FileEntry, source: TextSource, blocks: list[TextBlock]) -> InputFile:
     row_counts = [block.row_count for block in blocks]
     return InputFile(
-        pattern_index,
-        name,
-        size=sum(block.byte_count for block in blocks),
+        *entry,
         checksum=xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(blocks)),
         segment_runs=encode_runs([sum(row_counts)] if source.compression else row_counts),
         text_blocks=tuple(blocks),

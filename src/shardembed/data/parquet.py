@@ -4,17 +4,13 @@ import bisect
 import functools
 import itertools
 from collections.abc import Iterator
-from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
-from numpy.typing import NDArray
 
-from shardembed.data import page_decoder
-from shardembed.data.batch import SampleBatch, slice_batch
-from shardembed.data.decode import RawRows, SampleDecoder, check_schema
-from shardembed.data.files import InputFile, create_changed_file_error
+from shardembed.data.decode import RawRows
+from shardembed.data.files import create_changed_file_error
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.errors import InvalidInputError
 
@@ -27,8 +23,7 @@ MAX_BATCH_BYTES = 64 << 20
 # Larger reads are streamed through one buffer per column, so that memory does not grow with them.
 MAX_PREBUFFERED_BYTES = 128 << 20
 MIN_STREAM_BUFFER_BYTES = 64 << 10
-# Arrow joins smaller row groups into one batch.
-MIN_PAGE_DECODER_ROW_COUNT = 256
+# The segments of a shuffle window may be in different files.
 CACHED_FOOTER_COUNT = 8
 
 
@@ -40,9 +35,9 @@ class ParquetSource:
         self.filesystem, self.path = resolve_filesystem(url)
         with self.filesystem.open_input_file(self.path) as file:
             self.size = file.size()
-            self.footer = self.read_footer(file)
-        self.checksum = xxhash.xxh3_64_intdigest(self.footer)
-        self.metadata = pq.read_metadata(pa.BufferReader(self.footer))
+            footer = self.read_footer(file)
+        self.checksum = xxhash.xxh3_64_intdigest(footer)
+        self.metadata = pq.read_metadata(pa.BufferReader(footer))
         groups = [self.metadata.row_group(index) for index in range(self.metadata.num_row_groups)]
         self.group_starts = list(
             itertools.accumulate((group.num_rows for group in groups), initial=0)
@@ -108,83 +103,21 @@ class ParquetSource:
         return reader
 
 
-class ColumnPlan(NamedTuple):
-    """The Parquet leaf columns that a job reads from files with one schema."""
+class ParquetFileCache:
+    """The footers of recently read files, with the leaf indices of the job's columns."""
 
-    schema: pq.ParquetSchema
-    all_leaves: list[int]
-    number_leaves: list[int]
-    feature_leaves: list[int]
-    # None if the page decoder does not support the features.
-    page_columns: NDArray | None
-
-
-class ParquetDecoder:
-    """Decodes ranges of rows of listed Parquet files. One thread at a time may use it."""
-
-    def __init__(self, decoder: SampleDecoder) -> None:
-        self.decoder = decoder
-        self.plan: ColumnPlan | None = None
+    def __init__(self, column_names: list[str]) -> None:
+        self.column_names = set(column_names)
+        self.schema: pq.ParquetSchema | None = None
+        self.leaves: list[int] = []
         self.open_file = functools.lru_cache(CACHED_FOOTER_COUNT)(self.read_footer)
 
-    def read_footer(
-        self, url: str, size: int, checksum: int
-    ) -> tuple[ParquetSource, ColumnPlan, NDArray | None]:
-        """Return the source, its plan, and the page decoder's chunks by row group and feature."""
+    def read_footer(self, url: str, size: int, checksum: int) -> tuple[ParquetSource, list[int]]:
         source = ParquetSource(url)
         if (source.size, source.checksum) != (size, checksum):
             raise create_changed_file_error(url)
-        if self.plan is None or not self.plan.schema.equals(source.metadata.schema):
-            self.plan = self.plan_columns(source)
-        chunks = None
-        if self.plan.page_columns is not None:
-            chunks = page_decoder.read_chunk_table(source.footer, source.metadata)
-        return source, self.plan, None if chunks is None else chunks[:, self.plan.feature_leaves]
-
-    def plan_columns(self, source: ParquetSource) -> ColumnPlan:
-        job, has_labels = self.decoder.job, self.decoder.has_labels
-        check_schema(job, source.get_schema(), source.url, has_labels)
-        paths = source.create_arrow_reader(pa.BufferReader(b"")).column_paths
-        leaves = {path[0]: index for index, path in enumerate(paths)}
-        feature_leaves = [leaves[feature.name] for feature in job.features]
-        return ColumnPlan(
-            source.metadata.schema,
-            sorted(leaves[name] for name in job.get_column_names(has_labels)),
-            sorted({leaves[name] for name in self.decoder.number_names}),
-            feature_leaves,
-            page_decoder.describe_columns(job, source.metadata.schema, feature_leaves),
-        )
-
-    def read_batches(
-        self, url: str, file: InputFile, start: int, stop: int
-    ) -> Iterator[SampleBatch]:
-        source, plan, chunks = self.open_file(url, file.size, file.checksum)
-        while chunks is not None and start < stop:
-            group = source.find_groups(start, stop).start
-            first, last = source.group_starts[group : group + 2]
-            if not (batches := self.decode_pages(source, plan, chunks[group].copy(), group)):
-                break
-            if (start, min(stop, last)) != (first, last):
-                batches = [slice_batch(batches[0], start - first, stop - first)]
-            yield batches.pop()  # The suspended generator must not keep the batch alive.
-            start = last
-        if start < stop:
-            yield from map(self.decoder.decode, source.read_rows(plan.all_leaves, start, stop))
-
-    def decode_pages(
-        self, source: ParquetSource, plan: ColumnPlan, chunks: NDArray, group: int
-    ) -> list[SampleBatch]:
-        """Return the batch of a row group, or nothing if Arrow must read it."""
-        first, last = source.group_starts[group : group + 2]
-        if last - first < MIN_PAGE_DECODER_ROW_COUNT or plan.page_columns is None:
-            return []
-        with source.filesystem.open_input_file(source.path) as file:
-            bags = page_decoder.decode_row_group(file, chunks, plan.page_columns, last - first)
-            if bags is None:
-                return []
-            reader = source.create_arrow_reader(file)
-            numbers = reader.read_row_group(group, plan.number_leaves, use_threads=False)
-        if numbers.num_rows != last - first:
-            return []
-        rows = RawRows(numbers.combine_chunks().to_batches()[0], source.url, first)
-        return [SampleBatch(*self.decoder.decode_numbers(rows), *bags)]
+        if self.schema is None or not self.schema.equals(source.metadata.schema):
+            paths = source.create_arrow_reader(pa.BufferReader(b"")).column_paths
+            self.schema = source.metadata.schema
+            self.leaves = [leaf for leaf, path in enumerate(paths) if path[0] in self.column_names]
+        return source, self.leaves

@@ -22,7 +22,6 @@ def iterate_batches(
             yield feed.assemble_batch(step, feed.read_pieces(step))
     finally:
         feed.close()
-        feed.thread.join()
 
 
 def iterate_file_batches(

@@ -15,7 +15,7 @@ from shardembed.data.files import (
     translate_read_errors,
 )
 from shardembed.data.listing import Listing, get_file_url, get_patterns
-from shardembed.data.parquet import ParquetDecoder
+from shardembed.data.parquet import ParquetFileCache
 from shardembed.data.text import TextSource
 
 
@@ -49,7 +49,7 @@ class FileReader:
         self.patterns = patterns
         self.decoder = SampleDecoder(job, has_labels)
         self.column_names = job.get_column_names(has_labels)
-        self.parquet_decoder = ParquetDecoder(self.decoder)
+        self.parquet_files = ParquetFileCache(self.column_names)
 
     @classmethod
     def create_for_listing(cls, job: Job, listing: Listing) -> "FileReader":
@@ -60,8 +60,9 @@ class FileReader:
         url = get_file_url(self.job, self.patterns[file.pattern_index], file.name)
         with translate_read_errors(url):
             if get_file_format(self.job.data, url) == "parquet":
-                yield from self.parquet_decoder.read_batches(url, file, start, stop)
+                source, leaves = self.parquet_files.open_file(url, file.size, file.checksum)
+                rows = source.read_rows(leaves, start, stop)
             else:
                 text = TextSource(url, self.job.data)
                 rows = text.read_rows(file.text_blocks, self.column_names, start, stop)
-                yield from map(self.decoder.decode, rows)
+            yield from map(self.decoder.decode, rows)

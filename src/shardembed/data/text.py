@@ -2,6 +2,7 @@
 
 import csv
 import io
+import json
 import re
 import sys
 from collections.abc import Iterator, Sequence
@@ -28,6 +29,7 @@ from shardembed.kernels.records import scan_records
 # Blocks are the segments of an uncompressed file, so this size is part of the shuffled order.
 BLOCK_BYTES = 4 << 20
 MAX_RECORD_BYTES = 32 << 20
+COMMON_DELIMITERS = ",;\t|"
 UTF8_BYTE_ORDER_MARK = b"\xef\xbb\xbf"
 FIELD_COUNT_ERROR_PATTERN = re.compile(r"Row #(\d+): Expected \d+ columns, got (\d+): (.*)")
 UNSUPPORTED_SIGNATURES = {
@@ -122,12 +124,14 @@ class TextSource:
         try:
             check_columns(column_names, names, self.url)
         except InvalidInputError as error:
-            if set(names) & set(column_names):
+            required = {name.lower() for name in column_names}
+            if required & {name.lower() for name in names}:
                 raise
-            raise InvalidInputError(
-                f"{error} The first line must be a header delimited by {self.delimiter!r}. "
-                "Otherwise set data.delimiter or data.column_names, or remove the lines above it."
-            ) from None
+            hint = "If there is a header, remove lines above it. Otherwise set data.column_names."
+            for delimiter in COMMON_DELIMITERS:
+                if required & {name.strip('" ').lower() for name in names[0].split(delimiter)}:
+                    hint = f"For this header, set data.delimiter = {json.dumps(delimiter)}."
+            raise InvalidInputError(f"{error} {hint}") from None
 
     def read_rows(
         self, blocks: Sequence[TextBlock], column_names: list[str], start: int, stop: int

@@ -25,11 +25,6 @@ def load_word(address: int) -> int:
 
 
 @inline_kernel
-def load_byte(address: int) -> int:
-    return int(np.int64(load_scalar(address, np.uint8)))
-
-
-@inline_kernel
 def view_memory(address: int, length: int, dtype: Any) -> NDArray:
     """Return an array at `address`. It does not keep the memory alive."""
     return carray(convert_to_pointer(address), length, dtype)
