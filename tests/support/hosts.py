@@ -1,17 +1,24 @@
 """Hosts as threads of the test process, with real workers and sockets but no agents."""
 
+import itertools
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack
 
 import numpy as np
 
 from shardembed.config.progress import TrainingProgress
-from shardembed.config.tables import COLUMN_BLOCK_WIDTH, build_table_layouts
+from shardembed.config.tables import (
+    COLUMN_BLOCK_WIDTH,
+    ROW_KEY_BITS,
+    build_table_layouts,
+    get_relocation_class,
+)
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.exchange.routing import list_routes
 from shardembed.kernels.digest import format_digest, hash_rows
 from shardembed.kernels.rows import choose_row_multiplier
+from shardembed.kernels.sums import ROW_MASK
 from shardembed.storage.arena import Arena
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.shards import ShardStore
@@ -22,23 +29,48 @@ from shardembed.training.reference import ReferenceTrainer
 from tests.support.mesh import connect_meshes
 
 ROUTES = ("host", "direct", "grid")
+ANNOUNCED = 1
 
 
 class RecordingHooks:
-    def __init__(self):
-        self.snapshots, self.reports = [], []
+    """Records each snapshot's digest, and checks that only announced rows changed before it."""
+
+    def __init__(self, store, choose_vote):
+        self.store, self.choose_vote = store, choose_vote
+        self.snapshots, self.reports = {}, []
+        self.row_hashes = hash_store(store)
 
     def get_vote(self):
-        return Vote()
+        return self.choose_vote(len(self.reports), max(self.snapshots, default=0))
 
     def prepare_update(self, row_keys):
         assert len(np.unique(row_keys)) == len(row_keys)
+        for index, hashes in enumerate(self.row_hashes):
+            hashes[row_keys[row_keys >> ROW_KEY_BITS == index] & ROW_MASK] = ANNOUNCED
 
     def take_snapshot(self, progress):
-        self.snapshots.append(progress)
+        previous_hashes, self.row_hashes = self.row_hashes, hash_store(self.store)
+        for previous, current in zip(previous_hashes, self.row_hashes, strict=True):
+            assert ((previous == current) | (previous == ANNOUNCED)).all()
+        self.snapshots[progress.step] = sum(int(hashes.sum()) for hashes in self.row_hashes)
 
     def report_step(self, report):
         self.reports.append(report)
+
+
+def hash_store(store):
+    """Return the digest contribution of each row of each shard."""
+    return [
+        hash_rows(
+            local.layout,
+            local.shard.table_index,
+            local.get_row_ids(np.arange(local.shard.row_count)),
+            local.shard.column_start,
+            local.weights,
+            local.state,
+        )
+        for local in store.shards
+    ]
 
 
 class ThreadCluster:
@@ -59,10 +91,9 @@ class ThreadCluster:
         for pool in self.pools:
             pool.close()
 
-    def train(self, plan):
+    def train(self, plan, choose_vote=lambda step, snapshot_step: Vote()):
         """Train from the initial values. Return the digest, the progress and the evaluation."""
         hosts = range(plan.host_count)
-        self.hooks = [RecordingHooks() for _ in hosts]
         dense_values = self.pools[0].get_initial_dense_values()
         for host in hosts:
             store = self.stores[host]
@@ -73,6 +104,7 @@ class ThreadCluster:
                 if local.layout is self.layouts[-1]:
                     start, stop = local.shard.position_start, local.shard.position_stop
                     local.weights[:] = dense_values[start:stop]
+        self.hooks = [RecordingHooks(self.stores[host], choose_vote) for host in hosts]
         arenas = [self.pools[host].arena for host in hosts]
         with ExitStack() as stack, connect_meshes(arenas, list_routes(plan), 2) as meshes:
             trainers = [self.create_trainer(plan, host, meshes[host]) for host in hosts]
@@ -82,7 +114,7 @@ class ThreadCluster:
             results = self.run_trainers(trainers)
             self.sent_bytes = sum(mesh.get_counters().sent_bytes for mesh in meshes)
         assert all(result == results[0] for result in results)
-        return self.compute_digest(plan), *results[0]
+        return self.get_snapshot_digests()[results[0][0].step], *results[0]
 
     def create_trainer(self, plan, host, mesh):
         resources = (self.stores[host], self.pools[host], mesh)
@@ -102,15 +134,22 @@ class ThreadCluster:
                 for trainer in trainers:
                     trainer.abort()
 
-    def compute_digest(self, plan):
-        total = 0
-        for store in self.stores[: plan.host_count]:
-            for local in store.shards:
-                shard = local.shard
-                row_ids = local.get_row_ids(np.arange(shard.row_count))
-                rows = (row_ids, shard.column_start, local.weights, local.state)
-                total += int(hash_rows(local.layout, shard.table_index, *rows).sum())
-        return format_digest(total % 2**64)
+    def get_snapshot_digests(self):
+        """Return the digest of each snapshot of the latest run, by step."""
+        return {
+            step: format_digest(sum(hooks.snapshots[step] for hooks in self.hooks) % 2**64)
+            for step in self.hooks[0].snapshots
+        }
+
+
+def list_reference_digests(job):
+    """Return the digest after 0, 1, 2, ... steps."""
+    trainer = ReferenceTrainer(job)
+    digests = [trainer.get_digest()]
+    for batch in iterate_batches(job, list_dataset(job, "train"), "train"):
+        trainer.run_step(batch)
+        digests.append(trainer.get_digest())
+    return digests
 
 
 def train_reference(job):
@@ -120,6 +159,28 @@ def train_reference(job):
         trainer.run_step(batch)
     evaluation = trainer.evaluate(iterate_batches(job, list_dataset(job, "eval"), "eval"))
     return trainer.get_digest(), trainer.progress, evaluation
+
+
+def build_plan(layouts, host_count, row_blocks=1, column_blocks=1, table_options=None, **options):
+    """Return a plan that cuts every table evenly and deals the shards to the hosts in turn."""
+    tables, hosts = [], itertools.cycle(range(host_count))
+    for layout in layouts[:-1]:
+        positions = np.unique(np.linspace(0, layout.row_count, row_blocks + 1).astype(int)).tolist()
+        columns = (*range(0, layout.width, COLUMN_BLOCK_WIDTH)[:column_blocks], layout.width)
+        table = TablePlan(
+            position_boundaries=tuple(positions),
+            column_boundaries=columns,
+            hosts=tuple(itertools.islice(hosts, (len(positions) - 1) * (len(columns) - 1))),
+            **table_options or {},
+        )
+        tables.append(table)
+    dense_plan = TablePlan(
+        position_boundaries=(0, layouts[-1].row_count),
+        column_boundaries=(0, layouts[-1].width),
+        hosts=(0,),
+        is_replicated=True,
+    )
+    return Plan(host_count=host_count, tables=(*tables, dense_plan), **options)
 
 
 def draw_boundaries(rng, size, step, max_count):
@@ -147,6 +208,17 @@ def draw_table_plan(rng, layout, host_count):
     )
 
 
+def relocate_table(table, route):
+    return TablePlan(
+        position_boundaries=table.position_boundaries,
+        column_boundaries=(0, table.column_boundaries[-1]),
+        hosts=table.hosts[:: table.column_block_count],
+        row_multiplier=table.row_multiplier,
+        route=route,
+        is_relocated=True,
+    )
+
+
 def draw_plan(rng, layouts, host_count):
     """Return a valid plan with arbitrary boundaries, owners and exchanges."""
     positions = draw_boundaries(rng, layouts[-1].row_count, 1, host_count)
@@ -156,10 +228,18 @@ def draw_plan(rng, layouts, host_count):
         hosts=tuple(rng.permutation(host_count)[: len(positions) - 1].tolist()),
         is_replicated=True,
     )
+    tables = [draw_table_plan(rng, layout, host_count) for layout in layouts[:-1]]
+    control_route = str(rng.choice(ROUTES))
+    relocation_class = get_relocation_class(layouts[rng.integers(len(tables))])
+    for index, layout in enumerate(layouts[:-1]):
+        is_movable = relocation_class and get_relocation_class(layout) == relocation_class
+        if is_movable and not layout.is_frozen and rng.integers(4):
+            tables[index] = relocate_table(tables[index], control_route)
     return Plan(
         host_count=host_count,
-        tables=(*(draw_table_plan(rng, layout, host_count) for layout in layouts[:-1]), dense_plan),
+        tables=(*tables, dense_plan),
+        guest_row_count=int(rng.choice([0, 5, 2000, 2000])),
         round_count=int(rng.integers(1, 5)),
         is_packed=bool(rng.integers(4)),
-        control_route=str(rng.choice(ROUTES)),
+        control_route=control_route,
     )

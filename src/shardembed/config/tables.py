@@ -50,6 +50,15 @@ class TableLayout(Struct, frozen=True):
         return widths[self.optimizer.name]
 
 
+def get_relocation_class(layout: TableLayout) -> tuple[int, float, float] | None:
+    """Return what tables must have in common to share a pool of relocated rows.
+
+    Return None if a row's optimizer state is so large that a move costs more than it saves.
+    """
+    is_movable = layout.optimizer.name in ("sgd", "rowwise_adagrad")
+    return (layout.width, layout.learning_rate, layout.weight_grid) if is_movable else None
+
+
 def compute_weight_grid(initializer_scale: float) -> float:
     """Return half the float32 spacing at `initializer_scale`. See journal/arithmetic.md."""
     exponent = math.frexp(initializer_scale)[1] - 1 - FLOAT32_PRECISION

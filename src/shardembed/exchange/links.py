@@ -4,12 +4,14 @@ import asyncio
 import enum
 from collections.abc import Collection, Sequence
 from concurrent.futures import Future
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.serving import check_message
+from shardembed.exchange.trace import Tracer
 from shardembed.kernels.request_messages import Incoming
 from shardembed.kernels.sums import SumList, list_segments, locate_vectors
 from shardembed.storage.arena import Scope
@@ -24,26 +26,29 @@ class Phase(enum.IntEnum):
 
     REPLICAS = 0
     CHECKSUMS = 1
-    REPLIES = 2
-    DENSE_GRADIENTS = 3
-    REQUESTS = 4
-    SAMPLES = 5
-    GRADIENTS = 6
-    BLOCK_SUMS = 7
-    METRICS = 8
+    MOVES = 2
+    REPLIES = 3
+    DENSE_GRADIENTS = 4
+    GRADIENTS = 5
+    BLOCK_SUMS = 6
+    REQUESTS = 7
+    LOCATIONS = 8
+    QUERIES = 9
+    SAMPLES = 10
+    METRICS = 11
 
 
-# Requests and samples are sent early, while the link is otherwise idle. This many steps before
-# their own step, they get the same priority as that step's other traffic.
-PRIORITY_LEAD_STEPS = {Phase.REQUESTS: 1, Phase.SAMPLES: 4}
+# These phases start early, and use the link while it is otherwise idle. At the latest they follow
+# the gradients of the step that precedes their own by this many steps.
+PRIORITY_LEAD_STEPS = {Phase.REQUESTS: 2, Phase.LOCATIONS: 3, Phase.QUERIES: 4, Phase.SAMPLES: 6}
 INDEX_COUNT = 256
 
 
 class Links:
     """Runs all-to-alls from the event loop. Received payloads belong to the given scope."""
 
-    def __init__(self, mesh: Mesh, routing: Routing, is_training: bool) -> None:
-        self._mesh, self._routing = mesh, routing
+    def __init__(self, mesh: Mesh, routing: Routing, is_training: bool, tracer: Tracer) -> None:
+        self._mesh, self._routing, self._tracer = mesh, routing, tracer
         self._arena = routing.store.arena
         self._first_phase = 0 if is_training else len(Phase)
 
@@ -71,17 +76,41 @@ class Links:
 
         future = self._mesh.exchange(tag, route, payloads, priority, sources)
         future.add_done_callback(adopt_blocks)
-        return future.result() if future.done() else await asyncio.wrap_future(future)
+        with self._tracer.measure_span("links", f"{phase.name.lower()} {step}.{index}"):
+            return future.result() if future.done() else await asyncio.wrap_future(future)
+
+    async def exchange_ranges(
+        self,
+        step: int,
+        phase: Phase,
+        starts: NDArray[np.int64],
+        stops: NDArray[np.int64],
+        scope: Scope,
+        route_index: int = 0,
+    ) -> Received:
+        """Send each host its range of the arena. The result includes this host's own range."""
+        memory, host = self._arena.memory, self._routing.host_index
+        payloads = [
+            [memory[start:stop]]
+            for start, stop in zip(starts.tolist(), stops.tolist(), strict=True)
+        ]
+        received = await self.exchange(step, phase, payloads, scope, route_index=route_index)
+        received.offsets[host], received.lengths[host] = starts[host], stops[host] - starts[host]
+        return received
+
+    async def scatter(
+        self, step: int, phase: Phase, values: NDArray[Any], bounds: NDArray[np.int64], scope: Scope
+    ) -> Received:
+        """Send `values[bounds[h] : bounds[h + 1]]` of an arena array to each host `h`."""
+        offsets = self._arena.get_offset(values) + values.itemsize * bounds
+        return await self.exchange_ranges(step, phase, offsets[:-1], offsets[1:], scope)
 
     async def gather(
         self, step: int, phase: Phase, payload: NDArray[np.uint8], scope: Scope
     ) -> Received:
-        """Send the arena array `payload` to all hosts. The result includes this host's own."""
-        payloads = [[payload.data]] * self._routing.host_count
-        received = await self.exchange(step, phase, payloads, scope)
-        received.offsets[self._routing.host_index] = self._arena.get_offset(payload)
-        received.lengths[self._routing.host_index] = len(payload)
-        return received
+        """Send the arena array `payload` to all hosts."""
+        starts = np.full(self._routing.host_count, self._arena.get_offset(payload))
+        return await self.exchange_ranges(step, phase, starts, starts + len(payload), scope)
 
     def get_payload(self, received: Received, host: int) -> memoryview:
         offset = received.offsets[host]

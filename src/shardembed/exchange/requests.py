@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from shardembed.data.batch import SampleBatch
 from shardembed.exchange.routing import Routing
 from shardembed.kernels import request_messages, requests
+from shardembed.kernels.relocation import RowQueries
 from shardembed.kernels.request_messages import MESSAGE_HEADER_BYTES, Incoming, Outgoing
 from shardembed.kernels.requests import REQUEST, RequestList
 from shardembed.kernels.simd import LANE_COUNT
@@ -16,6 +17,7 @@ from shardembed.storage.arena import GrowingBuffer, Scope
 
 # The most bytes of a request in a message, apart from its rows: its own run, and its rounds.
 MAX_REQUEST_BYTES = 9
+NO_QUERIES = RowQueries(*(np.empty(0, dtype) for dtype in (np.int32, np.int64, np.int32, np.int64)))
 
 
 @dataclass(frozen=True)
@@ -80,12 +82,14 @@ class RequestBuilder:
     dense_accumulators: NDArray[np.int64]  # One arena offset per worker.
     trained_dense_row_count: int
 
-    def build_index(self, batch: SampleBatch, is_training: bool, scope: Scope) -> RequesterIndex:
+    def build_index(
+        self, batch: SampleBatch, is_training: bool, queries: RowQueries, scope: Scope
+    ) -> RequesterIndex:
         """Index `batch`. The result's arrays belong to `scope`."""
         routing, shards = self.routing, self.routing.routes.shards
         with Scope(scope.arena) as temporary:
             micro_batches, pieces, source_ranges, request_list = self._list_requests(
-                batch, is_training, scope, temporary
+                batch, is_training, queries, scope, temporary
             )
             request_count, row_count, use_count = request_list.counts.tolist()
             scratch = temporary.create_array(np.int64, request_count)
@@ -126,7 +130,12 @@ class RequestBuilder:
         )
 
     def _list_requests(
-        self, batch: SampleBatch, is_training: bool, scope: Scope, temporary: Scope
+        self,
+        batch: SampleBatch,
+        is_training: bool,
+        queries: RowQueries,
+        scope: Scope,
+        temporary: Scope,
     ) -> tuple[list[MicroBatchInput], SumList, NDArray[np.int64], RequestList]:
         routing, worker_count = self.routing, len(self.dense_accumulators)
         count = -(-batch.sample_count // self.micro_batch_size)
@@ -169,6 +178,8 @@ class RequestBuilder:
             np.arange(count) % worker_count,
             self.vector_buffer.offset,
             is_training,
+            queries.lookup_queries,
+            queries.keys,
             np.cumsum(float_counts, axis=1) - float_counts + vector_starts[:, None],
             piece_starts.copy(),
             source_ranges[1],

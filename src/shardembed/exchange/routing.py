@@ -6,18 +6,41 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job, Route
+from shardembed.config.tables import get_relocation_class
 from shardembed.kernels.gradients import build_feature_arrays
 from shardembed.kernels.requests import MAX_ROUND_COUNT, SHARD_ROUTE, TABLE_ROUTE, Routes
 from shardembed.kernels.rows import permute_rows
 from shardembed.kernels.serving import OWNED_SHARD
 from shardembed.storage.arena import Scope
-from shardembed.storage.plan import Plan
+from shardembed.storage.plan import Plan, Shard
 from shardembed.storage.shards import LocalShard, ShardStore
 
 
 def list_routes(plan: Plan) -> list[Route]:
     """Return the routes that `plan` uses. The control route has index 0."""
     return list(dict.fromkeys([plan.control_route, *(table.route for table in plan.tables[:-1])]))
+
+
+def create_guest_pool(plan: Plan, store: ShardStore, scope: Scope) -> LocalShard | None:
+    """Return the slots for other hosts' rows, as a shard of the first relocated table."""
+    indices = [index for index, table in enumerate(plan.tables) if table.is_relocated]
+    if not indices or not 0 < plan.host_count - 1 <= plan.guest_row_count:
+        return None
+    first = store.layouts[indices[0]]
+    for index in indices:
+        table, layout = plan.tables[index], store.layouts[index]
+        if (
+            (table.scheme, table.route, table.column_block_count)
+            != ("dedup", plan.control_route, 1)
+            or (table.is_replicated or table.hot_rows or layout.is_frozen)
+            or get_relocation_class(layout) != get_relocation_class(first)
+            or get_relocation_class(layout) is None
+        ):
+            raise ValueError(f"the plan cannot relocate the rows of table {layout.name!r}")
+    pool = store.allocate_shard(Shard(indices[0], 0, plan.guest_row_count, 0, first.width, 1))
+    scope.adopt([store.arena.get_offset(pool.weights)])
+    store.populate_shard(pool)
+    return pool
 
 
 class Routing:
@@ -40,11 +63,19 @@ class Routing:
         self.replicas = scope.create_array(np.float32, sum(replica_sizes))
         self.replica_offset = store.arena.get_offset(self.replicas)
         self.has_replicated_embeddings = any(replica_sizes[:-1])
+        self.guest_pool = create_guest_pool(plan, store, scope)
+        # The shards that this host serves and updates. Commits know only those of `store`.
+        self.held_shards = [*store.shards, *filter(None, [self.guest_pool])]
+        self.guest_quota = plan.guest_row_count // (plan.host_count - 1) if self.guest_pool else 0
+        self.guest_slot_bits = self.guest_quota.bit_length()
         tables, positions = self._build_table_routes(replica_sizes)
         self.routes = Routes(tables, self._build_shard_routes(), positions)
         self.owned_shards = np.array(
-            [self._describe_owned_shard(local) for local in store.shards], OWNED_SHARD
+            [self._describe_owned_shard(local) for local in self.held_shards], OWNED_SHARD
         )
+        homes = self.owned_shards[: len(store.shards)]
+        entry_counts = homes["row_count"] * tables["is_relocated"][homes["table_index"]]
+        self.entry_starts = np.concatenate([[0], np.cumsum(entry_counts)])
 
     def needs_block_sums(self, table_index: int) -> bool:
         layout = self.store.layouts[table_index]
@@ -85,14 +116,17 @@ class Routing:
             replica_stop -= 4 * replica_sizes[index]
             record["replica"] = replica_stop if replica_sizes[index] else -1
             record["is_replicated"] = table.is_replicated
+            record["is_relocated"] = is_relocated = table.is_relocated and self.guest_quota > 0
             # Local rows are never deduplicated, and one request per bag is cheaper to index.
-            record["is_pooled"] = table.scheme == "pooled" or set(table.hosts) == {self.host_index}
+            is_local = set(table.hosts) == {self.host_index} and not is_relocated
+            record["is_pooled"] = table.scheme == "pooled" or is_local
             record["is_per_worker"] = table.route == "direct"
             record["is_frozen"] = layout.is_frozen
         return records, np.array(positions, np.int64)
 
     def _build_shard_routes(self) -> NDArray[Any]:
         records, shard_counts = [], [0] * self.host_count
+        entry_counts = [0] * self.host_count
         for host, shard in self.plan.iterate_shards():
             route = self.plan.tables[shard.table_index].route
             is_dense = shard.table_index == len(self.plan.tables) - 1
@@ -101,7 +135,15 @@ class Routing:
             shard_counts[host] += 1
             if host == self.host_index:
                 weights = self.store.arena.get_offset(self.store.shards[local_index].weights)
-            records.append((channel, local_index, shard.column_start, shard.column_count, weights))
+            columns = (shard.column_start, shard.column_count)
+            records.append((channel, local_index, *columns, weights, entry_counts[host]))
+            entry_counts[host] += shard.row_count * self.plan.tables[shard.table_index].is_relocated
+        if pool := self.guest_pool:
+            for host, local_index in enumerate(shard_counts):
+                weights = (
+                    self.store.arena.get_offset(pool.weights) if host == self.host_index else -1
+                )
+                records.append((host, local_index, 0, pool.shard.column_count, weights, 0))
         return np.array(records, SHARD_ROUTE)
 
     def _describe_owned_shard(self, local: LocalShard) -> tuple[int, ...]:

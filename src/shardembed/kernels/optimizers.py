@@ -172,8 +172,9 @@ def update_row(
     return simd.reduce_maximum(simd.maximum(weight_excess, state_excess)) < 0
 
 
-def build_range_error(layout: TableLayout, step: int) -> NumericError:
+def build_range_error(layout: TableLayout, step: int, is_guest: bool = False) -> NumericError:
     subject = "the dense model" if layout.name == DENSE_TABLE_NAME else f"table {layout.name!r}"
+    subject += " or of another relocated table" * is_guest
     limit = f", or a weight of magnitude {layout.weight_limit:g} or more" * bool(layout.weight_grid)
     return NumericError(
         f"step {step}: the update of {subject} produced NaN or infinity{limit}; "

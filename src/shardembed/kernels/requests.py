@@ -11,12 +11,13 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.kernels.codec import FLOAT32_HEADER, FLOAT64_HEADER
 from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.gradients import FeatureArrays
 from shardembed.kernels.indexing import find_hash_slot, find_interval, get_hash_mask
 from shardembed.kernels.rows import multiply_modulo
-from shardembed.kernels.sums import HEADER_BITS, SumList
+from shardembed.kernels.sums import HEADER_BITS, ROW_MASK, SumList
 
 # Rounds are sent in four bits. This value means that a request has no reply, or no gradient.
 NO_ROUND = 15
@@ -44,6 +45,7 @@ TABLE_ROUTE = np.dtype(
             "is_pooled",
             "is_per_worker",  # The direct route deduplicates within each worker's samples.
             "is_frozen",
+            "is_relocated",
         )
     ]
 )
@@ -57,6 +59,7 @@ SHARD_ROUTE = np.dtype(
             "column_start",
             "column_count",
             "weights",  # The arena offset if this host is the owner, or -1.
+            "entry_start",  # Of a relocated shard, in the directory of its home.
         )
     ]
 )
@@ -76,7 +79,7 @@ class Routes(NamedTuple):
     """The plan as arrays, for one host."""
 
     tables: NDArray[Any]  # TABLE_ROUTE
-    shards: NDArray[Any]  # SHARD_ROUTE, in the order of `Plan.iterate_shards`.
+    shards: NDArray[Any]  # SHARD_ROUTE, as in `Plan.iterate_shards`, then any guest pools.
     positions: NDArray[np.int64]  # Each table's row block boundaries and sorted hot positions.
 
 
@@ -124,6 +127,16 @@ def count_pieces(
 
 
 @inline_kernel
+def locate_row(table: Any, positions: NDArray[np.int64], row_id: int) -> tuple[int, int, int]:
+    """Return a row's position, the shard that has its first columns, and its local row there."""
+    position = multiply_modulo(row_id, table.row_multiplier, table.row_count)
+    start = table.boundary_start
+    boundary = find_interval(positions, start, start + table.row_block_count, position)
+    shard = table.shard_start + (boundary - start) * table.column_block_count
+    return position, shard, position - positions[boundary]
+
+
+@inline_kernel
 def find_replica_row(table: Any, positions: NDArray[np.int64], position: int) -> int:
     """Return the arena offset of the replica of the row at `position`, or -1."""
     if table.is_replicated:
@@ -154,6 +167,8 @@ def list_embedding_requests(
     workers: NDArray[np.int64],
     vector_buffer: int,
     is_training: bool,
+    lookup_queries: NDArray[np.int32],
+    relocated_keys: NDArray[np.int64],
     float_starts: NDArray[np.int64],
     piece_cursors: NDArray[np.int64],
     source_cursors: NDArray[np.int64],
@@ -164,7 +179,8 @@ def list_embedding_requests(
     """Fill in `output`, and `pieces` with the source `~request` for each reply.
 
     `rounds`, `workers` and the cursors have one element per micro-batch. The gradient of each
-    vector replaces the vector in `vector_buffer`.
+    vector replaces the vector in `vector_buffer`. In training, a lookup in a relocated table goes
+    to the shard and row in `relocated_keys[lookup_queries[lookup]]`.
     """
     tables, shards, positions = routes
     requests, rows, use_requests, use_gradients, counts = output
@@ -174,7 +190,7 @@ def list_embedding_requests(
     for table_index in range(len(tables) - 1):
         table = tables[table_index]
         has_gradient = is_training and not table.is_frozen
-        boundary_stop = table.boundary_start + table.row_block_count
+        is_relocated = is_training and table.is_relocated
         first_bag, last_bag = table.feature_start * sample_count, table.feature_stop * sample_count
         hash_mask = get_hash_mask(np.int64(offsets[last_bag] - offsets[first_bag]))
         for column_block in range(table.column_block_count):
@@ -200,15 +216,12 @@ def list_embedding_requests(
                             target += table.width
                             starts[piece], widths[piece], targets[piece] = source, width, target
                             piece += 1
-                        position = multiply_modulo(
-                            ids[lookup], table.row_multiplier, table.row_count
-                        )
-                        boundary = find_interval(
-                            positions, table.boundary_start, boundary_stop, position
-                        )
-                        row_block = boundary - table.boundary_start
-                        shard = first_shard + row_block * table.column_block_count
-                        row, weights = position - positions[boundary], shards[shard].weights
+                        position, shard, row = locate_row(table, positions, ids[lookup])
+                        shard += column_block
+                        if is_relocated:
+                            key = relocated_keys[lookup_queries[lookup]]
+                            shard, row = key >> ROW_KEY_BITS, key & ROW_MASK
+                        weights = shards[shard].weights
                         replica = -1
                         if table.replica >= 0:
                             replica = find_replica_row(table, positions, position)

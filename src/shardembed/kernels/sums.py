@@ -91,20 +91,22 @@ def write_sums(
     references: NDArray[np.int64],
     start: int,
     stop: int,
-    output: NDArray[np.float32],
+    task_count: int,
+    task: int,
+    output: int,
 ) -> None:
-    """Write the sums in `[start, stop)` to their targets in `output`, rounded to float32."""
-    starts, sources, received = (
-        sums.starts,
-        simd.get_address(sums.sources),
-        simd.get_address(references),
-    )
-    output_address, end = simd.get_address(output), np.int64(starts[stop])
-    for index in range(start, stop):
+    """Write one task's sums to their targets from the address `output`, rounded to float32."""
+    starts, targets = sums.starts, sums.targets
+    sources, received = simd.get_address(sums.sources), simd.get_address(references)
+    task_stop = get_task_start(starts, start, stop, task + 1, task_count)
+    end = np.int64(starts[task_stop])
+    for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
+        ahead = min(index + SOURCE_PREFETCH_DISTANCE, task_stop - 1)
+        prefetch_range(output + 4 * targets[ahead], 4 * sums.widths[ahead])
         width = np.int64(sums.widths[index])
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
         add_sources(base, sources, received, first, last, end, width, scratch)
-        write_float32(scratch, output_address + 4 * sums.targets[index], width)
+        write_float32(scratch, output + 4 * targets[index], width)
 
 
 @kernel

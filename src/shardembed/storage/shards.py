@@ -1,6 +1,7 @@
 """The shards that one host owns, in shared memory."""
 
 import os
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -60,13 +61,22 @@ class ShardStore:
         for shard in retained.keys() - set(owned):
             self.arena.free(self.arena.get_offset(retained.pop(shard).weights))
         self.arena.release_free_memory()
-        self.shards = [retained.get(shard) or self._allocate_shard(shard) for shard in owned]
+        self.shards = [retained.get(shard) or self.allocate_shard(shard) for shard in owned]
         created = [local for local in self.shards if local.shard not in retained]
         self.initialize_shards(created)
         return created
 
     def initialize_shards(self, shards: list[LocalShard]) -> None:
-        """Reset `shards` to their seeded values, on all available cores."""
+        """Reset `shards` to their seeded values."""
+        self._visit_ranges(shards, self._initialize_range)
+
+    def populate_shard(self, local: LocalShard) -> None:
+        self._visit_ranges([local], self._populate_range)
+
+    def _visit_ranges(
+        self, shards: list[LocalShard], visit: Callable[[LocalShard, int, int], None]
+    ) -> None:
+        """Call `visit` for ranges of local rows that cover `shards`, on all available cores."""
         ranges = []
         for local in shards:
             row_count = local.shard.row_count
@@ -76,14 +86,17 @@ class ShardStore:
                 for start in range(0, row_count, stride)
             ]
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-            list(executor.map(lambda arguments: self._initialize_range(*arguments), ranges))
+            list(executor.map(lambda arguments: visit(*arguments), ranges))
 
-    def _initialize_range(self, local: LocalShard, start: int, stop: int) -> None:
+    def _populate_range(self, local: LocalShard, start: int, stop: int) -> None:
         for array in (local.weights[start:stop], local.state[start:stop]):
             self.arena.populate(self.arena.get_offset(array), array.nbytes)
+
+    def _initialize_range(self, local: LocalShard, start: int, stop: int) -> None:
+        self._populate_range(local, start, stop)
         local.initialize_range(start, stop)
 
-    def _allocate_shard(self, shard: Shard) -> LocalShard:
+    def allocate_shard(self, shard: Shard) -> LocalShard:
         layout = self.layouts[shard.table_index]
         state_width = layout.get_state_width(shard.column_count)
         weight_bytes = 4 * shard.row_count * shard.column_count

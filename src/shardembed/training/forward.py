@@ -28,13 +28,15 @@ MIN_SOURCES_PER_TASK = 4000
 class Priority(enum.IntEnum):
     """Work that feeds a link goes first. Tasks add their round to these values."""
 
-    ENCODE_REPLIES = 0
-    ENCODE_DENSE = NO_ROUND
-    ENCODE_GRADIENTS = 2 * NO_ROUND
-    MODEL = 3 * NO_ROUND
-    UPDATE_DENSE = 4 * NO_ROUND
-    UPDATE = 5 * NO_ROUND
-    CLEAR = 7 * NO_ROUND
+    LATE_MOVES = 0
+    ENCODE_REPLIES = 1
+    ENCODE_DENSE = 2 * NO_ROUND
+    ENCODE_GRADIENTS = 3 * NO_ROUND
+    EARLY_MOVES = 4 * NO_ROUND
+    MODEL = 5 * NO_ROUND
+    UPDATE_DENSE = 6 * NO_ROUND
+    UPDATE = 7 * NO_ROUND
+    CLEAR = 8 * NO_ROUND
 
 
 class StepBuffers:
@@ -43,6 +45,8 @@ class StepBuffers:
     def __init__(self, scope: Scope) -> None:
         self.vectors = GrowingBuffer(scope)  # The model's inputs, and then their gradients.
         self.replies, self.gradients = GrowingBuffer(scope), GrowingBuffer(scope)  # To send.
+        self.late_moves = GrowingBuffer(scope)
+        self.early_moves = [GrowingBuffer(scope), GrowingBuffer(scope)]  # Two steps overlap.
 
 
 def share_sums(
@@ -110,10 +114,9 @@ class VectorExchange:
         payloads = links.list_vector_payloads(
             outgoing.sums, starts, work.task_count, *output, prefix
         )
-        with self._runtime.tracer.measure_span("links", f"{phase.name.lower()} {round_index}"):
-            received = await links.exchange(
-                self._step, phase, payloads, self._scope, index=index, route_index=route_index
-            )
+        received = await links.exchange(
+            self._step, phase, payloads, self._scope, index=index, route_index=route_index
+        )
         starts = routing.get_peer_starts(self._incoming.group_starts, round_index, route_index)
         links.locate_vectors(received, starts, self._incoming, len(prefix))
         return received
@@ -135,8 +138,7 @@ class ForwardPass:
         async def publish() -> None:
             routing, run_in_thread = self.routing, self.runtime.run_in_thread
             message = await run_in_thread(write_replica_message, copy_list, scope)
-            with self.runtime.tracer.measure_span("links", "replicas"):
-                offsets, lengths, _ = await self.links.gather(step, Phase.REPLICAS, message, scope)
+            offsets, lengths, _ = await self.links.gather(step, Phase.REPLICAS, message, scope)
             invalid_host = await run_in_thread(
                 install_replica_messages, scope.arena.address, offsets, lengths, routing.replicas
             )

@@ -2,11 +2,14 @@
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import create_empty_batch, slice_batch
 from shardembed.exchange import replicas
+from shardembed.exchange.directory import RowDirectory
+from shardembed.exchange.moves import list_queries, read_locations
 from shardembed.exchange.requests import RequestBuilder
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.serving import build_owner_index
@@ -30,7 +33,7 @@ NO_SUMS = sums.SumList(
 def load_task_kernels() -> None:
     """Call each kernel of a worker without any work."""
     work = (0, 0, NO_SUMS, NO_INTEGERS, 0, 0)
-    sums.write_sums(*work, NO_FLOATS)
+    sums.write_sums(*work, 1, 0, 0)
     sums.encode_sums(*work, 1, 0, NO_HEADERS, 0, True)
     sums.update_rows(*work, 1, 0, NO_RULES, (1.0, 1.0), NO_FLOATS)
     sums.write_block_squares(*work, 1, 0, 1.0, NO_FLOATS, NO_INTEGERS)
@@ -39,15 +42,14 @@ def load_task_kernels() -> None:
 
 
 def load_index_kernels(arena: Arena) -> None:
-    """Call each kernel of the agent, by indexing one sample without IDs on one host."""
+    """Call each kernel of the agent, by indexing one sample without IDs."""
     store = ShardStore(arena, build_table_layouts(MINIMAL_JOB, 1))
     tables = tuple(
         TablePlan(position_boundaries=(0, 1), column_boundaries=(0, layout.width), hosts=(0,))
         for layout in store.layouts
     )
-    plan = Plan(
-        host_count=1, tables=(tables[0], msgspec.structs.replace(tables[1], is_replicated=True))
-    )
+    tables = (replace(tables[0], is_relocated=True), replace(tables[1], is_replicated=True))
+    plan = Plan(host_count=2, tables=tables, guest_row_count=1)
     store.apply_plan(plan, 0)
     batch = create_empty_batch(MINIMAL_JOB)
     batch = batch._replace(labels=np.zeros((1, 1), np.float32), offsets=np.zeros(2, np.int32))
@@ -55,7 +57,13 @@ def load_index_kernels(arena: Arena) -> None:
         scope.adopt(arena.get_offset(local.weights) for local in store.shards)
         routing = Routing(MINIMAL_JOB, plan, 0, store, scope)
         builder = RequestBuilder(routing, 1, GrowingBuffer(scope), np.zeros(1, np.int64), 1)
-        requester = builder.build_index(batch, True, scope)
+        queries, no_messages = list_queries(routing, batch, scope), np.zeros(2, np.int64)
+        messages, bounds = RowDirectory(routing, scope).plan_step(
+            no_messages, no_messages, 1, scope
+        )
+        offsets = np.full(2, arena.get_offset(messages))
+        read_locations(routing, queries, offsets, 4 * np.diff(bounds), scope)
+        requester = builder.build_index(batch, True, queries, scope)
         starts, stops = requester.message_ranges.T.copy()
         build_owner_index(routing, starts, stops - starts, requester.local_gradients, scope)
         copy_list = replicas.list_all_copies(routing, scope)

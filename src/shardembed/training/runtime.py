@@ -5,9 +5,9 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
+from shardembed.exchange.trace import Tracer
 from shardembed.training.pool import WorkerPool
 from shardembed.training.scheduler import TaskScheduler
-from shardembed.training.trace import Tracer
 
 Result = TypeVar("Result")
 

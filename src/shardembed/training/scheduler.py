@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from shardembed.errors import WorkerError
+from shardembed.exchange.trace import Tracer
 from shardembed.storage.arena import Scope
 from shardembed.training.pool import WorkerPool
 from shardembed.training.task_protocol import (
@@ -19,7 +20,6 @@ from shardembed.training.task_protocol import (
     TASK_MESSAGE,
     serialize_call,
 )
-from shardembed.training.trace import Tracer
 
 # Tasks queued beyond one per worker hide the dispatch latency, but cannot be overtaken.
 MAX_QUEUED_TASK_COUNT = 32

@@ -26,16 +26,16 @@ from shardembed.storage.arena import Scope
 from shardembed.training import grid, tasks
 from shardembed.training.forward import ForwardPass, Priority, VectorExchange, wait_for_all
 from shardembed.training.hooks import StepHooks, Vote
+from shardembed.training.moves import WriteGate
 from shardembed.training.prefetch import PreparedStep
 from shardembed.training.updates import RowUpdater
-
-VOTE_FIELD_COUNT = len(Vote.__struct_fields__)
 
 
 @dataclass(frozen=True)
 class StepResult:
     progress: TrainingProgress
     vote: Vote  # Of all hosts.
+    has_guests: bool  # Whether any relocated row is away from its home.
     commit_wait_seconds: float
 
 
@@ -46,6 +46,7 @@ class Attempt:
     gradient_rounds: list[asyncio.Task[None]]
     magnitudes: NDArray[np.float64]
     vote: Vote
+    has_guests: bool
     loss_sum: float
 
 
@@ -58,12 +59,13 @@ class StepRunner:
         updater: RowUpdater,
         dense_layout: DenseLayout,
         hooks: StepHooks,
+        gate: WriteGate,
         scope: Scope,
     ) -> None:
         self._micro_batch_size, self._schedule = job.training.micro_batch_size, schedule
         self._forward, self._updater = forward, updater
         self._runtime, self._routing = forward.runtime, forward.routing
-        self._dense_layout, self._hooks = dense_layout, hooks
+        self._dense_layout, self._hooks, self._gate = dense_layout, hooks, gate
         worker_count = self._runtime.worker_count
         self.dense_sums = scope.create_array(
             np.float64, worker_count, dense_layout.constant_row_start, DENSE_ROW_WIDTH
@@ -76,7 +78,7 @@ class StepRunner:
     async def run_step(self, prepared: PreparedStep, progress: TrainingProgress) -> StepResult:
         runtime, step = self._runtime, prepared.step
         replies = self._forward.start_replies(prepared)
-        rows_prepared = runtime.run_in_thread(self._hooks.prepare_update, prepared.owner.row_keys)
+        rows_prepared = runtime.start_coroutine(self._gate.prepare_rows(prepared.owner.row_keys))
         sample_count = self._schedule.get_sample_count(step)
         micro_batch_count = -(-sample_count // self._micro_batch_size)
         exponents = progress.gradient_exponents or grid.get_initial_exponents(self._dense_layout)
@@ -101,7 +103,7 @@ class StepRunner:
         )
         await dense_updated
         await wait_for_all(self._clear_dense_sums(prepared), rows_updated)
-        return StepResult(progress, attempt.vote, commit_wait_seconds)
+        return StepResult(progress, attempt.vote, attempt.has_guests, commit_wait_seconds)
 
     def _clear_dense_sums(self, prepared: PreparedStep) -> asyncio.Future[list[None]]:
         return self._runtime.scheduler.run_tasks(
@@ -149,7 +151,9 @@ class StepRunner:
         await wait_for_all(*model_rounds)
         losses = [grid.round_loss(loss) for task in model_rounds for loss in task.result()]
         votes = structs.astuple(self._hooks.get_vote())
-        summary = np.concatenate([[sum(losses)], votes, self._magnitudes.max(axis=0)])
+        summary = np.concatenate(
+            [[sum(losses), prepared.has_guests], votes, self._magnitudes.max(axis=0)]
+        )
         runtime.waiting_for = "dense gradients"
         received = await exchange.exchange_route(
             Phase.DENSE_GRADIENTS,
@@ -161,8 +165,8 @@ class StepRunner:
         )
         summaries = prepared.scope.arena.read_words(received.offsets, len(summary)).view(np.float64)
         summaries[routing.host_index] = summary
-        maxima = summaries.max(axis=0)
-        vote = Vote(*map(bool, maxima[1 : 1 + VOTE_FIELD_COUNT]))
-        return Attempt(
-            gradient_rounds, maxima[1 + VOTE_FIELD_COUNT :], vote, math.fsum(summaries[:, 0])
-        )
+        maxima = summaries[:, 1:].max(axis=0)
+        flags, magnitudes = maxima[: 1 + len(votes)], maxima[1 + len(votes) :]
+        has_guests, *all_votes = map(bool, flags)
+        loss_sum = math.fsum(summaries[:, 0])
+        return Attempt(gradient_rounds, magnitudes, Vote(*all_votes), has_guests, loss_sum)

@@ -71,7 +71,9 @@ def assemble_input(
         source.references,
         part.piece_start,
         part.piece_stop,
-        buffer,
+        task_count=1,
+        task=0,
+        output=arena.address + source.vector_buffer,
     )
     size = runner.job.training.micro_batch_size
     start = (source.first_index + index) * size
@@ -121,6 +123,12 @@ class SumRange(NamedTuple):
 
 def encode_vectors(context: WorkerContext, index: int, work: SumRange, *arguments: Any) -> None:
     sum_kernels.encode_sums(context.arena.address, context.scratch, *work, index, *arguments)
+
+
+def install_rows(context: WorkerContext, index: int, work: SumRange) -> None:
+    """Copy received rows to their targets, which index the floats of the whole arena."""
+    base = context.arena.address
+    sum_kernels.write_sums(base, context.scratch, *work, index, base)
 
 
 def update_rows(context: WorkerContext, index: int, work: SumRange, *arguments: Any) -> int:

@@ -11,21 +11,21 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.exchange.block_sums import BlockSumLayout
 from shardembed.exchange.links import Phase
 from shardembed.exchange.replicas import list_copies
+from shardembed.exchange.routing import Routing
 from shardembed.kernels import optimizers
 from shardembed.models.layout import DenseLayout
 from shardembed.storage.arena import Scope
-from shardembed.storage.shards import ShardStore
 from shardembed.training import tasks
 from shardembed.training.forward import ForwardPass, Priority, share_sums, wait_for_all
 from shardembed.training.prefetch import PreparedStep
 
 
 def build_update_rules(
-    store: ShardStore, buffer_row_start: int, adam_step_offsets: tuple[int, ...]
+    routing: Routing, buffer_row_start: int, adam_step_offsets: tuple[int, ...]
 ) -> NDArray[Any]:
-    """Return one UPDATE_RULE per local shard."""
-    rules = []
-    for local in store.shards:
+    """Return one UPDATE_RULE per held shard."""
+    rules, store = [], routing.store
+    for local in routing.held_shards:
         shard = local.shard
         is_dense = shard.table_index == len(store.layouts) - 1
         weights = store.arena.get_offset(local.weights)
@@ -53,7 +53,7 @@ class RowUpdater:
         self._warmup_steps, self._scope = job.training.warmup_steps, scope
         self._forward, self._runtime, self._routing = forward, forward.runtime, forward.routing
         rules = build_update_rules(
-            self._routing.store, dense_layout.buffer_row_start, progress.adam_step_offsets
+            self._routing, dense_layout.buffer_row_start, progress.adam_step_offsets
         )
         self._rules = scope.copy_array(rules)
         self._block_sums = BlockSumLayout(self._routing)
@@ -119,8 +119,9 @@ class RowUpdater:
             *(work, self._rules, self._scales, square_sums),
         )
         if (shard_index := max(failed_shards, default=-1)) >= 0:
-            layout = self._routing.store.shards[shard_index].layout
-            raise optimizers.build_range_error(layout, prepared.step)
+            local = self._routing.held_shards[shard_index]
+            is_guest = local is self._routing.guest_pool
+            raise optimizers.build_range_error(local.layout, prepared.step, is_guest)
 
     async def _update_split_rows(self, prepared: PreparedStep) -> None:
         layout, scope, row_counts = (

@@ -1,0 +1,125 @@
+"""Inputs that break other sharded trainers, under every kind of sharding and exchange."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from shardembed import faults
+from shardembed.errors import NumericError, ReplicaMismatchError
+from shardembed.training.grid import MAX_BOUND_BITS, TARGET_BOUND_BITS
+from shardembed.training.hooks import Vote
+from tests.support.hosts import ThreadCluster, build_plan, train_reference
+from tests.support.jobs import create_job
+
+HOST_COUNT = 3
+PLAN_OPTIONS = [
+    {"row_blocks": rows, "column_blocks": columns, "table_options": options, "round_count": 2}
+    for rows, columns in [(1, 1), (3, 1), (1, 3), (2, 2)]
+    for options in [
+        {"scheme": "dedup"},
+        {"scheme": "pooled"},
+        {"scheme": "pooled", "hot_rows": (1,)},
+        {"is_replicated": True},
+    ]
+]
+# Empty and null bags, a null element, a bag that spans shards, IDs that two hosts share, a feature
+# that is empty in whole batches, and a last batch of one sample.
+BAGS = [[], [1], None, [None, 2], [0, 9], [0, 1, 1, 3, 3], [0, 1, 2, 2, 3], [9], [5, 5]]
+COLUMNS = {
+    "label": [index % 2 for index in range(len(BAGS))],
+    "item": BAGS,
+    "history": BAGS[::-1],
+    "rare": [[]] * (len(BAGS) - 1) + [[1]],
+}
+TABLES = [
+    {
+        "name": "item",
+        "num_embeddings": 10,
+        "embedding_dim": 96,
+        "feature_names": ["item", "history"],
+    },
+    {
+        "name": "mean",
+        "num_embeddings": 10,
+        "embedding_dim": 1280,
+        "feature_names": ["item"],
+        "pooling": "mean",
+    },
+    {"name": "one", "num_embeddings": 10, "embedding_dim": 1, "feature_names": ["history"]},
+    {"name": "rare", "num_embeddings": 2, "embedding_dim": 3},
+]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    job = create_job(
+        tmp_path_factory.mktemp("job"),
+        tables=TABLES,
+        train_data=[COLUMNS],
+        eval_sample_count=5,
+        dense_feature_count=0,
+        training={"batch_size": 4, "micro_batch_size": 1, "epochs": 3},
+    )
+    with ThreadCluster(job, [2] * HOST_COUNT) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def install_fault_handler(monkeypatch):
+    return lambda handler: monkeypatch.setattr(faults, "fault_handlers", [handler])
+
+
+def test_every_sharding_and_scheme_equals_the_reference(cluster):
+    expected = train_reference(cluster.job)
+    assert expected[1].sample_count == 3 * len(BAGS)
+    for options in PLAN_OPTIONS:
+        assert cluster.train(build_plan(cluster.layouts, HOST_COUNT, **options)) == expected, (
+            options
+        )
+
+
+@pytest.mark.parametrize("table_options", [{"is_replicated": True}, {"hot_rows": (7,)}])
+def test_flipped_replica_bit_prevents_the_next_snapshot(
+    cluster, install_fault_handler, table_options
+):
+    flipped_steps = []
+
+    def flip_bit(name, step=None, replicas=None, **context):
+        if name == "step.applied" and step == 3 and not flipped_steps:
+            flipped_steps.append(step)
+            # Row 7 of the first table is last in the replica block if it is the only hot row.
+            row_offset = 3 * 96 if "is_replicated" in table_options else 96
+            replicas[-row_offset:].view(np.uint32)[0] ^= 1
+
+    install_fault_handler(flip_bit)
+    plan = build_plan(cluster.layouts, HOST_COUNT)
+    first = build_plan(cluster.layouts, HOST_COUNT, table_options=table_options).tables[0]
+    plan = replace(plan, tables=(first, *plan.tables[1:]))
+    with pytest.raises(ReplicaMismatchError, match="after step 5"):
+        cluster.train(plan, lambda step, _: Vote(requests_commit=step % 3 == 2))
+    assert flipped_steps == [3]
+    assert [list(hooks.snapshots) for hooks in cluster.hooks] == [[3]] * HOST_COUNT
+
+
+def test_diverging_table_ends_the_job_before_a_snapshot(tmp_path):
+    job = create_job(tmp_path, optimizer={"sparse": {"name": "adagrad", "lr": 1e4}})
+    with ThreadCluster(job, [1, 1]) as cluster:
+        with pytest.raises(NumericError, match=r"step 0: the update of table '\w+'"):
+            cluster.train(build_plan(cluster.layouts, 2), lambda *_: Vote(requests_commit=True))
+        assert not any(hooks.snapshots for hooks in cluster.hooks)
+
+
+def test_gradient_spike_redoes_the_step(tmp_path):
+    rng = np.random.default_rng(0)
+    columns = {
+        "label": rng.integers(0, 2, 96),
+        "dense_0": rng.normal(size=96) * np.repeat([1e-6, 1e4, 1e-6], 32),
+        "item": rng.integers(0, 10, 96),
+    }
+    tables = [{"name": "item", "num_embeddings": 10, "embedding_dim": 32}]
+    job = create_job(tmp_path, tables=tables, train_data=[columns], dense_feature_count=1)
+    with ThreadCluster(job, [2, 1]) as cluster:
+        plan = build_plan(cluster.layouts, 2, row_blocks=2, round_count=2)
+        assert cluster.train(plan) == train_reference(job)
+        exponents = [report.progress.gradient_exponents for report in cluster.hooks[0].reports]
+    assert np.max(np.subtract(exponents[1], exponents[0])) > MAX_BOUND_BITS - TARGET_BOUND_BITS + 1
