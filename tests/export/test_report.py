@@ -34,7 +34,7 @@ def write_events(directory, host_count=3, duration_seconds=600):
             }
             events.append((second, "progress", fields))
             if second % 60 == 0:
-                fields = {"step": 5 * second, "model_digest": f"{second:016x}", "commit_seconds": 2}
+                fields = {"step": 5 * second, "model_digest": f"{second:016x}"}
                 events.append((second, "step_committed", fields))
         events += [
             (fault_second, "training_paused", {"reason": MARKUP, "step": 1530, "is_fault": True}),
@@ -70,13 +70,24 @@ def test_history_merges_the_hosts(tmp_path):
         {"event": "agent_started", "pid": 1},
         {"event": "progress", "train_loss": 0, "samples_per_second": 0, "compute_seconds": 0},
         {"event": "step_committed", "step": 0},
-        {"event": "job_ended", "message": MARKUP},
+        {"event": "agent_stopped", "message": MARKUP},
     ],
 )
 def test_page_of_a_single_event(tmp_path, event):
     (tmp_path / "events.jsonl").write_text(json.dumps(event | {"time": START_TIME}))
     page = render_page(read_history([tmp_path]), MARKUP)
     assert "finished" in page and "<script" not in page and "nan" not in page
+
+
+def test_restart_after_a_crash_of_all_agents_is_an_interruption(tmp_path):
+    events = [
+        {"event": "training_started", "time": 10, "generation": 1, "step": 0},
+        {"event": "progress", "time": 14, "train_loss": 0.5},
+        {"event": "training_started", "time": 50, "generation": 2, "step": 0},
+    ]
+    (tmp_path / "events.jsonl").write_text("\n".join(map(json.dumps, events)))
+    (interruption,) = read_history([tmp_path]).get_interruptions()
+    assert (interruption.pause.time, interruption.resumption.time) == (14, 50)
 
 
 def test_directory_without_events_is_refused(tmp_path):

@@ -25,7 +25,7 @@ class Event(Struct):
     generation: int = 0
     host_count: int = 0
     model_digest: str = ""
-    commit_seconds: float | None = None
+    sample_count: int | None = None
     reason: str = ""
     is_fault: bool = True
     summary: dict[str, Any] = {}
@@ -80,7 +80,7 @@ class JobHistory:
     commits: dict[tuple[int | None, str], Event] = field(default_factory=dict)
     starts: dict[tuple[int, int | None], Event] = field(default_factory=dict)
     pauses: list[Event] = field(default_factory=list)
-    # The last `job_finished`, `job_ended` with a message, or `training_started`.
+    # The last `job_finished`, `agent_stopped` with a message, or `training_started`.
     outcome: Event | None = None
     invalid_line_count: int = 0
 
