@@ -25,7 +25,7 @@ from shardembed.cli.cluster_options import (
 from shardembed.cli.console import report_error
 from shardembed.cli.options import JobArgument, OutputOption, OverridesOption
 from shardembed.cli.train import report_outcome
-from shardembed.cluster.settings import DEFAULT_TIMEOUTS, AgentSettings, Timeouts
+from shardembed.cluster.settings import AGENT_ENVIRONMENT, DEFAULT_TIMEOUTS, AgentSettings, Timeouts
 from shardembed.errors import InvalidJobError, ShardembedError
 
 
@@ -66,6 +66,8 @@ def run_agent(
     Example: shardembed agent job.toml --job-id nightly --etcd http://etcd:2379
     --address node1:7700 --workers 8 --min-hosts 64 --state-dir /data/state --output s3://b/model
     """
+    os.environ.update(AGENT_ENVIRONMENT)
+
     from shardembed.cli.rendering import ProgressDisplay
     from shardembed.cluster import agent
     from shardembed.config.loader import load_job

@@ -39,6 +39,17 @@ PAUSE_SECONDS_PER_AGENT = 0.0002
 logger = logging.getLogger(__name__)
 
 
+def is_recovery(previous: GenerationDriver | None, connected: list[Heartbeat]) -> bool:
+    """Return whether a fault ended the last generation after it had begun to train."""
+    if previous:
+        return previous.has_unfinished_work
+    latest_number = max(beat.generation.number if beat.generation else 0 for beat in connected)
+    return any(
+        beat.has_unfinished_work and beat.generation and beat.generation.number == latest_number
+        for beat in connected
+    )
+
+
 class Coordinator:
     """One term of office. It needs no state from its predecessor and takes no part in steps."""
 
@@ -135,7 +146,7 @@ class Coordinator:
 
     def _run_pass(self, snapshot: StoreSnapshot) -> None:
         if snapshot.state.coordinator != self._host.member:
-            self._membership.report_coordinator_health(False)
+            self._membership.request_election()
         if snapshot.state.head is None:
             self._planning.start_statistics()
         self._collect_results()
@@ -281,7 +292,7 @@ class Coordinator:
             min_number=1
             + max(beat.generation.number if beat.generation else 0 for beat in members),
             is_restart=decision.is_restart,
-            is_recovery=any(beat.has_unfinished_work for beat in connected),
+            is_recovery=is_recovery(previous, connected),
             is_full_restore=self._history.needs_full_restore,
             pause_reason=self._pause_reason,
             commit_interval_seconds=(

@@ -8,7 +8,7 @@
 | waiting | reason (coordinator only) |
 | training_started | generation, step, host_count, host_index |
 | step_committed | step, model_digest, sample_count, commit_bytes |
-| training_paused | reason, step |
+| training_paused | reason, step, is_fault |
 | progress | step, sample_count, train_loss, samples_per_second, host_index, seconds per step |
 | job_finished | summary |
 | agent_stopped | exit_status, message |

@@ -18,11 +18,13 @@ from shardembed.errors import (
     ShardembedError,
     WorkerError,
 )
+from shardembed.export.index import ExportError
 
 logger = logging.getLogger(__name__)
 
 RECOVERABLE_KINDS: tuple[tuple[type[Exception], FailureKind], ...] = (
     (CommitUnavailableError, "unavailable"),
+    (ExportError, "unavailable"),
     (CommitWriteError, "storage"),
     (InputUnavailableError, "storage"),
     (DigestMismatchError, "corruption"),

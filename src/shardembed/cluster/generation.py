@@ -1,5 +1,6 @@
 """The coordinator's script for one generation: fence, plan, restore, train, evaluate, export."""
 
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -44,6 +45,7 @@ from shardembed.planner.cluster import LinkDescription
 
 # Enough hosts to fill one host's link, without a connection between all pairs of a large cluster.
 LINK_MEASUREMENT_HOST_COUNT = 8
+SLOW_STORE_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -86,11 +88,21 @@ class GenerationDriver:
         self._warm_start_report: tuple[str, ...] = ()
         self.commit_count = 0
         self.commit_interval_seconds = request.commit_interval_seconds
-        self.is_writing_metadata = False
+        self._store_call_time: float | None = None
         self.is_stopping = False
         self.stop_reason: StopReason | None = None
         self.totals: Sequence[HostTotals] = ()
         self.progress: TrainingProgress | None = None
+
+    @property
+    def has_unfinished_work(self) -> bool:
+        is_stopped = self.phase == "training" and self.progress is not None
+        return self.phase not in ("planning", "restoring") and not is_stopped
+
+    @property
+    def is_waiting_for_store(self) -> bool:
+        call_time = self._store_call_time
+        return call_time is not None and time.monotonic() - call_time > SLOW_STORE_SECONDS
 
     def request_stop(self, stop_reason: StopReason | None) -> None:
         self.stop_reason = stop_reason
@@ -186,7 +198,7 @@ class GenerationDriver:
         request, host = self.request, self._host
         min_number, is_recovery = request.min_number, request.is_recovery
         while True:
-            self.is_writing_metadata = True
+            self._store_call_time = time.monotonic()
             self.generation, self.head = self._metadata.raise_generation(
                 host.member,
                 min_number,
@@ -195,7 +207,7 @@ class GenerationDriver:
                 is_recovery,
                 self.mailbox.aborted,
             )
-            self.is_writing_metadata = False
+            self._store_call_time = None
             begin = Begin(
                 self.generation, host.member.address, self.addresses, request.pause_reason
             )
@@ -241,9 +253,9 @@ class GenerationDriver:
         return link
 
     def _publish_head(self, head: CommitHead) -> None:
-        self.is_writing_metadata = True
+        self._store_call_time = time.monotonic()
         self._metadata.publish_head(self._get_generation(), self.head, head, self.mailbox.aborted)
-        self.is_writing_metadata = False
+        self._store_call_time = None
         self.head = head
 
     def _commit_snapshots(self, commits: CommitCoordinator, attachment: bytes) -> TrainingProgress:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
 from shardembed.checkpoint.records import CommitHead
 from shardembed.cluster.clock import ProcessClock
 from shardembed.cluster.deadline import parse_deadline
@@ -24,6 +25,7 @@ from shardembed.export.writer import check_output
 from shardembed.models.layout import DenseLayout
 from shardembed.planner.calibration import describe_host
 from shardembed.planner.cluster import HostDescription
+from shardembed.storage.arena import Arena
 from shardembed.storage.shards import ShardStore
 from shardembed.training.kernel_loading import load_index_kernels
 from shardembed.transport.rpc import RpcClient
@@ -44,6 +46,11 @@ class PreparedJob:
     description: HostDescription
     identity: JobIdentity
     fingerprint: str
+
+
+def load_kernels(arena: Arena) -> None:
+    load_index_kernels(arena)
+    load_checkpoint_kernels()
 
 
 class Host:
@@ -80,7 +87,7 @@ class Host:
     def prepare_job(self, workers: Workers) -> PreparedJob:
         """Check the input and the output while the workers start."""
         job, settings = self.job, self.settings
-        kernels = start_task("kernels", load_index_kernels, workers.arena)
+        kernels = start_task("kernels", load_kernels, workers.arena)
         eval_listing = start_task("listing", list_dataset, job, "eval")
         self.listing = listing = list_dataset(job, "train")
         if settings.output:

@@ -47,7 +47,7 @@ def build_job_status(
     step = progress.step if progress else head.step if head else 0
     step_count = host.prepared.step_count if host.prepared else 0
     step_seconds = latest.times.step_seconds if latest else 0.0
-    if driver and driver.is_writing_metadata and not waiting_for:
+    if driver and driver.is_waiting_for_store and not waiting_for:
         waiting_for = "the metadata store"
     return JobStatus(
         job_id=host.settings.job_id,

@@ -1,6 +1,7 @@
 """One host of a local cluster, whose agent process the launcher starts and restarts."""
 
 import contextlib
+import os
 import socket
 import subprocess
 import sys
@@ -12,6 +13,7 @@ import msgspec
 
 from shardembed.cluster.local_agent import LaunchRequest
 from shardembed.cluster.outcome import Outcome
+from shardembed.cluster.settings import AGENT_ENVIRONMENT
 
 LOG_FILE_NAME = "agent.log"
 MIN_RESTART_SECONDS = 0.25
@@ -43,7 +45,11 @@ class LocalHost:
                 self.directory.mkdir(exist_ok=True)
                 log = stack.enter_context((self.directory / LOG_FILE_NAME).open("ab")).fileno()
             self.process = subprocess.Popen(
-                self._command, stdin=agent_socket.fileno(), stdout=log, stderr=log
+                self._command,
+                stdin=agent_socket.fileno(),
+                stdout=log,
+                stderr=log,
+                env=os.environ | AGENT_ENVIRONMENT,
             )
         self._start_time = time.monotonic()
         self.start_count += 1

@@ -46,6 +46,8 @@ class Membership:
         # After resigning, this agent stands for election only if no other agent has done so.
         self._election_delay_seconds = 0.0
         self._vacancy_time: float | None = None
+        self._is_coordinator_alive = False
+        self._coordinator: MemberRecord | None = None
         self.last_error = ""
         # Set by the agent when the coordinator cannot find its record.
         self.needs_registration = False
@@ -64,14 +66,18 @@ class Membership:
                 target=self._run_loop, args=(iteration,), name="membership", daemon=True
             ).start()
 
-    def report_coordinator_health(self, is_usable: bool) -> None:
-        if is_usable:
+    def report_heartbeat(self, is_answered: bool, has_lease: bool) -> None:
+        self._is_coordinator_alive = is_answered
+        if has_lease:
             self._needs_coordinator.clear()
         else:
             self._needs_coordinator.set()
 
+    def request_election(self) -> None:
+        self._needs_coordinator.set()
+
     def delay_candidacy(self) -> None:
-        self._election_delay_seconds = self._lease_seconds / 2
+        self._election_delay_seconds = self._lease_seconds
         self._vacancy_time = None
         self._needs_coordinator.set()
 
@@ -132,8 +138,12 @@ class Membership:
         elif self._should_stand_for_election(state):
             self._metadata.elect_coordinator(state, self._member, lease)
         else:
-            self._on_coordinator(state.coordinator)
             timeout = self._lease_seconds / RENEWALS_PER_LEASE
+            if state.coordinator or self._coordinator == self._member:
+                self._coordinator = state.coordinator
+                self._on_coordinator(state.coordinator)
+            if state.coordinator is None:
+                timeout = RETRY_SECONDS
             self._metadata.store.wait_for_change(self._metadata.state_prefix, revision, timeout)
 
     def _should_stand_for_election(self, state: JobState) -> bool:
@@ -141,7 +151,13 @@ class Membership:
         # This process listens on the holder's address, so an earlier agent there has exited.
         if holder and (holder == self._member or holder.address != self._member.address):
             self._vacancy_time = None
+            if holder != self._member:
+                self._election_delay_seconds = 0.0
             return False
         self._vacancy_time = self._vacancy_time or time.monotonic()
         vacant_seconds = time.monotonic() - self._vacancy_time
-        return self._is_candidate() and vacant_seconds >= self._election_delay_seconds
+        delay_seconds = self._election_delay_seconds
+        # A live coordinator whose lease expired in a pause may continue without a new generation.
+        if self._is_coordinator_alive and self._coordinator != self._member:
+            delay_seconds = max(delay_seconds, self._lease_seconds / 2)
+        return self._is_candidate() and vacant_seconds >= delay_seconds

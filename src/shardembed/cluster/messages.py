@@ -21,7 +21,8 @@ FailureKind = Literal["peer", "stall", "host", "storage", "corruption", "unavail
 class Failure(Struct, frozen=True, kw_only=True):
     kind: FailureKind
     message: str
-    exit_status: int = 75
+    # Of the job, if the failure ends it.
+    exit_status: int = 1
     peer_address: str | None = None
 
 

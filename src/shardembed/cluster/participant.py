@@ -123,7 +123,8 @@ class Participant:
                 if due is self._heartbeat_due:
                     self._apply_directive(directive)
             except RecoverableError:
-                self._membership.report_coordinator_health(False)
+                if due is self._heartbeat_due:
+                    self._membership.report_heartbeat(is_answered=False, has_lease=False)
                 interval /= 2
             except Exception as error:
                 self._on_outcome(build_error_outcome(error, is_job_ended=False))
@@ -133,7 +134,7 @@ class Participant:
     def _apply_directive(self, directive: Directive) -> None:
         self.directive = directive
         self.contact_time = self._host.clock.get_time()
-        self._membership.report_coordinator_health(directive.has_lease)
+        self._membership.report_heartbeat(is_answered=True, has_lease=directive.has_lease)
         self._membership.needs_registration = not directive.is_registered
         if directive.outcome:
             self._on_outcome(directive.outcome)

@@ -112,7 +112,7 @@ class Session:
             self._is_aborted = True
             if reason is not None and (failure or self.has_unfinished_work):
                 step = self._host.recorder.progress.step
-                self._host.events.append("training_paused", reason=reason, step=step)
+                self._host.events.append("training_paused", reason=reason, step=step, is_fault=True)
             if failure:
                 self._on_failure()
             if self.trainer:
@@ -268,7 +268,9 @@ class Session:
         self.has_unfinished_work = False
         step = self._host.recorder.progress.step
         if step < self._prepared.step_count:
-            self._host.events.append("training_paused", reason="stopped at a commit", step=step)
+            self._host.events.append(
+                "training_paused", reason="stopped at a commit", step=step, is_fault=False
+            )
 
     def _export_shards(self, output: str) -> object:
         prepared = self._prepared

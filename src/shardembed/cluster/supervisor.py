@@ -23,7 +23,7 @@ from shardembed.cluster.summary import build_summary
 from shardembed.cluster.watchdog import Watchdog
 from shardembed.cluster.workers import Workers
 from shardembed.errors import PeerError, RecoverableError
-from shardembed.export.inspection import is_export
+from shardembed.export.inspection import has_model
 from shardembed.metadata.store import MetadataUnavailableError
 
 PASS_SECONDS = 0.25
@@ -131,8 +131,12 @@ class Supervisor:
         if preparation is None:
             return
         prepared, output = preparation.result(), host.settings.output
-        is_completed = previous and previous.completed_fingerprint == prepared.fingerprint
-        if previous and is_completed and (output is None or is_export(output)):
+        if (
+            previous
+            and previous.summary
+            and previous.completed_fingerprint == prepared.fingerprint
+            and (output is None or has_model(output, previous.summary["model_digest"]))
+        ):
             self._set_outcome(previous)
         else:
             host.prepared = prepared

@@ -1,0 +1,235 @@
+"""`shardembed agent` on a real etcd."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+
+import httpx
+import pytest
+
+from shardembed.cluster.job_metadata import JobMetadata
+from shardembed.metadata.etcd import EtcdStore
+from tests.support.clusters import JOB_ID
+from tests.support.etcd import reserve_addresses, start_etcd
+
+NAMES = ("a", "b", "c", "d")
+
+
+def start_agents(harness, etcd, host_count, *options, min_host_count=None):
+    return {
+        name: harness.start_agent(name, etcd, min_host_count or host_count, *options)
+        for name in NAMES[:host_count]
+    }
+
+
+def start_slow_job(harness, etcd, host_count, *options, min_host_count=None):
+    harness.write_job(300)
+    harness.add_step_delay()
+    agents = start_agents(harness, etcd, host_count, *options, min_host_count=min_host_count)
+    harness.wait_for_event("step_committed", step=4)
+    return agents
+
+
+def finish_job(harness, agents):
+    harness.faults.release("delay")
+    summaries = [harness.check_result(agent) for agent in agents.values()]
+    return summaries[0]
+
+
+def wait_for_next_generation(harness, previous, host_count):
+    return harness.wait_for_event(
+        "training_started",
+        lambda e: e["generation"] > previous["generation"],
+        host_count=host_count,
+    )
+
+
+def get_latest_start(harness):
+    return harness.read_events("training_started")[-1]
+
+
+def run_control_command(harness, etcd, *arguments):
+    options = ("--etcd", ",".join(etcd.urls), "--job-id", JOB_ID)
+    return harness.start_command(*arguments, *options).wait_for_exit()
+
+
+def test_first_start_waits_for_min_hosts_and_a_latecomer_gets_the_result(harness, etcd):
+    harness.write_job()
+    agents = {name: harness.start_agent(name, etcd, 3) for name in "ab"}
+    harness.wait_for_event("waiting", lambda event: event["reason"].startswith("2 of the 3"))
+    assert not harness.read_events("training_started")
+    agents["c"] = harness.start_agent("c", etcd, 3)
+    finish_job(harness, agents)
+    harness.check_result(harness.start_agent("d", etcd, 3))
+    assert {event["generation"] for event in harness.read_events("training_started")} == {1}
+    status = json.loads(run_control_command(harness, etcd, "status", "--json").stdout)
+    assert (status["phase"], status["committed_step"]) == ("finished", 24)
+
+
+def test_spare_replaces_a_destroyed_coordinator_or_member(harness, etcd):
+    options = ("--max-hosts", 3, "--host-timeout", 4)
+    agents = start_slow_job(harness, etcd, 4, *options, min_host_count=3)
+    start = get_latest_start(harness)
+    assert start["host_count"] == 3
+    agents.pop(start["host"]).kill()
+    shutil.rmtree(harness.state_directory / start["host"])
+    wait_for_next_generation(harness, start, 3)
+    assert finish_job(harness, agents)["recovery_count"] == 1
+
+
+def test_too_few_hosts_wait_and_say_why(harness, etcd):
+    agents = start_slow_job(harness, etcd, 3, "--host-timeout", 4)
+    start = get_latest_start(harness)
+    agents.pop("b").kill()
+    harness.wait_for_event("waiting", lambda event: "redundancy" in event["reason"])
+    status = json.loads(run_control_command(harness, etcd, "status", "--json").stdout)
+    assert status["phase"] == "waiting"
+    assert "redundancy" in status["waiting_for"]
+    assert get_latest_start(harness)["generation"] == start["generation"]
+    agents["d"] = harness.start_agent("d", etcd, 3, "--host-timeout", 4)
+    wait_for_next_generation(harness, start, 3)
+    finish_job(harness, agents)
+
+
+def test_wait_for_hosts_has_a_timeout(harness, etcd):
+    harness.write_job()
+    command = harness.start_agent("a", etcd, 2, "--wait-timeout", 2).wait_for_exit(75)
+    assert "Gave up" in command.stderr
+
+
+def test_signal_to_one_host_commits_and_the_others_continue(harness, etcd):
+    agents = start_slow_job(harness, etcd, 3, min_host_count=2)
+    start = harness.wait_for_event("training_started", host_count=3)
+    leaving = agents.pop(harness.get_coordinator_name())
+    leaving.process.terminate()
+    assert leaving.get_summary(75)["stop_reason"] == "signal"
+    restart = wait_for_next_generation(harness, start, 2)
+    assert restart["step"] == harness.read_events("training_paused")[-1]["step"]
+    assert finish_job(harness, agents)["recovery_count"] == 0
+
+
+def test_restart_after_stop_does_not_need_min_hosts(harness, etcd):
+    agents = start_slow_job(harness, etcd, 4)
+    run_control_command(harness, etcd, "stop")
+    steps = {agent.get_summary(75)["committed_step"] for agent in agents.values()}
+    agents = start_agents(harness, etcd, 3, min_host_count=4)
+    start = harness.wait_for_event("training_started", host_count=3)
+    assert {start["step"]} == steps
+    agents["d"] = harness.start_agent("d", etcd, 4)
+    wait_for_next_generation(harness, start, 4)
+    assert finish_job(harness, agents)["recovery_count"] == 0
+
+
+def test_loss_of_the_etcd_leader_causes_no_recovery(harness, tmp_path):
+    if not shutil.which("etcd"):
+        pytest.skip("etcd is not installed")
+    with start_etcd(tmp_path / "etcd", 3) as etcd:
+        agents = start_slow_job(harness, etcd, 3)
+        etcd.kill_member(etcd.get_leader_index())
+        assert finish_job(harness, agents)["recovery_count"] == 0
+
+
+@pytest.mark.parametrize("damage", ["emptied", "restored", "deleted keys"])
+def test_etcd_that_loses_its_records_loses_no_commit(harness, etcd, tmp_path, damage):
+    agents = start_slow_job(harness, etcd, 3)
+    data_directory, backup_directory = etcd.directory / "member0", tmp_path / "backup"
+    etcd.kill_member(0)
+    shutil.copytree(data_directory, backup_directory)
+    etcd.start_member(0)
+    harness.wait_for_event("step_committed", step=12)
+    start = get_latest_start(harness)
+    if damage == "deleted keys":
+        with contextlib.closing(EtcdStore(etcd.urls)) as store:
+            store.transact({}, {}, list(store.list_prefix(JobMetadata(store, JOB_ID).prefix)))
+    else:
+        etcd.kill_member(0)
+        shutil.rmtree(data_directory)
+        if damage == "restored":
+            backup_directory.rename(data_directory)
+        etcd.start_member(0)
+    assert wait_for_next_generation(harness, start, 3)["step"] >= 12
+    finish_job(harness, agents)
+
+
+def test_coordinator_that_resumes_after_its_replacement_cannot_commit(harness, etcd):
+    harness.write_job(300)
+    harness.add_step_delay()
+    harness.faults.add_rule(
+        "pause", "metadata.before_write", "pause", operation="head", skip_count=2
+    )
+    agents = start_agents(harness, etcd, 4, "--host-timeout", 4)
+    pid = harness.wait_for_fault("pause")
+    start = wait_for_next_generation(harness, get_latest_start(harness), 3)
+    assert start["step"] == 4
+    harness.wait_for_event("step_committed", step=12)
+    os.kill(pid, signal.SIGCONT)
+    assert wait_for_next_generation(harness, start, 4)["step"] >= 12
+    finish_job(harness, agents)
+
+
+def test_hosts_of_another_job_are_refused(harness, etcd, tmp_path):
+    agents = start_slow_job(harness, etcd, 2, "--host-timeout", 4)
+    shutil.copytree(
+        harness.state_directory / "a",
+        harness.state_directory / "copy",
+        ignore=shutil.ignore_patterns("commits", "*.jsonl", "status*"),
+    )
+    (harness.state_directory / "other").mkdir()
+    (harness.state_directory / "other" / "identity.json").write_text(
+        '{"job_id":"old","disk_id":"0"}'
+    )
+    other_data = shutil.copytree(harness.job_path.parent, tmp_path / "other-data")
+    (other_data / "train" / "part-00001.parquet").unlink()
+    refused = {
+        "optimizer.dense.lr": harness.start_agent("lr", etcd, 2, "--set", "optimizer.dense.lr=0.5"),
+        "training.max_steps": harness.start_agent(
+            "steps", etcd, 2, "--set", "training.max_steps=9"
+        ),
+        "part-00001.parquet": harness.start_agent(
+            "data", etcd, 2, job_path=other_data / "job.toml"
+        ),
+        "disk identity": harness.start_agent("copy", etcd, 2, "--host-timeout", 4),
+        "belongs to the job 'old'": harness.start_agent("other", etcd, 2),
+        "locked": harness.start_agent("a", etcd, 2),
+    }
+    for expected_text, command in refused.items():
+        assert expected_text in command.wait_for_exit(2).stderr.splitlines()[-1]
+    assert {event["host"] for event in harness.read_events("training_started")} == {"a", "b"}
+    finish_job(harness, agents)
+
+
+MODEL_SOURCE = """
+import torch
+
+class Model(torch.nn.Module):
+    def __init__(self, spec):
+        super().__init__()
+        self.linear = torch.nn.Linear(spec.padded_width, 1)
+
+    def forward(self, dense, embeddings):
+        return SCALE * self.linear(embeddings.get_padded()).squeeze(1)
+"""
+
+
+def test_host_with_other_model_code_is_refused(harness, etcd, tmp_path):
+    harness.write_job(300, model={"factory": "user_model:Model"})
+    other_directory = shutil.copytree(harness.job_path.parent, tmp_path / "other")
+    (harness.job_path.parent / "user_model.py").write_text(f"SCALE = 1.0{MODEL_SOURCE}")
+    (other_directory / "user_model.py").write_text(f"SCALE = 1.5{MODEL_SOURCE}")
+    harness.add_step_delay()
+    agents = start_agents(harness, etcd, 1)
+    harness.wait_for_event("training_started")
+    command = harness.start_agent("b", etcd, 1, job_path=other_directory / "job.toml")
+    assert "model code" in command.wait_for_exit(2).stderr
+    finish_job(harness, agents)
+
+
+def test_metrics_and_health(harness, etcd):
+    [address] = reserve_addresses(1)
+    agents = start_slow_job(harness, etcd, 1, "--metrics-address", address)
+    with httpx.Client(base_url=f"http://{address}", trust_env=False) as client:
+        assert client.get("/healthz").status_code == 200
+        assert "committed_step" in client.get("/metrics").text
+    finish_job(harness, agents)

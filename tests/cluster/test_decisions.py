@@ -1,0 +1,147 @@
+"""The coordinator's decision function."""
+
+import itertools
+import random
+from dataclasses import replace
+
+import pytest
+
+from shardembed.cluster import decisions
+from shardembed.cluster.decisions import (
+    AgentView,
+    Blocker,
+    GenerationView,
+    Observation,
+    Policy,
+    ProbeResult,
+    decide_action,
+    find_excluded,
+)
+from shardembed.cluster.messages import Failure
+
+POLICY = Policy(min_host_count=4, required_host_count=3)
+IDS = tuple("abcd")
+CLEAN_PROBE = ProbeResult(frozenset("abcde"))
+
+
+def observe(names="abcd", changes=None, has_trained=True, **fields):
+    agents = tuple(
+        replace(AgentView(name, name, has_trained=has_trained), **(changes or {}).get(name, {}))
+        for name in names
+    )
+    return Observation("a", agents, **{"has_head": True, "term_seconds": 100.0} | fields)
+
+
+def test_healthy_generation_continues_although_a_host_is_slow():
+    generation = GenerationView(IDS, stalled_seconds=60)
+    observation = observe(changes={"b": {"silent_seconds": 3.9}}, generation=generation)
+    assert decide_action(observation, POLICY) == decisions.Continue()
+
+
+@pytest.mark.parametrize(
+    ("change", "expected_type"),
+    [
+        ({"silent_seconds": 4.0}, decisions.Pause),
+        ({"silent_seconds": 2.0, "is_registered": False}, decisions.Pause),
+        ({"is_registered": False}, decisions.Continue),
+    ],
+)
+def test_host_is_lost_only_if_it_is_silent(change, expected_type):
+    observation = observe(changes={"b": change}, generation=GenerationView(IDS))
+    assert isinstance(decide_action(observation, POLICY), expected_type)
+
+
+def test_progress_timeout_doubles_with_each_stall():
+    observation = observe(generation=GenerationView(IDS, "restoring", stalled_seconds=121))
+    assert decide_action(observation, POLICY).failure.kind == "stall"
+    assert decide_action(replace(observation, stall_count=1), POLICY) == decisions.Continue()
+
+
+def test_root_cause_outranks_lost_connections():
+    lost = ("a", Failure(kind="peer", message="reset"))
+    crash = ("b", Failure(kind="host", message="crash"))
+    invalid = ("c", Failure(kind="fatal", message="invalid ID", exit_status=2))
+    observation = observe(generation=GenerationView(IDS, failures=(lost, crash)))
+    assert decide_action(observation, POLICY) == decisions.Pause(crash[1], ("b",))
+    observation = observe(generation=GenerationView(IDS, failures=(lost, crash, invalid)))
+    assert decide_action(observation, POLICY) == decisions.End(2, "invalid ID")
+
+
+def test_members_are_probed_before_every_generation():
+    assert decide_action(observe(), POLICY) == decisions.Probe(IDS)
+    assert decide_action(observe(probe=CLEAN_PROBE), POLICY) == decisions.Start(IDS, False)
+    probe = replace(CLEAN_PROBE, broken_pairs=frozenset({("b", "a")}))
+    assert decide_action(observe(probe=probe), POLICY) == decisions.Exclude(("b",))
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_remaining_members_have_no_broken_pair(seed):
+    rng = random.Random(seed)
+    names = [f"host-{index}" for index in range(rng.randint(2, 12))]
+    isolated = rng.choice(names)
+    pairs = {pair for pair in itertools.permutations(names, 2) if pair[1] == isolated}
+    random_pairs = {tuple(rng.sample(names, 2)) for _ in range(rng.randint(0, 3))}
+    probe = ProbeResult(frozenset(names), broken_pairs=frozenset(pairs | random_pairs))
+    excluded = set(find_excluded(probe, names[:1]))
+    assert all(excluded & set(pair) for pair in probe.broken_pairs)
+    assert len(excluded) <= 1 + len(random_pairs)
+
+
+def test_offender_waits_and_too_few_hosts_wait_until_the_timeout():
+    observation = observe(changes={"b": {"is_backing_off": True}}, probe=CLEAN_PROBE)
+    assert decide_action(observation, POLICY) == decisions.Start(("a", "c", "d"), False)
+    observation = observe("abc", {"b": {"is_backing_off": True}}, probe=CLEAN_PROBE)
+    assert isinstance(decide_action(observation, POLICY), decisions.Wait)
+    assert decide_action(replace(observation, idle_seconds=1801), POLICY).exit_status == 75
+
+
+def test_min_hosts_gates_only_the_first_start():
+    observation = observe("abc", has_trained=False, probe=CLEAN_PROBE, ready_seconds=100)
+    assert decide_action(observation, POLICY) == decisions.Start(("a", "b", "c"), True)
+    assert isinstance(decide_action(replace(observation, has_head=False), POLICY), decisions.Wait)
+
+
+def test_restart_waits_a_bounded_time_for_earlier_members():
+    observation = observe(has_trained=False, probe=CLEAN_PROBE, previous_host_count=5)
+    assert isinstance(decide_action(observation, POLICY), decisions.Wait)
+    assert decide_action(replace(observation, ready_seconds=20), POLICY) == decisions.Start(
+        IDS, True
+    )
+
+
+def test_latecomer_joins_at_a_commit_unless_it_is_a_spare():
+    observation = observe("abcde", {"e": {"has_trained": False}}, generation=GenerationView(IDS))
+    assert decide_action(observation, POLICY) == decisions.Probe((*IDS, "e"))
+    decision = decide_action(replace(observation, probe=CLEAN_PROBE), POLICY)
+    assert (type(decision), decision.stop_reason) == (decisions.Stop, None)
+    assert decide_action(observation, replace(POLICY, max_host_count=4)) == decisions.Continue()
+
+
+def test_spare_fills_only_a_vacancy():
+    changes = {"a": {"has_trained": False}, "b": {"has_trained": False}, "c": {"silent_seconds": 9}}
+    observation = observe("abcde", changes, probe=CLEAN_PROBE)
+    decision = decide_action(observation, replace(POLICY, max_host_count=3))
+    assert decision == decisions.Start(("a", "d", "e"), False)
+
+
+def test_hosts_that_have_trained_define_the_job():
+    other = {"fingerprint": "other", "has_trained": False}
+    observation = observe("abc", {"a": other, "b": other}, generation=GenerationView(("c",)))
+    assert decide_action(observation, POLICY) == decisions.Refuse(("a", "b"), "c")
+    observation = observe(changes={"a": other}, has_trained=False)
+    assert decide_action(observation, POLICY).agent_ids == ("a",)
+
+
+def test_coordinator_in_a_minority_resigns():
+    observation = observe(changes={name: {"silent_seconds": 5} for name in "bcd"})
+    assert isinstance(decide_action(observation, POLICY), decisions.Resign)
+
+
+def test_blocked_job_waits_for_another_agent_or_ends_if_none_can_come():
+    blocker = Blocker("files are missing", 1, frozenset(IDS), 3, is_retry_due=False)
+    observation = observe(blocker=blocker, probe=CLEAN_PROBE)
+    assert decide_action(observation, POLICY) == decisions.Wait("files are missing")
+    fixed_policy = replace(POLICY, fixed_agent_count=4)
+    assert decide_action(observation, fixed_policy) == decisions.End(1, "files are missing")
+    observation = observe("abcde", {"e": {"worker_count": 0}}, blocker=blocker, probe=CLEAN_PROBE)
+    assert decide_action(observation, POLICY) == decisions.Start(IDS, False)

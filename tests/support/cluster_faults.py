@@ -1,0 +1,109 @@
+"""A fault handler for agent and worker processes, driven by rules in a directory."""
+
+import collections
+import errno
+import functools
+import json
+import os
+import signal
+import time
+from pathlib import Path
+
+from shardembed.metadata.store import MetadataUnavailableError
+
+DIRECTORY_VARIABLE = "SHARDEMBED_TEST_FAULT_DIRECTORY"
+POLL_SECONDS = 0.02
+
+match_counts = collections.Counter()
+
+
+class FaultRules:
+    """The test's side. Rules must be added before the processes start."""
+
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self.directory.mkdir(parents=True)
+        self._rules = {}
+        self._write_rules()
+
+    def add_rule(self, name, point, action, *, skip_count=0, is_repeated=False, **context):
+        """Run `action` at `point` when `context` matches, once in all processes together.
+
+        A repeated rule runs at every match until it is released.
+        """
+        self._rules[name] = {
+            "point": point,
+            "action": action,
+            "skip_count": skip_count,
+            "is_repeated": is_repeated,
+            "context": context,
+        }
+        self._write_rules()
+
+    def has_fired(self, name):
+        return (self.directory / f"{name}.fired").is_symlink()
+
+    def get_pid(self, name):
+        return int(os.readlink(self.directory / f"{name}.fired"))
+
+    def release(self, name):
+        (self.directory / f"{name}.released").touch()
+
+    def get_environment(self):
+        import_paths = (str(Path(__file__).parents[2]), os.environ.get("PYTHONPATH"))
+        return {
+            "SHARDEMBED_FAULT_HANDLER": f"{__name__}:handle_fault",
+            DIRECTORY_VARIABLE: str(self.directory),
+            "PYTHONPATH": os.pathsep.join(filter(None, import_paths)),
+        }
+
+    def _write_rules(self):
+        (self.directory / "rules.json").write_text(json.dumps(self._rules))
+
+
+@functools.cache
+def load_rules():
+    return json.loads(Path(os.environ[DIRECTORY_VARIABLE], "rules.json").read_text())
+
+
+def is_match(expected, actual):
+    return expected in str(actual) if isinstance(actual, Path) else expected == actual
+
+
+def run_action(action, released_path, context):
+    if action == "kill":
+        signal.raise_signal(signal.SIGKILL)
+    elif action == "pause":
+        signal.raise_signal(signal.SIGSTOP)  # Unlike os.kill, this stops the calling thread first.
+    elif action == "block":
+        while not released_path.exists():
+            time.sleep(POLL_SECONDS)
+    elif action == "delay":
+        time.sleep(0.5)
+    elif action == "lose_reply":
+        raise MetadataUnavailableError("the reply was lost")
+    elif action == "fill_disk":
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    elif action == "corrupt_gradients":
+        context["gradients"][:] = float("nan")
+    else:
+        raise ValueError(f"unknown action {action!r}")
+
+
+def handle_fault(point, **context):
+    directory = Path(os.environ[DIRECTORY_VARIABLE])
+    for name, rule in load_rules().items():
+        if rule["point"] != point:
+            continue
+        if not all(is_match(value, context.get(key)) for key, value in rule["context"].items()):
+            continue
+        match_counts[name] += 1
+        released_path = directory / f"{name}.released"
+        if match_counts[name] <= rule["skip_count"] or released_path.exists():
+            continue
+        try:
+            os.symlink(str(os.getpid()), directory / f"{name}.fired")
+        except FileExistsError:
+            if not rule["is_repeated"]:
+                continue
+        run_action(rule["action"], released_path, context)
