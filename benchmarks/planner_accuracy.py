@@ -27,6 +27,7 @@ from shardembed.cluster.planning import Attachment
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.synthetic import generate_workload
+from shardembed.exchange.trace import TRACE_DIRECTORY_VARIABLE
 from shardembed.planner.cluster import (
     ClusterDescription,
     HostDescription,
@@ -38,7 +39,6 @@ from shardembed.planner.estimate import Estimate, compute_imbalance
 from shardembed.planner.exchange_settings import estimate_plan
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
-from shardembed.training.trace import TRACE_DIRECTORY_VARIABLE
 
 POLL_SECONDS = 0.01
 MEMORY_POLL_SECONDS = 1.0

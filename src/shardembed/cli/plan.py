@@ -77,6 +77,7 @@ def run_plan(
             "round_count": result.plan.round_count,
             "is_packed": result.plan.is_packed,
             "control_route": result.plan.control_route,
+            "guest_row_count": result.plan.guest_row_count,
             "tables": tables,
             "alternatives": alternatives,
         }

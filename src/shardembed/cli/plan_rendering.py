@@ -74,6 +74,8 @@ def format_table_group(group: Sequence[TableExplanation]) -> list[str]:
     ]
     if len(group) == 1 and len(first.hosts) > 1:
         choices[0] += f" {first.row_block_count}x{first.column_block_count}"
+    if first.is_relocated:
+        choices.append("relocated")
     if first.hot_row_count:
         choices.append(f"{sum(table.hot_row_count for table in group):,} hot rows")
     return [
@@ -93,7 +95,14 @@ def render_tables(tables: Sequence[TableExplanation], lists_all: bool) -> Table:
     groups: defaultdict[object, list[TableExplanation]] = defaultdict(list)
     is_grouped = not lists_all and len(tables) > MAX_LISTED_TABLE_COUNT
     for table in tables:
-        key = (table.sharding, table.scheme, table.route, bool(table.hot_row_count), table.reasons)
+        key = (
+            table.sharding,
+            table.scheme,
+            table.route,
+            table.is_relocated,
+            bool(table.hot_row_count),
+            table.reasons,
+        )
         groups[key if is_grouped else table.name].append(table)
     headers = ("Table", "Choice", "Hosts", "Memory", "Per sample", "Reason")
     return build_table("Tables", headers, map(format_table_group, groups.values()), (0, 1, 2, 5))

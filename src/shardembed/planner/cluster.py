@@ -39,6 +39,7 @@ class KernelConstants(Struct, frozen=True):
     update_seconds: float = 90e-9
     requester_index_seconds: float = 15e-9  # Per lookup.
     owner_index_seconds: float = 15e-9  # Per requested row.
+    relocation_seconds: float = 130e-9  # Per request for a row of a relocated table.
     input_seconds: float = 20e-9  # Decode and forward one ID.
     model_vector_seconds: float = 200e-9  # Per vector that the dense model receives.
     model_parameter_seconds: float = 50e-12  # Per dense parameter and sample.

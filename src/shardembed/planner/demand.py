@@ -1,5 +1,6 @@
 """The accesses of one step to each table on a given cluster, before any sharding decision."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -11,6 +12,7 @@ from shardembed.config.job import Job, TableConfig
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.statistics import Statistics
+from shardembed.storage.plan import TablePlan
 
 FloatArray = NDArray[np.float64]
 IntArray = NDArray[np.int64]
@@ -202,10 +204,24 @@ class Demand:
         distinct_curves, single_curves = self.row_curves
         log_curves = np.log(np.maximum(distinct_curves, 1e-30))
         measured = np.exp(self.interpolate_curves(log_curves, sample_counts))
-        # Beyond the sample, continue as a power law that saturates at the row count. Its exponent
-        # is the fraction of rows that were seen once (the Good-Turing estimate of the slope).
-        exponents = single_curves[:, -1] / np.maximum(distinct_curves[:, -1], 1e-30)
+        # Beyond the sample, the unseen fraction of the rows is exp(-c * sample_count**exponent),
+        # which is exact for uniform IDs. The rows that were seen once give the slope (Good-Turing).
+        unseen_counts = np.maximum(self.row_counts - measured, 1e-3)
+        hazards = np.log1p(measured / unseen_counts)
+        exponents = np.minimum(single_curves[:, -1] / (unseen_counts * hazards), 1)
         ratios = np.maximum(sample_counts / self.statistics.window_sizes[-1], 1)
-        unseen_counts = np.maximum(self.row_counts - measured, 1e-9)
-        growth = measured * (ratios**exponents - 1)
-        return measured - unseen_counts * np.expm1(-growth / unseen_counts)
+        return measured - unseen_counts * np.expm1(hazards * (1 - ratios**exponents))
+
+    def compute_changed_fractions(self, sample_count: float) -> FloatArray:
+        """Return the fraction of each table's rows that `sample_count` samples update."""
+        sample_count = max(1.0, min(sample_count, self.statistics.epoch_sample_count))
+        distinct_counts = self.estimate_distinct_rows(np.full(self.table_count, sample_count))
+        return np.minimum(distinct_counts / self.row_counts, 1) * ~self.is_frozen
+
+    def count_required_guests(self, tables: Sequence[TablePlan]) -> float:
+        """Return the guest slots per host with which every used row of `tables` can move."""
+        used_rows = self.row_counts * self.compute_changed_fractions(
+            self.step_count * self.batch_size
+        )
+        is_relocated = [table.is_relocated for table in tables]
+        return float(used_rows[is_relocated].sum() * self.remote_share / self.host_count)

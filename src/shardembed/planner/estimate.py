@@ -25,7 +25,7 @@ class HostEstimate(Struct, frozen=True):
 
     shard_count: int
     shard_bytes: float
-    replica_bytes: float
+    replica_bytes: float  # With the guest pool.
     buffer_bytes: float
     snapshot_bytes: float
     process_bytes: float
@@ -147,11 +147,19 @@ class CostModel(TrafficModel):
         budget = MAX_COMMIT_COST_FRACTION * step_seconds * demand.cluster.link.bytes_per_second
         for interval in intervals:
             step_count = max(interval, 1)
-            fractions = memory.compute_changed_fractions(demand, step_count * demand.batch_size)
+            fractions = demand.compute_changed_fractions(step_count * demand.batch_size)
             changed_bytes = self.sum_table_fractions(fractions) / step_count
             if changed_bytes.mean() * memory.get_commit_traffic_factor(demand) <= budget:
                 break
         return step_count, changed_bytes
+
+    def estimate_guest_returns(self, interval_steps: float) -> float:
+        """Return the bytes per step of relocated rows that return to their owners for a commit."""
+        demand, step_count = self.demand, max(min(interval_steps, self.demand.step_count), 1)
+        fractions = demand.compute_changed_fractions(step_count * demand.batch_size)
+        guest_fractions = fractions[self.shapes.table_indices] * self.shapes.relocated_fractions
+        guest_bytes = self.loads.value_bytes @ guest_fractions * demand.remote_share
+        return float(guest_bytes * memory.COMMIT_PACKING_FACTOR / step_count)
 
     def sum_table_fractions(self, fractions: FloatArray) -> FloatArray:
         """Return each host's weights and optimizer state, counting a fraction of each table."""
@@ -161,7 +169,9 @@ class CostModel(TrafficModel):
         """Return the sizes that add up to each host's memory, by field of HostEstimate."""
         demand, loads = self.demand, self.loads
         shard_bytes = self.sum_by_host(loads.stored_bytes)
-        replica_bytes = memory.compute_replica_bytes(self.plan.tables[:-1])
+        replica_bytes = memory.compute_copy_bytes(
+            demand, self.plan.tables[:-1], self.plan.guest_row_count
+        )
         return {
             "shard_bytes": shard_bytes,
             "replica_bytes": np.full(demand.host_count, float(replica_bytes)),
@@ -174,12 +184,7 @@ class CostModel(TrafficModel):
     def estimate_counters(self) -> dict[str, FloatArray]:
         """Return the counts that each host reports per step, by field of HostEstimate."""
         demand, loads, shares = self.demand, self.loads, self.demand.sample_shares
-        # A host lists its own rows without deduplication, by bag if it has the whole table.
-        tables = self.shapes.table_indices
-        is_whole = self.shapes.row_counts == demand.row_counts[tables]
-        local_requests = np.where(is_whole, demand.vector_counts[tables], loads.lookup_counts)
-        local_requests = np.where(self.shapes.is_pooled, loads.request_counts, local_requests)
-        is_trained = ~demand.is_frozen[tables]
+        is_trained = ~demand.is_frozen[self.shapes.table_indices]
         dense_rows = self.dense_row_counts
         local_dense_rows = (shares > 0) * dense_rows * (demand.worker_counts - 1)
         is_first_column = np.array(
@@ -192,7 +197,7 @@ class CostModel(TrafficModel):
         return {
             "lookup_count": demand.access_counts[:, LOOKUPS].sum() * shares,
             "request_count": self.split_by_direction(loads.request_counts)[1]
-            + self.sum_by_host(local_requests * is_trained) * shares
+            + self.sum_by_host(loads.local_request_counts) * shares
             + (shares > 0) * dense_rows.sum()
             + local_dense_rows,
             "served_row_count": self.split_by_direction(loads.served_row_counts)[0]
@@ -207,6 +212,7 @@ class CostModel(TrafficModel):
         step_time = self.compute_step_time(round_count)
         interval_steps, changed_bytes = self.estimate_commits(step_time.total_seconds)
         commit_bytes = changed_bytes * memory.get_commit_traffic_factor(demand)
+        commit_bytes += self.estimate_guest_returns(interval_steps) / demand.host_count
         # Commit traffic has a low priority and first uses the time in which the link is idle.
         commit_seconds = float(commit_bytes.max()) / demand.cluster.link.bytes_per_second
         link_utilization = step_time.link_seconds / step_time.total_seconds
@@ -218,6 +224,7 @@ class CostModel(TrafficModel):
         for phase in self.phases:
             phase_bytes[phase.name] += self.compute_link_bytes(phase, round_count)
         sent_bytes, received_bytes = np.sum(list(phase_bytes.values()), axis=0)
+        relocated_bytes = self.loads.relocated_bytes.sum() * demand.sample_shares
         sizes = self.estimate_memory()
         committed_bytes = self.sum_table_fractions(memory.compute_committed_fractions(demand))
         columns = {
@@ -229,8 +236,8 @@ class CostModel(TrafficModel):
             ),
             "sent_bytes": sent_bytes,
             "received_bytes": received_bytes,
-            "reply_bytes": phase_bytes["replies"][0],
-            "gradient_bytes": phase_bytes["gradients"][1],
+            "reply_bytes": phase_bytes["replies"][0] + relocated_bytes / 2,
+            "gradient_bytes": phase_bytes["gradients"][1] + relocated_bytes / 2,
             "commit_bytes": commit_bytes,
             "embedding_seconds": self.embedding_seconds,
             "dense_seconds": compute_dense_seconds(demand),

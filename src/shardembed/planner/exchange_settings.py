@@ -48,13 +48,20 @@ def list_routes(demand: Demand) -> list[tuple[Route, Route]]:
     return [("host", "host"), ("host", "grid"), ("grid", "grid")]
 
 
-def iterate_cost_models(demand: Demand, tables: Sequence[TablePlan]) -> Iterator[CostModel]:
+def iterate_cost_models(
+    demand: Demand, tables: Sequence[TablePlan], guest_row_count: int
+) -> Iterator[CostModel]:
     job = demand.job
-    shapes, shard_hosts = build_shard_shapes(demand, tables), get_shard_hosts(tables)
+    shapes, shard_hosts = (
+        build_shard_shapes(demand, tables, guest_row_count),
+        get_shard_hosts(tables),
+    )
     forced_routes = [get_plan_setting(job, table, "route") for table in job.tables]
     for is_packed in (True, False) if job.plan.packing == "auto" else (job.plan.packing,):
         loads = compute_shard_loads(demand, shapes, is_packed)
         for table_route, control_route in list_routes(demand):
+            if guest_row_count and table_route != control_route:
+                continue
             routed_tables = (
                 replace(table, route=table_route if route == "auto" else route)
                 for table, route in zip(tables, forced_routes, strict=True)
@@ -64,11 +71,14 @@ def iterate_cost_models(demand: Demand, tables: Sequence[TablePlan]) -> Iterator
                 tables=(*routed_tables, build_dense_table(demand, control_route)),
                 is_packed=is_packed,
                 control_route=control_route,
+                guest_row_count=guest_row_count,
             )
             yield CostModel(demand, plan, shard_hosts, shapes, loads)
 
 
-def choose_exchange_settings(demand: Demand, tables: Sequence[TablePlan]) -> PlanResult:
+def choose_exchange_settings(
+    demand: Demand, tables: Sequence[TablePlan], guest_row_count: int = 0
+) -> PlanResult:
     """Return the fastest complete plan with the embedding shards of `tables`."""
     round_counts = [
         count for count in ROUND_COUNTS if count <= demand.host_micro_batch_counts.max()
@@ -82,7 +92,11 @@ def choose_exchange_settings(demand: Demand, tables: Sequence[TablePlan]) -> Pla
         return step_time.message_count > message_limit, step_time.total_seconds
 
     model, round_count = min(
-        ((model, count) for model in iterate_cost_models(demand, tables) for count in round_counts),
+        (
+            (model, count)
+            for model in iterate_cost_models(demand, tables, guest_row_count)
+            for count in round_counts
+        ),
         key=get_rank,
     )
     return PlanResult(
@@ -92,7 +106,7 @@ def choose_exchange_settings(demand: Demand, tables: Sequence[TablePlan]) -> Pla
 
 def build_cost_model(demand: Demand, plan: Plan) -> CostModel:
     tables = plan.tables[:-1]
-    shapes = build_shard_shapes(demand, tables)
+    shapes = build_shard_shapes(demand, tables, plan.guest_row_count)
     loads = compute_shard_loads(demand, shapes, plan.is_packed)
     return CostModel(demand, plan, get_shard_hosts(tables), shapes, loads)
 

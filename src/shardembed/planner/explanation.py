@@ -44,6 +44,7 @@ class TableExplanation(Struct, frozen=True):
     row_block_count: int
     column_block_count: int
     hot_row_count: int
+    is_relocated: bool
     hosts: tuple[int, ...]
     memory_bytes: int
     # Per sample: IDs, non-empty bags, and distinct pairs of a row and a requester.
@@ -89,6 +90,8 @@ def list_reasons(
             yield (
                 "pooling gains too little" if has_fewer_bags else "no more distinct rows than bags"
             )
+    if table.is_relocated and demand.job.plan.relocation == "auto":
+        yield "most rows have one user per step"
     if settings["hot_rows"] == "auto" and table.hot_rows:
         yield "most hosts use its hot rows in every step"
 
@@ -98,6 +101,7 @@ def explain_tables(demand: Demand, result: PlanResult) -> list[TableExplanation]
     loads, table_indices = model.loads, model.shapes.table_indices
     link_bytes = loads.id_bytes + loads.reply_bytes + loads.gradient_bytes
     link_bytes *= 1 - demand.sample_shares[model.shard_hosts]
+    link_bytes += loads.relocated_bytes
     link_bytes += loads.replica_update_bytes * (demand.host_count - 1) + loads.block_sum_bytes
     table_link_bytes = np.bincount(table_indices, link_bytes) / demand.batch_size
     table_bytes = np.bincount(table_indices, loads.stored_bytes)
@@ -111,6 +115,7 @@ def explain_tables(demand: Demand, result: PlanResult) -> list[TableExplanation]
             row_block_count=len(table.position_boundaries) - 1,
             column_block_count=table.column_block_count,
             hot_row_count=len(table.hot_rows),
+            is_relocated=table.is_relocated,
             hosts=table.hosts,
             memory_bytes=int(table_bytes[index]),
             lookup_rate=float(demand.access_counts[index, LOOKUPS]) / demand.batch_size,
@@ -133,7 +138,9 @@ def evaluate_alternative(demand: Demand, result: PlanResult, name: str, value: A
         forced_demand = Demand(job, demand.layouts, demand.statistics, demand.cluster)
         try:
             if name in ("route", "packing") and value != "direct":
-                estimate = choose_exchange_settings(forced_demand, plan.tables[:-1]).estimate
+                estimate = choose_exchange_settings(
+                    forced_demand, plan.tables[:-1], plan.guest_row_count
+                ).estimate
             else:
                 estimate = search_best_plan(forced_demand, is_quick=True).estimate
         except InfeasiblePlanError as error:
@@ -155,6 +162,7 @@ def list_alternatives(demand: Demand, result: PlanResult) -> list[Alternative]:
     settings = [
         *FORCED_TABLE_SETTINGS,
         ("route", "grid" if plan.tables[0].route == "host" else "host"),
+        ("relocation", not plan.guest_row_count),
         ("packing", not plan.is_packed),
         ("round_count", 2 if plan.round_count == 1 else 1),
     ]

@@ -106,7 +106,11 @@ def create_placement_error(costs: OptionCosts, placement: Placement) -> Infeasib
     sharding = get_plan_setting(job, table, "sharding")
     excess = (unassigned_bytes[shard] - placement.max_capacity) * (1 + memory.SNAPSHOT_FRACTION)
     if excess <= 0 or sharding not in ("table_wise", "column_wise"):
-        return create_memory_error(costs, unassigned_bytes.sum())
+        free_bytes = placement.free_bytes.clip(0)
+        shortfall = max(
+            unassigned_bytes.sum() - free_bytes.sum(), unassigned_bytes[shard] - free_bytes.max()
+        )
+        return create_memory_error(costs, shortfall * (1 + memory.SNAPSHOT_FRACTION))
     return InfeasiblePlanError(
         f"With sharding = {sharding!r}, table {table.name!r} has a shard of "
         f"{format_byte_count(unassigned_bytes[shard])}, which fits on no host: the shortfall is "

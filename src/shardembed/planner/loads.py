@@ -24,6 +24,10 @@ ID_BYTES = 4
 REQUEST_BYTES = 1
 BLOCK_SUM_BYTES = 4
 REPLICA_HEADER_BYTES = 8
+# Of relocation: on a link per request and per moved row, and in memory per row.
+LOCATION_BYTES = 8
+MOVED_STATE_BYTES = 6
+DIRECTORY_ENTRY_BYTES = 8
 # Dirty marks and digest terms, per row of each shard.
 BOOKKEEPING_BYTES = 16
 # The width for which KernelConstants are stated.
@@ -55,6 +59,8 @@ class ShardShapes(NamedTuple):
     # [shard, access count column], for the rows without and with replicas.
     sharded_counts: FloatArray
     replicated_counts: FloatArray
+    # The share of the rows that can move to other hosts, given the size of the guest pools.
+    relocated_fractions: FloatArray
 
 
 class ShardLoads(NamedTuple):
@@ -65,9 +71,12 @@ class ShardLoads(NamedTuple):
     id_bytes: FloatArray
     replica_update_bytes: FloatArray  # Sent to each other host.
     block_sum_bytes: FloatArray  # Sent to the owners of the other column blocks together.
+    # All traffic between hosts for rows that move. It is spread like the samples.
+    relocated_bytes: FloatArray
     owner_seconds: FloatArray
     requester_seconds: FloatArray
     lookup_counts: FloatArray
+    local_request_counts: FloatArray  # If the owner trained on all samples.
     request_counts: FloatArray
     served_row_counts: FloatArray
     updated_row_counts: FloatArray
@@ -135,23 +144,44 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
         + replica_updates * demand.host_count * kernels.add_seconds
     )
 
+    # A row that k hosts need moves to one of them unless it is there, and serves the other k - 1.
+    moving = shapes.relocated_fractions
+    move_count = np.maximum(updates - row_requests / demand.host_count, 0)
+    relocated_bytes = moving * (
+        np.maximum(row_requests - updates, 0) * (weight + gradient_sum)
+        + move_count * (weight + MOVED_STATE_BYTES + LOCATION_BYTES)
+        + row_requests * remote_share * LOCATION_BYTES
+    )
+    requester_seconds += moving * owner_seconds
+    owner_seconds *= 1 - moving
+    owner_seconds += (moving > 0) * row_requests * kernels.relocation_seconds
+
+    # A host lists its own rows without deduplication, and by bag if it has the whole table.
+    is_whole = shapes.row_counts == demand.row_counts[tables]
+    local_requests = np.where(is_whole, demand.vector_counts[tables], sharded[:, LOOKUPS])
+    local_requests = np.where(shapes.is_pooled, reply_count, local_requests)
+    local_requests = np.minimum(local_requests, sharded[:, LOOKUPS]) + replicated[:, LOOKUPS]
+    bookkeeping_bytes = BOOKKEEPING_BYTES + DIRECTORY_ENTRY_BYTES * (moving > 0)
+    gradient_bytes = gradient_count * gradient + gradient_sum_count * (gradient_sum - gradient)
     fixed_state_width = layout.get_state_width(0)
     state_widths = fixed_state_width + (layout.get_state_width(1) - fixed_state_width) * columns
     value_bytes = shapes.row_counts * 4 * (columns + state_widths)
     return ShardLoads(
-        reply_bytes=bag_requests * pooled + row_requests * weight,
-        gradient_bytes=gradient_count * gradient + gradient_sum_count * (gradient_sum - gradient),
+        reply_bytes=(bag_requests * pooled + row_requests * weight) * (1 - moving),
+        gradient_bytes=gradient_bytes * (1 - moving),
         id_bytes=ID_BYTES * requested_rows + REQUEST_BYTES * request_counts,
         replica_update_bytes=replica_updates * (REPLICA_HEADER_BYTES + 4 * columns),
         block_sum_bytes=block_sum_bytes,
+        relocated_bytes=relocated_bytes,
         owner_seconds=owner_seconds,
         requester_seconds=requester_seconds,
         lookup_counts=lookups,
+        local_request_counts=local_requests * is_trained,
         request_counts=request_counts,
         served_row_counts=requested_rows,
         updated_row_counts=updates,
         value_bytes=value_bytes,
-        stored_bytes=value_bytes + shapes.row_counts * BOOKKEEPING_BYTES,
+        stored_bytes=value_bytes + shapes.row_counts * bookkeeping_bytes,
     )
 
 
@@ -177,7 +207,9 @@ def split_access_counts(demand: Demand, table_index: int, table: TablePlan) -> F
     return counts
 
 
-def build_shard_shapes(demand: Demand, tables: Sequence[TablePlan]) -> ShardShapes:
+def build_shard_shapes(
+    demand: Demand, tables: Sequence[TablePlan], guest_row_count: int = 0
+) -> ShardShapes:
     """Describe the shards of the embedding tables, in the order of `Plan.iterate_shards`."""
     row_counts: list[int] = []
     column_counts: list[int] = []
@@ -191,6 +223,10 @@ def build_shard_shapes(demand: Demand, tables: Sequence[TablePlan]) -> ShardShap
         access_counts.append(counts.repeat(table.column_block_count, axis=1))
     table_indices = np.repeat(np.arange(len(tables)), [len(table.hosts) for table in tables])
     sharded_counts, replicated_counts = np.concatenate(access_counts, axis=1)
+    is_relocated = np.array([table.is_relocated for table in tables])
+    pool_fraction = guest_row_count and guest_row_count / max(
+        demand.count_required_guests(tables), 1
+    )
     return ShardShapes(
         table_indices=table_indices,
         is_pooled=np.array([table.scheme == "pooled" for table in tables])[table_indices],
@@ -199,6 +235,7 @@ def build_shard_shapes(demand: Demand, tables: Sequence[TablePlan]) -> ShardShap
         column_block_counts=np.array([table.column_block_count for table in tables])[table_indices],
         sharded_counts=sharded_counts,
         replicated_counts=replicated_counts,
+        relocated_fractions=is_relocated[table_indices] * min(pool_fraction, 1.0),
     )
 
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from shardembed.planner.demand import LOOKUPS, Demand, FloatArray
-from shardembed.planner.loads import ShardLoads
+from shardembed.planner.loads import DIRECTORY_ENTRY_BYTES, ShardLoads
 from shardembed.storage.plan import TablePlan
 
 AGENT_BYTES = 300 * 2**20
@@ -50,14 +50,22 @@ def compute_process_bytes(demand: Demand) -> FloatArray:
     )
 
 
-def compute_replica_bytes(tables: Sequence[TablePlan]) -> int:
-    """Return the size of the replicas of embedding rows, which every host holds."""
-    return sum(
+def compute_copy_bytes(demand: Demand, tables: Sequence[TablePlan], guest_row_count: int) -> int:
+    """Return the size of the replicas and the guest pool, which every host holds."""
+    return guest_row_count * get_guest_bytes(demand, tables) + sum(
         4
         * table.column_boundaries[-1]
         * (table.position_boundaries[-1] if table.is_replicated else len(table.hot_rows))
         for table in tables
     )
+
+
+def get_guest_bytes(demand: Demand, tables: Sequence[TablePlan]) -> int:
+    """Return the size of one slot of the guest pool."""
+    for table, layout in zip(tables, demand.layouts, strict=False):
+        if table.is_relocated:
+            return 4 * (layout.width + layout.get_state_width(layout.width)) + DIRECTORY_ENTRY_BYTES
+    return 0
 
 
 def compute_owner_buffer_bytes(loads: ShardLoads) -> FloatArray:
@@ -66,7 +74,8 @@ def compute_owner_buffer_bytes(loads: ShardLoads) -> FloatArray:
 
 def compute_requester_buffer_bytes(demand: Demand, loads: ShardLoads) -> FloatArray:
     vector_bytes = (loads.reply_bytes + loads.gradient_bytes).sum()
-    return REQUESTER_BUFFER_FACTOR * vector_bytes * demand.sample_shares
+    relocated_bytes = (OWNER_BUFFER_FACTOR + REQUESTER_BUFFER_FACTOR) * loads.relocated_bytes.sum()
+    return (REQUESTER_BUFFER_FACTOR * vector_bytes + relocated_bytes) * demand.sample_shares
 
 
 def compute_shard_capacities(demand: Demand, loads: ShardLoads, replica_bytes: int) -> FloatArray:
@@ -98,14 +107,7 @@ def compute_committed_fractions(demand: Demand) -> FloatArray:
     """Return the fraction of each table in the last commit. Seeded rows are not stored."""
     if demand.job.warm_start is not None:
         return np.ones(demand.table_count)
-    return compute_changed_fractions(demand, demand.step_count * demand.batch_size)
-
-
-def compute_changed_fractions(demand: Demand, sample_count: float) -> FloatArray:
-    """Return the fraction of each table's rows that `sample_count` samples update."""
-    sample_count = max(1.0, min(sample_count, demand.statistics.epoch_sample_count))
-    distinct_counts = demand.estimate_distinct_rows(np.full(demand.table_count, sample_count))
-    return np.minimum(distinct_counts / demand.row_counts, 1) * ~demand.is_frozen
+    return demand.compute_changed_fractions(demand.step_count * demand.batch_size)
 
 
 def compute_disk_bytes(

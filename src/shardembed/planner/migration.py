@@ -19,7 +19,7 @@ from shardembed.planner.placement import Placement, bisect_shards, place_shards
 from shardembed.storage.plan import Plan, Shard, TablePlan
 
 # Shards of surviving hosts stop moving once every host is within this fraction of its share.
-REBALANCE_TOLERANCE = 0.01
+REBALANCE_TOLERANCE = 0.02
 
 
 def find_retained_tables(
@@ -36,7 +36,9 @@ def find_retained_tables(
     ):
         hosts = tuple(new_indices.get(host, UNASSIGNED) for host in table.hosts)
         has_survivor = any(host != UNASSIGNED for host in hosts)
-        retained.append(replace(table, hosts=hosts) if is_allowed and has_survivor else None)
+        retained.append(
+            replace(table, hosts=hosts, is_relocated=False) if is_allowed and has_survivor else None
+        )
     return retained
 
 

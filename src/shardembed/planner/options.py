@@ -177,6 +177,7 @@ class OptionCosts:
             column_block_counts=options.column_block_counts,
             sharded_counts=np.maximum(totals - replicated, 0) / options.row_block_counts[:, None],
             replicated_counts=replicated / options.row_block_counts[:, None],
+            relocated_fractions=np.zeros(len(tables)),
         )
         return compute_shard_loads(demand, shapes, demand.job.plan.packing is not False)
 
@@ -259,7 +260,7 @@ class OptionCosts:
         penalties = np.maximum(loads.stored_bytes / max_shard_bytes - 1, 0)
         penalties += self.replica_bytes > replica_budgets
         if not strategy.allows_column_splits:
-            penalties += options.column_block_counts > 1
+            penalties += 1e3 * (options.column_block_counts > 1)
         if not strategy.allows_replicas:
             penalties += 0.1 * ((options.hot_row_counts != 0) & ~is_frozen)
         if work_limits is not None:

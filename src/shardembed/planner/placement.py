@@ -13,10 +13,19 @@ from shardembed.planner import memory
 from shardembed.planner.demand import BoolArray, Demand, IntArray
 from shardembed.planner.estimate import compute_dense_seconds
 from shardembed.planner.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
-from shardembed.planner.options import MEMORY_WEIGHT, UNASSIGNED, allows_row_splits, get_settings
+from shardembed.planner.options import (
+    MAX_SHARD_ROW_COUNT,
+    MEMORY_WEIGHT,
+    UNASSIGNED,
+    allows_row_splits,
+    get_settings,
+)
 from shardembed.storage.plan import TablePlan
 
-MEMORY_TOLERANCE_FACTOR = 20
+# After each commit the owners serve relocated rows, until those have spread again.
+RELOCATION_WEIGHT = 0.05
+# For memory and relocated rows.
+SECONDARY_TOLERANCE_FACTOR = 20
 COLOCATION_PENALTY = 1e6
 PARTNER_HOST_COUNT = 24
 MIN_GAIN = 1e-9
@@ -27,8 +36,14 @@ SWAPS_PER_HOST = 4
 class Placement:
     """The shards of `tables` on their hosts. A shard that is on no host has the host UNASSIGNED."""
 
-    def __init__(self, demand: Demand, tables: Sequence[TablePlan], link_weight: float) -> None:
-        shapes = build_shard_shapes(demand, tables)
+    def __init__(
+        self,
+        demand: Demand,
+        tables: Sequence[TablePlan],
+        link_weight: float,
+        guest_row_count: int = 0,
+    ) -> None:
+        shapes = build_shard_shapes(demand, tables, guest_row_count)
         loads = compute_shard_loads(demand, shapes, demand.job.plan.packing is not False)
         self.tables = tables
         self.table_indices = shapes.table_indices
@@ -37,7 +52,7 @@ class Placement:
         self.is_divisible &= get_settings(demand, "sharding")[self.table_indices, 0] == "auto"
         self.shard_bytes = loads.stored_bytes + memory.compute_owner_buffer_bytes(loads)
         self.free_bytes = memory.compute_shard_capacities(
-            demand, loads, memory.compute_replica_bytes(tables)
+            demand, loads, memory.compute_copy_bytes(demand, tables, guest_row_count)
         )
         self.max_capacity = max(self.free_bytes.max(), 1)
 
@@ -47,19 +62,24 @@ class Placement:
                 loads.gradient_bytes + loads.id_bytes,
                 loads.owner_seconds,
                 self.shard_bytes,
+                loads.relocated_bytes,
             ],
             axis=1,
         )
         host_means = np.maximum(sizes.sum(axis=0), 1e-30) / demand.host_count
+        # The traffic of relocated rows is balanced by itself, but dilutes that of the shards.
+        host_means[:2] += loads.relocated_bytes.sum() / 2 / demand.host_count
         self.sizes = sizes / host_means
-        self.totals = np.zeros((demand.host_count, 4))
+        self.totals = np.zeros((demand.host_count, sizes.shape[1]))
         requester_seconds = loads.requester_seconds.sum() * demand.sample_shares
         requester_seconds += compute_dense_seconds(demand) * demand.cpu_speeds
         self.totals[:, 2] = requester_seconds / max(host_means[2], 1e-9)
         capacities = np.ones_like(self.totals)
         capacities[:, 2] = demand.worker_counts * demand.cpu_speeds
         capacities[:, 3] = np.maximum(self.free_bytes, 1)
-        self.resource_weights = np.array([link_weight, link_weight, 1 - link_weight, MEMORY_WEIGHT])
+        self.resource_weights = np.array(
+            [link_weight, link_weight, 1 - link_weight, MEMORY_WEIGHT, RELOCATION_WEIGHT]
+        )
         self.weights = self.resource_weights * capacities.mean(axis=0) / capacities
 
         self.hosts = np.full(len(sizes), UNASSIGNED)
@@ -102,7 +122,8 @@ class Placement:
         """Move and swap shards until no host exceeds its share of a resource by `tolerance`."""
         host_count = len(self.totals)
         targets = self.totals.sum(axis=0) / (1 / self.weights).sum(axis=0) / self.weights
-        tolerances = tolerance * np.array([1, 1, 1, MEMORY_TOLERANCE_FACTOR])
+        tolerances = np.full(len(self.resource_weights), tolerance)
+        tolerances[3:] = np.inf if minimizes_movement else tolerance * SECONDARY_TOLERANCE_FACTOR
         is_stalled = np.zeros(host_count, bool)
         for _ in range(MIN_SWAP_COUNT + SWAPS_PER_HOST * host_count):
             deviations = self.totals - targets
@@ -124,16 +145,17 @@ class Placement:
         minimizes_movement: bool,
     ) -> int | None:
         """Move a shard of `source` to a partner, or swap two. Return that partner, if any gains."""
+        allows_swaps = not minimizes_movement
         is_partner = np.zeros(len(self.totals), bool)
         is_partner[partners] = True
         outgoing = np.flatnonzero((self.hosts == source) & is_movable)
-        incoming = np.flatnonzero(is_partner[self.hosts] & is_movable)
+        incoming = np.flatnonzero(is_partner[self.hosts] & is_movable & allows_swaps)
         if len(outgoing) == 0 or len(partners) == 0:
             return None
         # A move is a swap with an empty shard. Those follow the incoming shards.
         hosts = np.concatenate([self.hosts[incoming], partners])
-        incoming_sizes = np.concatenate([self.sizes[incoming], np.zeros((len(partners), 4))])
-        incoming_bytes = np.concatenate([self.shard_bytes[incoming], np.zeros(len(partners))])
+        incoming_sizes = np.pad(self.sizes[incoming], ((0, len(partners)), (0, 0)))
+        incoming_bytes = np.pad(self.shard_bytes[incoming], (0, len(partners)))
         outgoing_sizes, outgoing_bytes = self.sizes[outgoing], self.shard_bytes[outgoing, None]
 
         # Sending d = outgoing - incoming to a host adds slope * d + curvature * d**2.
@@ -162,7 +184,7 @@ class Placement:
         swap_columns |= outgoing_tables[:, None] == incoming_tables
         changes[~(is_allowed & is_spread) | (changes > -MIN_GAIN)] = 0
         if minimizes_movement:
-            changes /= outgoing_bytes + incoming_bytes + self.shard_bytes.mean()
+            changes /= outgoing_bytes + self.shard_bytes.mean()
         row, column = divmod(int(changes.argmin()), len(hosts))
         if changes[row, column] == 0:
             return None
@@ -207,6 +229,23 @@ def bisect_shards(
         result[table_index] = replace(
             table, position_boundaries=tuple(boundaries), hosts=tuple(hosts)
         )
+    return result
+
+
+def merge_row_blocks(demand: Demand, tables: Sequence[TablePlan]) -> list[TablePlan]:
+    """Join neighboring row blocks that have the same owners, unless `sharding` is forced."""
+    result = list(tables)
+    for index in np.flatnonzero(get_settings(demand, "sharding")[:, 0] == "auto").tolist():
+        table, width = tables[index], tables[index].column_block_count
+        boundaries, hosts = [0], tuple[int, ...]()
+        for row_block, stop in enumerate(table.position_boundaries[1:]):
+            owners = table.hosts[row_block * width : (row_block + 1) * width]
+            if owners == hosts[-width:] and stop - boundaries[-2] <= MAX_SHARD_ROW_COUNT:
+                boundaries[-1] = stop
+            else:
+                boundaries.append(stop)
+                hosts += owners
+        result[index] = replace(table, position_boundaries=tuple(boundaries), hosts=hosts)
     return result
 
 

@@ -17,7 +17,12 @@ from shardembed.planner.feasibility import (
 )
 from shardembed.planner.migration import iterate_incremental_tables
 from shardembed.planner.options import UNASSIGNED, OptionCosts, Strategy, enumerate_options
-from shardembed.planner.placement import Placement, bisect_shards, place_shards
+from shardembed.planner.placement import Placement, bisect_shards, merge_row_blocks, place_shards
+from shardembed.planner.relocation import (
+    choose_guest_row_count,
+    is_relocation_promising,
+    mark_relocated_tables,
+)
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
 
@@ -43,6 +48,8 @@ IMBALANCE_WEIGHT = 0.25
 MAX_IMBALANCE_PENALTY = 0.04
 # Of two plans with nearly the same step time, the one with less traffic disturbs commits less.
 TRAFFIC_EXPONENT = 0.1
+# Relocation must pay for its memory and for the error of its prediction.
+MIN_RELOCATION_SPEEDUP = 1.04
 # A plan that moves fewer shards is preferred unless it is slower than the best by this factor.
 MAX_INCREMENTAL_SLOWDOWN = 1.05
 
@@ -62,7 +69,9 @@ def place_choices(costs: OptionCosts, choices: IntArray) -> PlanResult | Infeasi
     if (placement.hosts == UNASSIGNED).any():
         return create_placement_error(costs, placement)
     placement.improve(BALANCE_TOLERANCE)
-    result = choose_exchange_settings(costs.demand, placement.get_tables())
+    result = choose_exchange_settings(
+        costs.demand, merge_row_blocks(costs.demand, placement.get_tables())
+    )
     return find_disk_error(costs.demand, result.estimate) or result
 
 
@@ -78,10 +87,31 @@ def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:
         if (placement.hosts == UNASSIGNED).any():
             break
         placement.improve(BALANCE_TOLERANCE)
-        divided = choose_exchange_settings(demand, placement.get_tables())
+        divided = choose_exchange_settings(demand, merge_row_blocks(demand, placement.get_tables()))
         if find_disk_error(demand, divided.estimate) is None:
             result = min(result, divided, key=compute_score)
     return result
+
+
+def add_relocation(demand: Demand, result: PlanResult, link_weight: float | None) -> PlanResult:
+    """Return `result` with relocation if that is forced or faster.
+
+    Relocated tables no longer balance the others, so shards move unless `link_weight` is None.
+    """
+    if not is_relocation_promising(demand, result):
+        return result
+    tables = mark_relocated_tables(demand, result.plan.tables[:-1])
+    if not (guest_row_count := choose_guest_row_count(demand, tables, result)):
+        return result
+    placement = Placement(demand, tables, link_weight or 0.5, guest_row_count)
+    if (placement.hosts == UNASSIGNED).any():
+        return result
+    if link_weight is not None:
+        placement.improve(BALANCE_TOLERANCE)
+    relocated = choose_exchange_settings(demand, placement.get_tables(), guest_row_count)
+    speedup = result.estimate.step_seconds / relocated.estimate.step_seconds
+    is_preferred = demand.job.plan.relocation is True or speedup > MIN_RELOCATION_SPEEDUP
+    return relocated if is_preferred and not find_disk_error(demand, relocated.estimate) else result
 
 
 def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]:
@@ -104,10 +134,11 @@ def search_best_plan(demand: Demand, is_quick: bool = False) -> PlanResult:
         if choices.tobytes() not in outcomes:
             outcome = outcomes[choices.tobytes()] = place_choices(costs, choices)
             if is_quick and isinstance(outcome, PlanResult):
-                return outcome
+                return add_relocation(demand, outcome, costs.link_weight)
     if results := [outcome for outcome in outcomes.values() if isinstance(outcome, PlanResult)]:
         best = min(results, key=compute_score)
-        return level_traffic(costs, best) if is_thorough else best
+        best = level_traffic(costs, best) if is_thorough else best
+        return add_relocation(demand, best, costs.link_weight)
     errors = [error for error in outcomes.values() if isinstance(error, InfeasiblePlanError)]
     raise min(errors, key=lambda error: error.shortfall_bytes)
 
@@ -122,7 +153,8 @@ def list_incremental_plans(
             demand, previous, previous_host_indices, STRATEGIES[0]
         )
     ]
-    return [result for result in results if find_disk_error(demand, result.estimate) is None]
+    feasible = [result for result in results if find_disk_error(demand, result.estimate) is None]
+    return [add_relocation(demand, result, None) for result in feasible]
 
 
 def create_plan(

@@ -23,6 +23,7 @@ from shardembed.storage.plan import Plan
 # Interface bytes per payload byte: TCP/IP headers and acknowledgements.
 LINK_OVERHEAD_FACTOR = 1.005
 MESSAGE_HEADER_BYTES = 200
+RELOCATION_EXCHANGE_COUNT = 4
 
 
 class Phase(NamedTuple):
@@ -125,13 +126,19 @@ class TrafficModel:
         if peer_count and self.loads.block_sum_bytes.any():
             block_sums = self.sum_by_host(self.loads.block_sum_bytes)
             phases.append(Phase("block_sums", route, block_sums, block_sums))
+        if self.plan.guest_row_count:
+            moved = self.loads.relocated_bytes.sum() * demand.sample_shares
+            phases.append(Phase("relocated_rows", route, moved, moved))
         return phases
 
     def count_messages(self, phase: Phase, round_count: int) -> float:
         """Return the messages that one host sends in `phase`."""
         if phase.name == "samples" and phase.route != "grid":  # One or two hosts send them.
             return min(self.demand.host_count - 1, 1)
-        return get_peer_count(self.demand, phase.route) * (round_count if phase.has_rounds else 1)
+        exchange_count = RELOCATION_EXCHANGE_COUNT if phase.name == "relocated_rows" else 1
+        return get_peer_count(self.demand, phase.route) * (
+            round_count if phase.has_rounds else exchange_count
+        )
 
     def compute_link_bytes(self, phase: Phase, round_count: int) -> tuple[FloatArray, FloatArray]:
         """Return the bytes that each host's interface sends and receives in `phase`."""

@@ -1,0 +1,53 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from shardembed.errors import InvalidJobError
+from shardembed.planner.calibration import describe_host, measure_link, read_memory_limit
+from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
+from tests.support.mesh import CountingArena, connect_meshes
+
+
+@pytest.mark.parametrize("host_count", [1, 2, 4])
+def test_all_hosts_measure_the_same_link_and_free_their_buffers(host_count):
+    arenas = [CountingArena() for _ in range(host_count)]
+    with connect_meshes(arenas) as meshes, ThreadPoolExecutor(host_count) as executor:
+        counts = [host_count] * host_count
+        links = set(executor.map(measure_link, meshes, arenas, range(host_count), counts))
+        assert not any(arena.live_blocks for arena in arenas)
+    (link,) = links
+    assert link.bytes_per_second > 0 and link.message_seconds > 0 and link.latency_seconds >= 0
+
+
+@pytest.mark.parametrize(
+    ("membership", "limits", "expected"),
+    [
+        ("0::/job/step", {"job/memory.max": "1000", "job/step/memory.max": "max"}, 1000),
+        ("0::/", {"memory.max": "2000"}, 2000),
+        ("5:cpu,cpuacct:/a\n4:memory:/a", {"memory/memory.limit_in_bytes": "3000"}, 3000),
+        ("0::/job", {"job/memory.max": "max"}, psutil.virtual_memory().total),
+    ],
+)
+def test_the_memory_limit_is_the_lowest_of_the_cgroups(tmp_path, membership, limits, expected):
+    for name, text in {**limits, "membership": membership}.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text + "\n")
+    assert read_memory_limit(tmp_path / "membership", tmp_path) == expected
+
+
+def test_agents_on_one_machine_share_its_memory(tmp_path):
+    host = describe_host(3, tmp_path, local_host_count=4)
+    assert (host.worker_count, host.memory_bytes) == (3, read_memory_limit() // 4)
+    assert host.disk_bytes > 0 and host.cpu_speed > 0
+
+
+def test_sizes_and_rates_are_parsed():
+    assert [parse_bandwidth(text) for text in ("5gbit", "0.5 Mbit/s")] == [625e6, 62500]
+    assert [parse_byte_count(text) for text in ("64GiB", "1.5kB", "7")] == [2**36, 1500, 7]
+
+
+@pytest.mark.parametrize("text", ["", "5", "0gbit", "-1gbit", "5GB", "fast", "1e3gbit"])
+def test_an_invalid_rate_is_named(text):
+    with pytest.raises(InvalidJobError, match=f"5gbit, got '{text}'"):
+        parse_bandwidth(text)

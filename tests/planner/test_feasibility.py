@@ -1,0 +1,76 @@
+import pytest
+from msgspec.structs import replace
+
+from shardembed.config.job import CommitConfig, WarmStartConfig
+from shardembed.data.workloads import SyntheticTable
+from shardembed.errors import InvalidJobError
+from shardembed.planner.search import InfeasiblePlanError
+from tests.support.planning import (
+    GIB,
+    build_cluster,
+    build_job,
+    create_checked_plan,
+    draw_statistics,
+    force_settings,
+)
+
+TABLES = (SyntheticTable("item", 200_000_000, mean_length=4), SyntheticTable("user", 10_000_000))
+JOB = build_job(TABLES)
+TABLE_BYTES = 210_000_000 * 512
+
+
+def get_refusal(job, cluster):
+    with pytest.raises(InfeasiblePlanError) as caught:
+        create_checked_plan(job, draw_statistics(TABLES), cluster)
+    assert f"{caught.value.shortfall_bytes} bytes" in str(caught.value)
+    return caught.value
+
+
+def test_the_suggested_host_count_fits_and_is_nearly_the_smallest():
+    error = get_refusal(JOB, build_cluster(2, memory_bytes=16 * GIB))
+    assert error.resource == "memory"
+    assert error.shortfall_bytes > TABLE_BYTES - 32 * GIB
+    assert f"Use {error.required_host_count} hosts" in str(error)
+    cluster = build_cluster(error.required_host_count, memory_bytes=16 * GIB)
+    create_checked_plan(JOB, draw_statistics(TABLES), cluster)
+    get_refusal(JOB, build_cluster(int(0.8 * error.required_host_count), memory_bytes=16 * GIB))
+
+
+def test_adding_the_shortfall_to_the_hosts_makes_the_job_fit():
+    error = get_refusal(JOB, build_cluster(3, memory_bytes=16 * GIB))
+    cluster = build_cluster(3, memory_bytes=16 * GIB + 1.03 * error.shortfall_bytes / 3)
+    create_checked_plan(JOB, draw_statistics(TABLES), cluster)
+
+
+@pytest.mark.parametrize(
+    ("sharding", "memory_bytes", "expected"),
+    [
+        ("table_wise", 64 * GIB, "table 'item' has a shard of"),
+        ("replicated", 64 * GIB, "More hosts of this size do not help"),
+        ("auto", GIB // 4, "More hosts of this size do not help"),
+    ],
+)
+def test_no_host_count_is_suggested_if_none_helps(sharding, memory_bytes, expected):
+    job = force_settings(JOB, sharding=sharding)
+    error = get_refusal(job, build_cluster(8, memory_bytes=memory_bytes))
+    assert error.required_host_count is None
+    assert expected in str(error)
+
+
+def test_only_rows_that_differ_from_their_seeded_values_need_disk_space():
+    cluster = build_cluster(4, disk_bytes=40 * GIB)
+    create_checked_plan(JOB, draw_statistics(TABLES), cluster)
+    warm_job = replace(JOB, warm_start=WarmStartConfig(path="model"))
+    error = get_refusal(warm_job, cluster)
+    assert error.resource == "disk"
+    larger_cluster = build_cluster(error.required_host_count, disk_bytes=40 * GIB)
+    create_checked_plan(warm_job, draw_statistics(TABLES), larger_cluster)
+    remote_job = replace(warm_job, commit=CommitConfig(url="s3://bucket"))
+    create_checked_plan(remote_job, draw_statistics(TABLES), cluster)
+
+
+def test_a_table_that_exceeds_the_shard_row_limit_cannot_be_table_wise():
+    tables = (SyntheticTable("item", 2**31),)
+    job = force_settings(build_job(tables, width=1), sharding="table_wise")
+    with pytest.raises(InvalidJobError, match="'item' has num_embeddings = 2147483648"):
+        create_checked_plan(job, draw_statistics(tables), build_cluster(2))
