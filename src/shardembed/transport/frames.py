@@ -32,7 +32,12 @@ def compute_stream_id(job_id: str, generation: str) -> int:
 
 def get_byte_views(buffers: Iterable[Buffer]) -> list[memoryview]:
     """Return a flat view of each non-empty buffer."""
-    return [view.cast("B") for buffer in buffers if (view := memoryview(buffer)).nbytes]
+    views = []
+    for buffer in buffers:
+        view = memoryview(buffer)
+        if view.nbytes:
+            views.append(view.cast("B"))
+    return views
 
 
 def encode_header(*fields: int) -> bytes:
@@ -76,6 +81,8 @@ class OutgoingMessage:
 
         buffers: list[Buffer] = []
         missing_bytes = frame_bytes
+        if self._offset == self.byte_count:
+            buffers, self._views, missing_bytes = self._views[::-1], [], 0
         while missing_bytes:
             view = self._views.pop()
             if len(view) > missing_bytes:

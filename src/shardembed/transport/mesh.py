@@ -20,7 +20,7 @@ from shardembed.transport.frames import (
     compute_stream_id,
     get_byte_views,
 )
-from shardembed.transport.grid import HostGrid, decode_bundle, encode_bundle
+from shardembed.transport.grid import Bundle, GridRelay, Messages
 from shardembed.transport.io_loop import IoLoop, PeerConnection
 from shardembed.transport.server import Server
 from shardembed.transport.transfers import (
@@ -56,7 +56,7 @@ class Exchange(NamedTuple):
     tag: Tag
     priority: int
     # The non-empty buffers for each destination that gets a message.
-    payloads: dict[int, list[memoryview]]
+    payloads: Messages
     sources: set[int]
     future: Future[Received]
 
@@ -80,13 +80,12 @@ class Mesh:
         self._generation = generation
         self._stream_id = compute_stream_id(server.job_id, generation)
         self._worker_count = worker_count
-        self._memory = allocator.memory
         self._tuning = tuning
         # Each host starts with its successor, so that the hosts do not all send to the same peer.
         self._other_hosts = [*range(host_index + 1, self.host_count), *range(host_index)]
-        self._grid = HostGrid(self.host_count)
+        self._relay = GridRelay(host_index, self.host_count, allocator.memory)
         is_grid_only = set(routes) == {"grid"}
-        self._peers = self._grid.get_peers(host_index) if is_grid_only else set(self._other_hosts)
+        self._peers = self._relay.peers if is_grid_only else set(self._other_hosts)
         self._lock = threading.Lock()
         self._loops: list[IoLoop] = []
         self._running_loop_count = 0
@@ -156,7 +155,7 @@ class Mesh:
                 priority,
                 views,
                 source_set,
-                lambda extents: self._complete_exchange(exchange, extents, extents.values()),
+                functools.partial(self._complete_only_hop, exchange),
                 part_count=self._worker_count**2 if route == "direct" else 1,
             )
         return exchange.future
@@ -197,7 +196,7 @@ class Mesh:
         self,
         key: MessageKey,
         priority: int,
-        messages: dict[int, list[memoryview]],
+        messages: Messages,
         sources: Iterable[int],
         on_complete: Callable[[dict[int, Extent]], None],
         part_count: int = 1,
@@ -221,70 +220,60 @@ class Mesh:
             self._wake_loops()
 
     def _complete_exchange(
-        self, exchange: Exchange, payloads: dict[int, Extent], messages: Iterable[Extent]
+        self,
+        exchange: Exchange,
+        offsets: NDArray[np.int64],
+        lengths: NDArray[np.int64],
+        messages: Iterable[Extent],
     ) -> None:
-        offsets, lengths = [0] * self.host_count, [0] * self.host_count
-        for source in exchange.sources:
-            offsets[source], lengths[source] = payloads[source]
         blocks = [offset for offset, length in messages if length]
-        received = Received(np.array(offsets, np.int64), np.array(lengths, np.int64), blocks)
-        self._table.complete_future(exchange.future, received, blocks)
+        self._table.complete_future(exchange.future, Received(offsets, lengths, blocks), blocks)
+
+    def _complete_only_hop(self, exchange: Exchange, messages: dict[int, Extent]) -> None:
+        offsets, lengths = extents = np.zeros((2, self.host_count), np.int64)
+        if messages:
+            extents[:, list(messages)] = tuple(zip(*messages.values(), strict=True))
+        self._complete_exchange(exchange, offsets, lengths, messages.values())
 
     def _start_row_hop(self, exchange: Exchange) -> None:
-        grid = self._grid
-        bundles = {
-            relay: encode_bundle(
-                [exchange.payloads.get(h, []) for h in grid.get_column_hosts(relay)]
-            )
-            for relay in grid.get_relays(self.host_index)
-            if relay != self.host_index
-        }
-        sources = grid.get_sources(self.host_index)
-        on_complete = functools.partial(self._start_column_hop, exchange)
-        key = (*exchange.tag, ROW_HOP)
-        self._start_transfer(key, exchange.priority, bundles, sources, on_complete)
+        self._start_transfer(
+            (*exchange.tag, ROW_HOP),
+            exchange.priority,
+            self._relay.encode_row_messages(exchange.payloads),
+            self._relay.row_sources,
+            functools.partial(self._start_column_hop, exchange),
+        )
 
     def _start_column_hop(self, exchange: Exchange, row_messages: dict[int, Extent]) -> None:
-        grid, memory = self._grid, self._memory
-        column_hosts = grid.get_column_hosts(self.host_index)
-        relayed = self._decode_bundles(row_messages, lambda _: len(column_hosts))
-        if relayed is None:
+        relay = self._relay
+        if (row_bundles := self._decode_bundles(row_messages, relay.decode_row_message)) is None:
             return
-        sources = grid.get_sources(self.host_index)
-        bundles = {}
-        for index, destination in enumerate(column_hosts):
-            if destination != self.host_index:
-                payloads = []
-                for source in sources:
-                    if source == self.host_index:
-                        payloads.append(exchange.payloads.get(destination, []))
-                    else:
-                        offset, length = relayed[source][index]
-                        payloads.append([memory[offset : offset + length]] if length else [])
-                bundles[destination] = encode_bundle(payloads)
 
         def complete_column_hop(column_messages: dict[int, Extent]) -> None:
-            decoded = self._decode_bundles(column_messages, lambda h: len(grid.get_sources(h)))
-            if decoded is None:
-                return
-            row = column_hosts.index(self.host_index)
-            extents = {source: entries[row] for source, entries in relayed.items()}
-            for relay, entries in decoded.items():
-                extents.update(zip(grid.get_sources(relay), entries, strict=True))
-            messages = [*row_messages.values(), *column_messages.values()]
-            self._complete_exchange(exchange, extents, messages)
+            column_bundles = self._decode_bundles(column_messages, relay.decode_column_message)
+            if column_bundles is not None:
+                offsets, lengths = relay.locate_payloads(row_bundles, column_bundles)
+                if len(exchange.sources) < self.host_count - 1:
+                    lengths[list(set(self._other_hosts) - exchange.sources)] = 0
+                messages = [*row_messages.values(), *column_messages.values()]
+                self._complete_exchange(exchange, offsets, lengths, messages)
 
-        key = (*exchange.tag, COLUMN_HOP)
-        self._start_transfer(key, exchange.priority, bundles, column_hosts, complete_column_hop)
+        self._start_transfer(
+            (*exchange.tag, COLUMN_HOP),
+            exchange.priority,
+            relay.encode_column_messages(exchange.payloads, row_bundles),
+            relay.column_hosts,
+            complete_column_hop,
+        )
 
     def _decode_bundles(
-        self, messages: dict[int, Extent], get_payload_count: Callable[[int], int]
-    ) -> dict[int, list[Extent]] | None:
+        self, messages: dict[int, Extent], decode_message: Callable[[int, Extent], Bundle]
+    ) -> dict[int, Bundle] | None:
         """Return None, and fail the mesh, if a bundle is invalid."""
         bundles = {}
         for peer, extent in messages.items():
             try:
-                bundles[peer] = decode_bundle(self._memory, extent, get_payload_count(peer))
+                bundles[peer] = decode_message(peer, extent)
             except ProtocolError as error:
                 self._table.fail(self._table.describe_peer_error(peer, error))
                 return None
