@@ -1,0 +1,56 @@
+"""The fault handler that agents and workers load through SHARDEMBED_FAULT_HANDLER.
+
+The campaign arms a trigger by creating a file named after a fault point, whose content is the
+action. The first process of the host that reaches the point claims the file by renaming it.
+"""
+
+import errno
+import os
+import signal
+import time
+from pathlib import Path
+
+from benchmarks.campaign.planted_bugs import PLANTED_BUG_VARIABLE, PLANTED_BUGS
+
+TRIGGER_DIRECTORY_VARIABLE = "CAMPAIGN_TRIGGER_DIRECTORY"
+FIRED_NAME = "fired"
+POLL_SECONDS = 0.02
+
+
+def get_trigger_name(point, context):
+    qualifier = context.get("task") or context.get("command") or context.get("operation")
+    return f"{point}:{qualifier}" if qualifier else point
+
+
+def run_action(action, fired_path, context):
+    if action == "kill":
+        os.kill(os.getpid(), signal.SIGKILL)
+    elif action == "pause":
+        os.kill(os.getpid(), signal.SIGSTOP)
+    elif action == "block":  # Only this thread hangs, until the campaign disarms the trigger.
+        while fired_path.exists():
+            time.sleep(POLL_SECONDS)
+    elif action == "io_error":
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+    elif action == "flip_replica_bit":
+        replicas = context["replicas"].view("uint32")
+        replicas[context["step"] * 7919 % len(replicas)] ^= 1 << 22
+    elif action != "continue":
+        raise ValueError(f"unknown action {action!r}")
+
+
+def handle_fault(point, **context):
+    directory = os.environ[TRIGGER_DIRECTORY_VARIABLE]
+    for name in {point, get_trigger_name(point, context)}:
+        if os.access(f"{directory}/{name}", os.F_OK):
+            fired_path = Path(directory, FIRED_NAME)
+            try:
+                os.rename(f"{directory}/{name}", fired_path)
+                action = fired_path.read_text()
+            except FileNotFoundError:  # Claimed by another thread, or disarmed.
+                continue
+            run_action(action, fired_path, context)
+
+
+if planted_bug := os.environ.get(PLANTED_BUG_VARIABLE):
+    PLANTED_BUGS[planted_bug]()

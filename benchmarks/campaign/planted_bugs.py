@@ -1,0 +1,67 @@
+"""Bugs that the campaign must catch. Each patches the product inside its own processes."""
+
+import functools
+import os
+import sys
+
+PLANTED_BUG_VARIABLE = "CAMPAIGN_PLANTED_BUG"
+PREFETCHED_STEP_COUNT = 2
+
+
+def remove_fsync():
+    os.fsync = lambda descriptor: None
+
+
+def remove_worker_fence():
+    """Start new workers for a rollback, but do not kill those that still run a task."""
+    from shardembed.training.pool import WorkerPool
+
+    kill_workers = WorkerPool._kill_workers
+
+    def abandon_workers(pool):
+        pool.worker_descriptors = {}
+        kill_workers(pool)
+
+    WorkerPool._kill_workers = abandon_workers
+
+
+def double_gradient():
+    """Count one embedding gradient value twice, in every worker that runs step 3."""
+    from shardembed.faults import fault_handlers
+
+    def double_value(point, **context):
+        if point == "worker.gradients" and context["step"] == 3:
+            context["gradients"][:1] *= 2
+
+    fault_handlers.append(double_value)
+
+
+def resume_from_prefetch_position():
+    """After a recovery, read on from the step that had been prefetched at the commit."""
+    from shardembed.data.feed import HostFeed
+
+    initialize = HostFeed.__init__
+
+    def initialize_ahead(feed, job, listing, split, host_index, host_count, start_step):
+        feed.step_offset = PREFETCHED_STEP_COUNT if start_step else 0
+        initialize(feed, job, listing, split, host_index, host_count, start_step + feed.step_offset)
+
+    def shift_step(method):
+        @functools.wraps(method)
+        def call_ahead(feed, step, *arguments):
+            is_shifted = sys._getframe(1).f_globals["__name__"] == HostFeed.__module__
+            return method(feed, step + (0 if is_shifted else feed.step_offset), *arguments)
+
+        return call_ahead
+
+    HostFeed.__init__ = initialize_ahead
+    for name in ("get_source_hosts", "read_pieces", "assemble_batch"):
+        setattr(HostFeed, name, shift_step(getattr(HostFeed, name)))
+
+
+PLANTED_BUGS = {
+    "no_fsync": remove_fsync,
+    "no_fence": remove_worker_fence,
+    "doubled_gradient": double_gradient,
+    "prefetch_position": resume_from_prefetch_position,
+}

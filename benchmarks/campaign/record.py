@@ -1,0 +1,116 @@
+"""What the hosts of one job reported, and the checks of that record against the promises."""
+
+import collections
+import json
+from pathlib import Path
+from typing import NamedTuple
+
+SUMMARY_KEYS = (
+    "committed_step",
+    "committed_samples",
+    "model_digest",
+    "train_loss",
+    "eval_auc",
+    "eval_sample_count",
+)
+
+
+class Violation(NamedTuple):
+    promise: str
+    message: str
+
+
+class Record:
+    """Follows every `events.jsonl` below `directory`. An event's `host` is its directory."""
+
+    def __init__(self, directory: Path, pattern="*/events.jsonl"):
+        self._directory, self._pattern = directory, pattern
+        self._offsets = collections.Counter()
+        self._events = collections.defaultdict(list)
+        self.read_new_events()
+
+    def read_new_events(self):
+        for path in self._directory.glob(self._pattern):
+            with path.open("rb") as file:
+                file.seek(self._offsets[path])
+                lines = file.read().split(b"\n")[:-1]
+            for line in lines:
+                self._offsets[path] += len(line) + 1
+                event = json.loads(line) | {"host": path.parent.name}
+                self._events[event["event"]].append(event)
+
+    def list_events(self, name, after=0.0, **fields):
+        events = (e for e in self._events[name] if e["time"] > after)
+        events = (e for e in events if fields.items() <= e.items())
+        return sorted(events, key=lambda event: event["time"])
+
+    def get_committed_step(self):
+        return max((event["step"] for event in self._events["step_committed"]), default=-1)
+
+    def list_generations(self, after=0.0):
+        """Return the `training_started` events of each generation that began later than `after`.
+
+        A paused host can report its start long after the others, so the first event counts.
+        """
+        generations, latest = [], {}
+        for event in self.list_events("training_started"):
+            key = (event["generation"], event["step"], event["host_count"])
+            # A job that has lost all of its state repeats a generation number.
+            if key not in latest or any(other["host"] == event["host"] for other in latest[key]):
+                latest[key] = []
+                generations.append(latest[key])
+            latest[key].append(event)
+        return [events for events in generations if events[0]["time"] > after]
+
+    def get_members(self):
+        """Return the names of the hosts that have started the newest generation."""
+        return {event["host"] for event in ([[], *self.list_generations()])[-1]}
+
+    def get_coordinator(self):
+        return self.list_events("coordinator_elected")[-1]["host"]
+
+
+def check_commits(record, reference):
+    for event in record.list_events("step_committed"):
+        digest, sample_count = reference.states.get(event["step"], (None, None))
+        if event["step"] and event["model_digest"] != digest:
+            yield Violation("P4", f"the reference's digest is {digest}, but {event}")
+        if event["step"] and event["sample_count"] != sample_count:
+            yield Violation("P2", f"the input has {sample_count} samples, but {event}")
+
+
+def check_restored_steps(record):
+    commits = record.list_events("step_committed")
+    for first, *_ in record.list_generations():
+        step = max((c["step"] for c in commits if c["time"] < first["time"]), default=0)
+        if first["step"] < step:
+            yield Violation("P1", f"step {step} was reported as committed before {first}")
+
+
+def check_generations(record):
+    """Each generation number has one step and one host per index, and the numbers increase."""
+    previous = None
+    for events in record.list_generations():
+        indices = [event["host_index"] for event in events]
+        if len(set(indices)) < len(indices) or max(indices) >= events[0]["host_count"]:
+            yield Violation("P5", f"the host indices are {indices} in {events[0]}")
+        if previous and events[0]["generation"] <= previous["generation"]:
+            yield Violation("fencing", f"{events[0]} follows {previous}")
+        previous = events[0]
+
+
+def check_summaries(record, reference):
+    for event in record.list_events("job_finished"):
+        for key in SUMMARY_KEYS:
+            if (value := event["summary"][key]) != reference.summary[key]:
+                message = f"{key} is {value} on {event['host']}, expected {reference.summary[key]}"
+                yield Violation("P2" if "sample" in key else "P4", message)
+
+
+def check_record(record, reference):
+    return [
+        *check_commits(record, reference),
+        *check_restored_steps(record),
+        *check_generations(record),
+        *check_summaries(record, reference),
+    ]

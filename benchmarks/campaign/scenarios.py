@@ -1,0 +1,463 @@
+"""The faults. Each scenario injects some, requires the promised reaction, and repairs the host.
+
+A scenario never damages more than two disks between two commits with full redundancy, so the job
+must always continue. While at least three connected hosts remain, it must continue before the
+repair.
+"""
+
+import json
+import shutil
+import signal
+import time
+
+from benchmarks.campaign.record import Violation
+from benchmarks.campaign.testbed import ViolationError, is_running, send_signal
+
+REDUNDANT_HOST_COUNT = 3
+PLANNED_PAUSE_REASON = "stopped at a commit"
+# A trigger that no process reaches within this time is disarmed, and is not counted as a fault.
+TRIGGER_TIMEOUT_SECONDS = 12
+SLOW_HOST_SECONDS = 15
+SLOW_HOST_SLICE_SECONDS = 0.02
+COMMIT_POINTS = (
+    "cluster.snapshot",
+    "commit.create",
+    "commit.write",
+    "commit.fsync",
+    "commit.synced",
+    "commit.fsync_directory",
+    "commit.rename",
+    "commit.delete",
+)
+DISK_POINTS = ("commit.create", "commit.write", "commit.fsync", "commit.rename")
+METADATA_POINTS = ("metadata.before_write", "metadata.after_write")
+RECOVERY_POINTS = (
+    "cluster.command:Begin",
+    "cluster.command:Restore",
+    "cluster.command:Train",
+    "commit.read",
+)
+TASK_POINTS = ("worker.task:train_micro_batch", "worker.task")
+
+# The relative frequency of each method of Scenarios, by name.
+SCENARIO_WEIGHTS = {}
+
+
+def register_scenario(weight):
+    def register(method):
+        SCENARIO_WEIGHTS[method.__name__] = weight
+        return method
+
+    return register
+
+
+class Scenarios:
+    def __init__(self, testbed, rng):
+        self.testbed, self.rng = testbed, rng
+        self.faults = []
+
+    def record_fault(self, kind, *nodes, **details):
+        """Count one fault, however many nodes it hits. Return its time."""
+        fault = {"kind": kind, "time": time.time(), "nodes": [n.name for n in nodes]} | details
+        self.faults.append(fault)
+        with (self.testbed.directory / "faults.jsonl").open("a") as file:
+            print(json.dumps(fault), file=file)
+        return fault["time"]
+
+    def choose_members(self, count):
+        """Wait until the job can lose `count` members, and return that many at random."""
+        testbed = self.testbed
+        required_count = min(REDUNDANT_HOST_COUNT + count, len(testbed.hosts))
+        description = f"a commit with {required_count} hosts"
+        testbed.wait_for_generation(0, lambda names: len(names) >= required_count, description)
+        return self.rng.sample(testbed.get_members(), count)
+
+    def choose_coordinator(self):
+        self.choose_members(1)
+        return self.testbed.get_coordinator()
+
+    def wait_for_trigger(self, host):
+        return self.testbed.poll_until(host.has_trigger_fired, TRIGGER_TIMEOUT_SECONDS)
+
+    def require_recovery(self, fault_time, lost_hosts):
+        testbed = self.testbed
+        if len(testbed.hosts) - len(lost_hosts) < REDUNDANT_HOST_COUNT:
+            return
+        if set(lost_hosts) & set(testbed.get_members()):
+            testbed.wait_for_recovery(fault_time, lost_hosts)
+        testbed.wait_for_commit()
+
+    def require_no_recovery(self, start_time):
+        self.testbed.wait_for_commit()
+        for event in self.testbed.record.list_events("training_paused", start_time):
+            if event["reason"] != PLANNED_PAUSE_REASON:
+                raise ViolationError(Violation("no false recovery", str(event)))
+
+    def restart_hosts(self, hosts, fault_time):
+        """Restart `hosts` after the recovery, or at once as a service manager does."""
+        if self.rng.random() < 0.7:
+            self.require_recovery(fault_time, hosts)
+        self.testbed.start_agents(hosts)
+        self.testbed.wait_for_commit()
+
+    def restart_damaged_hosts(self, hosts, fault_time):
+        self.restart_hosts(hosts, fault_time)
+        self.testbed.wait_for_members(hosts, fault_time)
+
+    def kill_hosts(self, kind, hosts, **details):
+        self.testbed.kill_nodes(hosts)
+        return self.record_fault(kind, *hosts, **details)
+
+    def set_partition(self, links):
+        """Drop the packets of each (sender, receiver) in `links`. No links heals the network."""
+        for node in self.testbed.nodes:
+            node.drop_packets_from([sender for sender, receiver in links if receiver is node])
+
+    def split_network(self, first_side, second_side):
+        links = [(first, second) for first in first_side for second in second_side]
+        self.set_partition(links + [(second, first) for first, second in links])
+
+    def heal_network(self):
+        self.set_partition([])
+        self.testbed.wait_for_commit()
+
+    def list_other_nodes(self, *nodes):
+        return [node for node in self.testbed.nodes if node not in nodes]
+
+    def pause_host(self, kind, host):
+        host.send_signal(signal.SIGSTOP)
+        fault_time = self.record_fault(kind, host)
+        if self.rng.random() < 0.6:
+            self.require_recovery(fault_time, [host])
+        else:  # The pause ends near the host timeout.
+            self.testbed.sleep(self.rng.uniform(1, 6))
+        host.send_signal(signal.SIGCONT)
+        self.testbed.wait_for_commit()
+
+    def restart_all_hosts(self):
+        """Resume on a random host count that lacks at most two disks, then add the others."""
+        testbed, start_time = self.testbed, time.time()
+        missing_count = self.rng.randint(0, min(2, len(testbed.hosts) - REDUNDANT_HOST_COUNT))
+        missing = self.rng.sample(testbed.hosts, missing_count)
+        testbed.start_agents([host for host in testbed.hosts if host not in missing])
+        testbed.wait_for_recovery(start_time)
+        testbed.start_agents(missing)
+
+    @register_scenario(4)
+    def kill_worker(self):
+        (host,) = self.choose_members(1)
+        workers = self.testbed.wait_until(lambda: self.testbed.list_workers(host), "workers")
+        send_signal([self.rng.choice(workers)], signal.SIGKILL)
+        self.testbed.wait_for_recovery(self.record_fault("kill_worker", host))
+
+    @register_scenario(3)
+    def hang_worker(self, points=TASK_POINTS):
+        """Stop a worker in a task, and wake it after the rollback if it still exists."""
+        (host,) = self.choose_members(1)
+        host.arm_trigger(point := self.rng.choice(points), "pause")
+        if self.wait_for_trigger(host):
+            self.testbed.wait_for_recovery(self.record_fault("hang_worker", host, point=point))
+        host.disarm_trigger()
+        host.send_signal(signal.SIGCONT)
+        self.testbed.wait_for_commit()
+
+    @register_scenario(2)
+    def hang_worker_in_update(self):
+        self.hang_worker(["worker.task:update_rows"])
+
+    @register_scenario(1)
+    def kill_worker_template(self):
+        (host,) = self.choose_members(1)
+        workers = self.testbed.wait_until(lambda: self.testbed.list_workers(host), "workers")
+        send_signal(host.process.children(), signal.SIGKILL)
+        fault_time = self.record_fault("kill_worker_template", host, worker_count=len(workers))
+        self.testbed.wait_for_recovery(fault_time)
+
+    @register_scenario(2)
+    def kill_agent(self):
+        """Kill only the agent. Its workers must die with it."""
+        (host,) = self.choose_members(1)
+        processes, host.may_exit = host.list_processes(), True
+        host.process.kill()
+        fault_time = self.record_fault("kill_agent", host)
+        self.testbed.wait_until(lambda: not any(map(is_running, processes)), "workers to exit")
+        host.kill()
+        self.restart_hosts([host], fault_time)
+
+    @register_scenario(2)
+    def kill_coordinator(self):
+        host = self.choose_coordinator()
+        self.restart_hosts([host], self.kill_hosts("kill_coordinator", [host]))
+
+    @register_scenario(1)
+    def terminate_agent(self):
+        (host,) = self.choose_members(1)
+        host.may_exit = True
+        host.process.terminate()
+        fault_time = self.record_fault("terminate_agent", host)
+        self.testbed.wait_until(lambda: host.process.poll() is not None, "an exit after SIGTERM")
+        if host.process.returncode != 75:
+            message = f"{host.name} exited with status {host.process.returncode} after SIGTERM"
+            raise ViolationError(Violation("exit status", message))
+        host.kill()
+        self.restart_hosts([host], fault_time)
+
+    @register_scenario(4)
+    def pause_member(self):
+        self.pause_host("pause_host", *self.choose_members(1))
+
+    @register_scenario(3)
+    def pause_coordinator(self):
+        self.pause_host("pause_coordinator", self.choose_coordinator())
+
+    @register_scenario(3)
+    def pause_coordinator_at_write(self):
+        """The old coordinator continues its metadata write after it has been replaced."""
+        host = self.choose_coordinator()
+        host.arm_trigger(point := self.rng.choice(METADATA_POINTS), "pause")
+        if self.wait_for_trigger(host):
+            fault_time = self.record_fault("pause_coordinator_at_write", host, point=point)
+            self.require_recovery(fault_time, [host])
+        host.disarm_trigger()
+        host.send_signal(signal.SIGCONT)
+        self.testbed.wait_for_commit()
+
+    @register_scenario(3)
+    def lose_power_in_commit(self):
+        point = self.rng.choice(COMMIT_POINTS + METADATA_POINTS)
+        host = self.choose_coordinator() if point in METADATA_POINTS else self.choose_members(1)[0]
+        host.arm_trigger(point, "pause")
+        self.wait_for_trigger(host)
+        fault_time = self.kill_hosts("power_loss_in_commit", [host], point=point)
+        host.disarm_trigger()
+        host.disk.lose_power()
+        self.restart_hosts([host], fault_time)
+
+    @register_scenario(1)
+    def hang_agent_thread(self):
+        """One thread hangs while the agent's heartbeats and lease continue."""
+        (host,) = self.choose_members(1)
+        host.arm_trigger(point := self.rng.choice(["cluster.step", "commit.fsync"]), "block")
+        if self.wait_for_trigger(host):
+            self.testbed.wait_for_recovery(
+                self.record_fault("hang_agent_thread", host, point=point)
+            )
+        host.disarm_trigger()
+        self.testbed.wait_for_commit()
+
+    @register_scenario(4)
+    def isolate_hosts(self):
+        hosts = self.choose_members(self.rng.choice([1, 1, 2]))
+        side = hosts + self.rng.sample(self.testbed.etcd_members, self.rng.randint(0, 1))
+        self.split_network(side, self.list_other_nodes(*side))
+        self.require_recovery(self.record_fault("full_partition", *side), hosts)
+        self.heal_network()
+
+    @register_scenario(3)
+    def isolate_host_from_peers(self):
+        """The host keeps its lease, and so does the coordinator."""
+        is_coordinator = self.rng.random() < 0.5
+        host = self.choose_coordinator() if is_coordinator else self.choose_members(1)[0]
+        self.split_network([host], [peer for peer in self.testbed.hosts if peer is not host])
+        self.require_recovery(self.record_fault("partition_from_peers", host), [host])
+        self.heal_network()
+
+    @register_scenario(2)
+    def isolate_host_from_etcd(self):
+        is_coordinator = self.rng.random() < 0.5
+        host = self.choose_coordinator() if is_coordinator else self.choose_members(1)[0]
+        self.split_network([host], self.testbed.etcd_members)
+        self.record_fault("partition_from_etcd", host)
+        self.testbed.sleep(self.rng.uniform(3, 7))
+        self.testbed.wait_for_commit()
+        self.heal_network()
+
+    @register_scenario(3)
+    def partition_one_way(self):
+        (host,) = self.choose_members(1)
+        is_outgoing = self.rng.random() < 0.5
+        others = self.list_other_nodes(host)
+        self.set_partition([(host, node) if is_outgoing else (node, host) for node in others])
+        fault_time = self.record_fault("one_way_partition", host, is_outgoing=is_outgoing)
+        self.require_recovery(fault_time, [host])
+        self.heal_network()
+
+    @register_scenario(4)
+    def partition_pair(self):
+        self.choose_members(1)
+        first, second = self.rng.sample(self.testbed.get_members(), 2)
+        self.set_partition([(first, second), (second, first)][: self.rng.randint(1, 2)])
+        self.record_fault("pair_partition", first, second)
+        self.testbed.sleep(1)
+        self.testbed.wait_for_commit()
+        self.heal_network()
+
+    @register_scenario(2)
+    def lose_disks(self):
+        hosts = self.choose_members(self.rng.randint(1, 2))
+        fault_time = self.kill_hosts(f"lost_disks_{len(hosts)}", hosts)
+        for host in hosts:
+            host.disk.replace()
+        self.restart_damaged_hosts(hosts, fault_time)
+
+    @register_scenario(2)
+    def restore_old_disk(self):
+        (host,) = self.choose_members(1)
+        if not host.disk.has_backup:
+            fault_time = self.kill_hosts("kill_host", [host])
+            host.disk.save_backup()
+            self.restart_damaged_hosts([host], fault_time)
+            self.testbed.wait_for_commit()
+        fault_time = self.kill_hosts("old_disk", [host])
+        host.disk.restore_backup()
+        self.restart_damaged_hosts([host], fault_time)
+
+    @register_scenario(2)
+    def corrupt_disk(self):
+        """Damage files under a running agent, and lose another disk so that they are needed."""
+        damaged, lost = self.choose_members(2)
+        damaged.disk.corrupt_files(self.rng)
+        self.record_fault("corrupt_disk", damaged)
+        self.testbed.sleep(self.rng.uniform(0, 2))
+        fault_time = self.kill_hosts("lost_disks_1", [lost])
+        lost.disk.replace()
+        self.require_recovery(fault_time, [lost])
+        # A host verifies its files when it joins, which ends the silent damage.
+        fault_time = self.kill_hosts("kill_host", [damaged])
+        self.restart_damaged_hosts([damaged, lost], fault_time)
+
+    @register_scenario(3)
+    def fill_disk(self):
+        (host,) = self.choose_members(1)
+        host.disk.fill()
+        self.record_fault("full_disk", host)
+        step = self.testbed.record.get_committed_step
+        for _ in range(3):
+            previous_step = step()
+            self.testbed.wait_until(
+                lambda previous=previous_step: host.disk.fill() or step() > previous,
+                f"a commit while the disk of {host.name} is full",
+            )
+        host.disk.delete_filler()
+        self.testbed.wait_for_commit()
+
+    @register_scenario(2)
+    def fail_disk_call(self):
+        (host,) = self.choose_members(1)
+        host.arm_trigger(point := self.rng.choice(DISK_POINTS), "io_error")
+        self.wait_for_trigger(host)
+        if host.disarm_trigger():
+            self.record_fault("io_error", host, point=point)
+        self.testbed.wait_for_commit()
+
+    @register_scenario(4)
+    def fail_etcd_leader(self):
+        testbed, action = self.testbed, self.rng.choice(["kill", "pause", "isolate"])
+        leader = testbed.get_etcd_leader()
+        if action == "kill":
+            leader.kill()
+        elif action == "pause":
+            leader.send_signal(signal.SIGSTOP)
+        else:
+            self.split_network([leader], self.list_other_nodes(leader, *testbed.hosts))
+        self.record_fault(f"{action}_etcd_leader", leader)
+        testbed.sleep(2)
+        testbed.wait_for_commit()
+        if action == "kill":
+            testbed.start_etcd_members([leader])
+        leader.send_signal(signal.SIGCONT)
+        self.heal_network()
+
+    @register_scenario(2)
+    def lose_etcd(self):
+        """Lose the quorum, and then bring etcd back with its own data, no data or old data."""
+        testbed, data = self.testbed, self.rng.choice(["kept", "emptied", "restored"])
+        members = testbed.etcd_members
+        if data == "restored":
+            testbed.kill_nodes(members)
+            for member in members:
+                shutil.copytree(member.directory / "data", member.directory / "backup")
+            self.record_fault("etcd_outage_data_kept", *members)
+            testbed.start_etcd_members(members)
+            for _ in range(3):
+                testbed.wait_for_commit()
+        testbed.kill_nodes(members)
+        self.record_fault(f"etcd_outage_data_{data}", *members)
+        for member in members if data != "kept" else ():
+            shutil.rmtree(member.directory / "data")
+            if data == "restored":
+                (member.directory / "backup").rename(member.directory / "data")
+        testbed.sleep(self.rng.uniform(0, 6))
+        testbed.start_etcd_members(members)
+        testbed.wait_for_commit()
+
+    @register_scenario(5)
+    def fail_during_recovery(self):
+        testbed = self.testbed
+        first, second = self.choose_members(2)
+        point = self.rng.choice(RECOVERY_POINTS)
+        action = self.rng.choice(["kill", "pause", "partition"])
+        second.arm_trigger(point, "pause")
+        first.send_signal(signal.SIGSTOP)
+        fault_time = self.record_fault("pause_host", first)
+        if self.wait_for_trigger(second):
+            if action == "kill":
+                second.kill()
+            elif action == "partition":
+                self.split_network([second], self.list_other_nodes(second))
+                second.send_signal(signal.SIGCONT)
+            self.record_fault(f"{action}_during_recovery", second, point=point)
+            self.require_recovery(fault_time, [first, second])
+        second.disarm_trigger()
+        for host in (first, second):
+            host.send_signal(signal.SIGCONT)
+        if not second.process:
+            testbed.start_agents([second])
+        self.heal_network()
+
+    @register_scenario(1)
+    def lose_power_and_etcd(self):
+        self.lose_power_on_all_hosts(is_etcd_emptied=True)
+
+    @register_scenario(1)
+    def lose_power_on_all_hosts(self, is_etcd_emptied=False):
+        """Cut the power as soon as a commit is reported."""
+        testbed = self.testbed
+        testbed.wait_for_commit()
+        self.kill_hosts("power_loss_on_all", testbed.hosts, is_etcd_emptied=is_etcd_emptied)
+        for host in testbed.hosts:
+            host.disk.lose_power()
+        if is_etcd_emptied:
+            testbed.kill_nodes(testbed.etcd_members)
+            for member in testbed.etcd_members:
+                shutil.rmtree(member.directory / "data")
+            testbed.start_etcd_members(testbed.etcd_members)
+        self.restart_all_hosts()
+
+    @register_scenario(0)
+    def flip_replica_bit(self):
+        (host,) = self.choose_members(1)
+        host.arm_trigger("step.applied", "flip_replica_bit")
+        self.wait_for_trigger(host)
+        if host.disarm_trigger():
+            self.record_fault("flipped_replica_bit", host)
+        for _ in range(2):
+            self.testbed.wait_for_commit()
+
+    @register_scenario(1)
+    def slow_down_host(self, seconds=SLOW_HOST_SECONDS):
+        """Let one host run for a tenth of the time. That is not a failure."""
+        self.testbed.wait_for_members(self.testbed.hosts)
+        host = self.rng.choice(self.testbed.hosts)
+        processes, start_time = host.list_processes(), self.record_fault("slow_host", host)
+        while time.time() < start_time + seconds:
+            send_signal(processes, signal.SIGSTOP)
+            time.sleep(9 * SLOW_HOST_SLICE_SECONDS)
+            send_signal(processes, signal.SIGCONT)
+            time.sleep(SLOW_HOST_SLICE_SECONDS)
+        self.require_no_recovery(start_time)
+
+    def run_without_faults(self, seconds):
+        start_time = time.time()
+        self.testbed.sleep(seconds)
+        self.require_no_recovery(start_time)

@@ -1,0 +1,97 @@
+"""Seeded jobs with small tables, and their single-process reference."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from shardembed.config.loader import load_job
+from tests.support.jobs import write_job
+
+TABLES = (
+    {"name": "user", "num_embeddings": 20_000, "embedding_dim": 32},
+    {
+        "name": "item",
+        "num_embeddings": 5_000,
+        "embedding_dim": 32,
+        "feature_names": ["item", "history"],
+    },
+    {"name": "shop", "num_embeddings": 300, "embedding_dim": 32, "pooling": "mean"},
+    {"name": "tag", "num_embeddings": 3, "embedding_dim": 32},
+)
+# An epoch ends with a partial batch, and no file ends on a batch boundary.
+SAMPLE_COUNTS = (9_001, 1, 7_013, 3_988)
+BATCH_SIZE = 200
+PLANS = (
+    {},
+    {"sharding": "row_wise", "scheme": "dedup", "relocation": True, "hot_rows": 0},
+    {"sharding": "row_wise", "scheme": "dedup", "route": "grid", "hot_rows": 3},
+    {"sharding": "column_wise", "scheme": "pooled"},
+    {"sharding": "replicated"},
+    {"sharding": "row_wise", "scheme": "pooled", "route": "direct"},
+    {"sharding": "table_wise", "scheme": "dedup", "round_count": 3},
+)
+COMMIT_INTERVALS = (
+    {"interval_steps": 1},
+    {"interval_steps": 7},
+    {"interval_seconds": 0.5},
+    {"interval_seconds": 2},
+)
+
+
+class Reference(NamedTuple):
+    # The digest and the sample count by step.
+    states: dict[int, tuple[str, int]]
+    summary: dict
+
+
+def draw_job_options(seed, rng):
+    """Consecutive seeds cover all of PLANS."""
+    plan = PLANS[seed % len(PLANS)]
+    optimizers = ["rowwise_adagrad", "sgd"] + ([] if "relocation" in plan else ["adam", "adagrad"])
+    redundancy = rng.choice(["auto", "auto", "copies", "parity"])
+    return {
+        "seed": seed,
+        "plan": plan,
+        "commit": rng.choice(COMMIT_INTERVALS) | {"redundancy": redundancy},
+        "data": {"shuffle": rng.random() < 0.5},
+        "model": {"name": rng.choice(["mlp", "deepfm"])},
+        "optimizer": {"sparse": {"name": rng.choice(optimizers), "lr": 0.002}},
+    }
+
+
+def write_campaign_job(directory, options):
+    """The job does not end until `training.max_steps` is set."""
+    return write_job(
+        directory,
+        tables=TABLES,
+        sample_counts=SAMPLE_COUNTS,
+        eval_sample_count=1_003,
+        row_group_size=1_500,
+        training={"batch_size": BATCH_SIZE, "micro_batch_size": 16, "epochs": 10_000},
+        **options,
+    )
+
+
+def count_samples(job, epoch_sample_count, step):
+    """Return the samples of the first `step` steps, without using the product's schedule."""
+    batch_size = job.training.batch_size
+    epoch, epoch_step = divmod(step, -(-epoch_sample_count // batch_size))
+    return epoch * epoch_sample_count + epoch_step * batch_size
+
+
+def compute_reference(job_path, steps):
+    """Train up to the last of `steps`, and keep the state after each of them."""
+    from shardembed.data.listing import list_dataset
+    from shardembed.training.reference import run_reference
+
+    job = load_job(job_path)
+    training = msgspec.structs.replace(job.training, max_steps=max(steps, default=0))
+    job = msgspec.structs.replace(job, training=training)
+    epoch_sample_count = list_dataset(job, "train").sample_count
+    states = {}
+
+    def record_state(trainer):
+        if (step := trainer.progress.step) in steps:
+            states[step] = (trainer.get_digest(), count_samples(job, epoch_sample_count, step))
+
+    return Reference(states, run_reference(job, None, record_state))

@@ -1,0 +1,61 @@
+"""A short fault campaign passes, and fails for each planted bug."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+REQUIRED_PROGRAMS = ("etcd", "etcdctl", "ip", "nft", "nsenter", "mkfs.ext4")
+MISSING_PROGRAMS = [program for program in REQUIRED_PROGRAMS if not shutil.which(program)]
+
+pytestmark = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces and mounts need root"),
+    pytest.mark.skipif(not Path("/dev/loop-control").exists(), reason="no loop devices"),
+    pytest.mark.skipif(bool(MISSING_PROGRAMS), reason=f"not installed: {MISSING_PROGRAMS}"),
+]
+
+
+def run_campaign(directory, seed, host_count, scenario_names, *options):
+    arguments = [
+        *(sys.executable, "-m", "benchmarks.fault_campaign", directory, "--job-count", 1),
+        *("--first-seed", seed, "--host-count", host_count, "--worker-count", 1, *options),
+        *(f"--scenario={name}" for name in scenario_names),
+    ]
+    process = subprocess.run(list(map(str, arguments)), cwd=Path(__file__).parents[2])
+    result = json.loads((directory / f"seed-{seed}" / "result.json").read_text())
+    assert process.returncode == bool(result["violations"])
+    return result
+
+
+def test_short_campaign_has_no_violation(tmp_path):
+    scenario_names = (
+        "hang_worker_in_update",
+        "partition_pair",
+        "fill_disk",
+        "pause_coordinator_at_write",
+        "fail_etcd_leader",
+        "lose_power_and_etcd",
+    )
+    result = run_campaign(tmp_path, 1, 4, scenario_names, "--no-export")
+    assert result["violations"] == []
+    assert len(result["fault_counts"]) == len(scenario_names)
+
+
+@pytest.mark.parametrize(
+    ("planted_bug", "scenario_name", "expected_promises"),
+    [
+        ("no_fsync", "lose_power_and_etcd", {"P1"}),
+        # The stale task writes to rows, or to buffers of the next generation.
+        ("no_fence", "hang_worker_in_update", {"P4", "P5"}),
+        ("doubled_gradient", "kill_worker", {"P4"}),
+        ("prefetch_position", "kill_worker", {"P4"}),
+    ],
+)
+def test_planted_bug_is_caught(tmp_path, planted_bug, scenario_name, expected_promises):
+    options = ("--no-export", "--planted-bug", planted_bug)
+    result = run_campaign(tmp_path, 0, 3, [scenario_name], *options)
+    assert expected_promises & {promise for promise, _ in result["violations"]}
