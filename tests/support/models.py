@@ -103,6 +103,23 @@ class MixedTensorsModel(LinearModel):
         return self.right(self.left(hidden.maximum(self.floor) * self.frozen * self.mask))
 
 
+class StatefulModel(MixedTensorsModel):
+    def __init__(self, spec):
+        super().__init__(spec)
+        self.regularization = nn.Sequential(nn.BatchNorm1d(4), nn.Dropout(0.25))
+
+    def transform(self, hidden):
+        return self.regularization(super().transform(hidden))
+
+
+class ParameterFreeModel(nn.Module):
+    def __init__(self, spec):
+        super().__init__()
+
+    def forward(self, dense, embeddings):
+        return (embeddings["user"] * embeddings["item"]).sum(1)
+
+
 class FaultyModel(LinearModel):
     global_call_count = 0
 

@@ -33,12 +33,10 @@ def get_common_width(spec: ModelSpec, model_name: str) -> int:
     return first.embedding_dim
 
 
-class Perceptron(nn.Sequential):
-    """Linear and ReLU for each hidden size, then Linear."""
-
-    def __init__(self, sizes: Sequence[int]) -> None:
-        layers = [layer for pair in pairwise(sizes) for layer in (nn.Linear(*pair), nn.ReLU())]
-        super().__init__(*layers[:-1])
+def build_perceptron(sizes: Sequence[int]) -> nn.Sequential:
+    """Return Linear and ReLU for each hidden size, then Linear."""
+    layers = [layer for pair in pairwise(sizes) for layer in (nn.Linear(*pair), nn.ReLU())]
+    return nn.Sequential(*layers[:-1])
 
 
 class MultilayerPerceptron(nn.Module):
@@ -48,7 +46,7 @@ class MultilayerPerceptron(nn.Module):
         super().__init__()
         check_pooled_features(spec, "mlp")
         input_width = spec.padded_width + spec.dense_feature_count
-        self.mlp = Perceptron([input_width, *config.hidden_sizes, spec.label_count])
+        self.mlp = build_perceptron([input_width, *config.hidden_sizes, spec.label_count])
 
     def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
         return self.mlp(torch.cat([embeddings.get_padded(), dense], dim=1))
@@ -62,7 +60,7 @@ class DeepFM(nn.Module):
         check_pooled_features(spec, "deepfm")
         self.group_count = config.group_count
         input_width = self.group_count * get_common_width(spec, "deepfm") + spec.dense_feature_count
-        self.mlp = Perceptron([input_width, *config.hidden_sizes, spec.label_count])
+        self.mlp = build_perceptron([input_width, *config.hidden_sizes, spec.label_count])
 
     def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
         vectors, samples, features = embeddings.get_bags()
@@ -83,7 +81,7 @@ class DLRM(nn.Module):
         self.width = get_common_width(spec, "dlrm")
         has_bottom = spec.dense_feature_count > 0
         bottom_sizes = [spec.dense_feature_count, *config.bottom_sizes, self.width]
-        self.bottom = Perceptron(bottom_sizes) if has_bottom else None
+        self.bottom = build_perceptron(bottom_sizes) if has_bottom else None
         vector_count = len(spec.features) + has_bottom
         if vector_count < 2:
             raise InvalidJobError(
@@ -92,7 +90,7 @@ class DLRM(nn.Module):
         rows, columns = torch.triu_indices(vector_count, vector_count, offset=1)
         self.pair_indices = rows * vector_count + columns
         input_width = self.width * has_bottom + len(rows)
-        self.mlp = Perceptron([input_width, *config.hidden_sizes, spec.label_count])
+        self.mlp = build_perceptron([input_width, *config.hidden_sizes, spec.label_count])
 
     def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
         bottom = dense if self.bottom is None else torch.relu(self.bottom(dense))
@@ -112,7 +110,7 @@ class DeepCrossNetwork(nn.Module):
             nn.Sequential(nn.Linear(width, rank, bias=False), nn.Linear(rank, width))
             for _ in range(config.cross_layer_count)
         )
-        self.mlp = Perceptron([width, *config.hidden_sizes, spec.label_count])
+        self.mlp = build_perceptron([width, *config.hidden_sizes, spec.label_count])
 
     def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
         inputs = hidden = torch.cat([embeddings.get_padded(), dense], dim=1)

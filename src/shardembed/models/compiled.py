@@ -21,7 +21,7 @@ from shardembed.models.vectors import PooledVectors, ReusableBuffer
 
 Floats = NDArray[np.float32]
 
-# Every float32 value is a multiple of 2**-149, so this grid changes nothing.
+# Rounding to this grid changes no float32 value.
 LOSSLESS_EXPONENT = -1000
 
 

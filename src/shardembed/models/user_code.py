@@ -14,12 +14,9 @@ from typing import Any
 
 import torch
 
-import shardembed
 from shardembed.errors import InvalidJobError, ShardembedError
 
-LIBRARY_DIRECTORIES = tuple(
-    str(Path(path).parent) for path in (inspect.getfile(torch), inspect.getfile(shardembed))
-)
+LIBRARY_DIRECTORIES = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parents[1]}/")
 
 # The top-level modules that were imported from the directory of a job file.
 imported_module_names: set[str] = set()

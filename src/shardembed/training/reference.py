@@ -22,6 +22,7 @@ from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
+from shardembed.export.model import isolate_torch_state
 from shardembed.export.rows import RowChunk, build_sparse_source, get_table_region
 from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import check_output, write_export
@@ -265,13 +266,16 @@ def run_reference(
     train_listing, eval_listing = list_dataset(job, "train"), list_dataset(job, "eval")
     if output is not None:
         check_output(os.fspath(output))
-    trainer = ReferenceTrainer(job)
-    step_times = [time.monotonic()]
-    for batch in iterate_batches(job, train_listing, "train"):
-        trainer.run_step(batch)
-        if on_step is not None:
-            on_step(trainer)
-        step_times.append(time.monotonic())
+    apply_arithmetic_environment(job)
+    with isolate_torch_state():
+        trainer = ReferenceTrainer(job)
+        step_times = [time.monotonic()]
+        for batch in iterate_batches(job, train_listing, "train"):
+            trainer.run_step(batch)
+            if on_step is not None:
+                on_step(trainer)
+            step_times.append(time.monotonic())
+        evaluation = trainer.evaluate(iterate_batches(job, eval_listing, "eval"))
     progress = trainer.progress
     is_complete = progress.sample_count == train_listing.sample_count * job.training.epochs
     summary: dict[str, Any] = {
@@ -280,11 +284,11 @@ def run_reference(
         "model_digest": trainer.get_digest(),
         "stop_reason": "completed" if is_complete else "max_steps",
         "train_loss": progress.train_loss,
+        "eval_auc": evaluation.auc,
+        "eval_log_loss": evaluation.log_loss,
+        "eval_sample_count": evaluation.sample_count,
+        "eval_metrics": msgspec.to_builtins(evaluation.labels),
     }
-    evaluation = trainer.evaluate(iterate_batches(job, eval_listing, "eval"))
-    summary["eval_auc"] = evaluation.auc
-    summary["eval_sample_count"] = evaluation.sample_count
-    summary["eval_metrics"] = msgspec.to_builtins(evaluation.labels)
     if progress.step:
         percentiles = np.percentile(np.diff(step_times), [50, 99]).tolist()
         summary["step_seconds_p50"], summary["step_seconds_p99"] = percentiles
