@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from shardembed.transport.frames import Buffer, MessageReader, OutgoingMessage, skip_sent_bytes
 from shardembed.transport.transfers import TransferTable
-from shardembed.transport.tuning import MeshTuning, tune_connection
+from shardembed.transport.tuning import MeshTuning, raise_thread_priority, tune_connection
 
 
 class PeerConnection:
@@ -88,8 +88,13 @@ class IoLoop:
     """Serves `connections` in one thread until `table` fails, and then closes them."""
 
     def __init__(
-        self, connections: list[PeerConnection], table: TransferTable, on_exit: Callable[[], None]
+        self,
+        connections: list[PeerConnection],
+        table: TransferTable,
+        tuning: MeshTuning,
+        on_exit: Callable[[], None],
     ) -> None:
+        self._tuning = tuning
         self._table = table
         self._on_exit = on_exit
         self._connections = {connection.socket.fileno(): connection for connection in connections}
@@ -116,6 +121,7 @@ class IoLoop:
 
     def _run_loop(self) -> None:
         try:
+            raise_thread_priority(self._tuning)
             while self._table.failure is None:
                 for descriptor, events in self._poller.poll():
                     if connection := self._connections.get(descriptor):

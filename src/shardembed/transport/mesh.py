@@ -111,7 +111,7 @@ class Mesh:
         with self._lock:
             for index in range(loop_count):
                 loop_connections = connections[index::loop_count]
-                loop = IoLoop(loop_connections, self._table, self._record_loop_exit)
+                loop = IoLoop(loop_connections, self._table, self._tuning, self._record_loop_exit)
                 self._connections |= {entry.peer: (entry, loop) for entry in loop_connections}
                 self._loops.append(loop)
                 self._running_loop_count += 1

@@ -2,8 +2,10 @@
 
 import contextlib
 import dataclasses
+import os
 import socket
 import sys
+import threading
 from pathlib import Path
 
 # The offset of tcpi_min_rtt, in microseconds, in the kernel's struct tcp_info.
@@ -28,6 +30,14 @@ class MeshTuning:
     # 200 ms every 10 s. Any other system default is kept. Reno is always available.
     replace_bbr: bool = True
     workers_per_thread: int = 4
+    # The nice value of the I/O threads, where the process may lower it. At the workers' priority, a
+    # thread waits for a core for longer than its sockets' buffers last.
+    thread_nice: int = -20
+
+
+def raise_thread_priority(tuning: MeshTuning) -> None:
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), tuning.thread_nice)
 
 
 def tune_connection(connection: socket.socket, tuning: MeshTuning) -> None:
