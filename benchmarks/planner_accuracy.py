@@ -10,13 +10,14 @@ network interfaces, step times from the step trace, and memory from /proc.
 
 import argparse
 import json
+import math
 import os
 import shutil
 import subprocess
 import sys
 import time
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -40,11 +41,10 @@ from shardembed.planner.exchange_settings import estimate_plan
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
 
-POLL_SECONDS = 0.01
+POLL_SECONDS = 0.03
 MEMORY_POLL_SECONDS = 1.0
-# Steps at the start load kernels, and the IDs of the last ones were sent earlier.
-WARMUP_STEP_COUNT = 5
-FINAL_STEP_COUNT = 4
+# The first steps load kernels and fault in buffers.
+WARMUP_STEP_COUNT = 6
 
 
 class Case(NamedTuple):
@@ -70,11 +70,12 @@ def list_cases() -> list[Case]:
     sparse_forced = [
         "scheme=dedup", "scheme=pooled", "sharding=row_wise", "sharding=column_wise",
         "hot_rows=64", "route=direct", "route=grid", "packing=false", "round_count=1",
+        "relocation=false",
     ]  # fmt: skip
     long_forced = ["sharding=table_wise", "sharding=row_wise", "sharding=column_wise"]
     groups = [
-        (Case("marketplace", 4, 4, "5gbit", 40, row_count=16_000_000), []),
-        (Case("uniform", 4, 4, "5gbit", 30, row_count=16_000_000), []),
+        (Case("marketplace", 4, 4, "5gbit", 40, row_count=16_000_000), ["relocation=false"]),
+        (Case("uniform", 4, 4, "5gbit", 30, row_count=16_000_000), ["relocation=false"]),
         (Case("multihot", 4, 4, "5gbit", 100, row_count=16_000_000), []),
         (Case("marketplace", 4, 2, "1gbit", 18), sparse_forced),
         (Case("multihot", 4, 2, "1gbit", 40), [*long_forced, "scheme=dedup", "scheme=pooled"]),
@@ -142,10 +143,16 @@ class HostMonitor:
         self.memory_time = 0.0
         self.host_index = -1
 
+    def read_latest_events(self) -> dict[str, dict[str, Any]]:
+        text = self.events_path.read_text() if self.events_path.exists() else ""
+        return {event["event"]: event for event in map(json.loads, text.split("\n")[:-1])}
+
+    def read_step(self) -> int:
+        return self.read_latest_events().get("progress", {}).get("step", 0)
+
     def take_sample(self) -> None:
         if not self.processes:
-            text = self.events_path.read_text() if self.events_path.exists() else ""
-            events = {event["event"]: event for event in map(json.loads, text.split("\n")[:-1])}
+            events = self.read_latest_events()
             if "training_started" not in events:
                 return
             self.host_index = events["training_started"]["host_index"]
@@ -177,9 +184,8 @@ def measure_case(directory: Path, case: Case) -> Record:
     state_directory = directory / "state"
     shutil.rmtree(state_directory, ignore_errors=True)
     settings = [
-        f"training.max_steps={case.step_count}",
         "training.epochs=100",
-        "commit.interval_steps=100000",
+        "commit.interval_seconds=100000",
         *(f"plan.{setting}" for setting in case.plan_settings),
     ]
     command = [
@@ -193,6 +199,7 @@ def measure_case(directory: Path, case: Case) -> Record:
     ]
     environment = os.environ | {TRACE_DIRECTORY_VARIABLE: str(state_directory / "trace")}
     monitors = [HostMonitor(state_directory / f"host-{index}") for index in range(case.host_count)]
+    stop_time = math.inf
     log_path = directory / "train.log"
     with (
         log_path.open("w") as log,
@@ -205,12 +212,16 @@ def measure_case(directory: Path, case: Case) -> Record:
                     monitor.take_sample()
             except (psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
                 process.wait()
-    if process.returncode or json.loads(log_path.read_text().splitlines()[-1])["recovery_count"]:
+            # A run that reaches its last step would first return its relocated rows.
+            if stop_time == math.inf and monitors[0].read_step() >= case.step_count:
+                stop_time = time.time()
+                process.terminate()
+    if stop_time == math.inf or json.loads(log_path.read_text().splitlines()[-1])["recovery_count"]:
         raise RuntimeError(f"{case.name} failed or had a recovery: see {log_path}")
 
     spans = json.loads((state_directory / "trace/host-0.json").read_text())
     steps = [span for span in spans if span["tid"].startswith("steps")]
-    steps = steps[WARMUP_STEP_COUNT:-FINAL_STEP_COUNT]
+    steps = [step for step in steps[WARMUP_STEP_COUNT:] if step["ts"] / 1e6 < stop_time][:-1]
     window = (steps[0]["ts"] / 1e6, (steps[-1]["ts"] + steps[-1]["dur"]) / 1e6)
     monitors.sort(key=lambda monitor: monitor.host_index)
     increases = np.array([monitor.get_increases(*window) for monitor in monitors]) / len(steps)

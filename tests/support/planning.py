@@ -7,7 +7,14 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from shardembed.config.job import DataConfig, Job, PlanConfig, TableConfig, TrainingConfig
+from shardembed.config.job import (
+    DataConfig,
+    Job,
+    ModelConfig,
+    PlanConfig,
+    TableConfig,
+    TrainingConfig,
+)
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, build_table_layouts
 from shardembed.data.decode import decode_table
 from shardembed.data.synthetic import draw_samples
@@ -32,6 +39,7 @@ SMALL_TABLES = (
 def build_job(tables, batch_size=4096, width=128):
     return Job(
         data=DataConfig(train="unused"),
+        model=ModelConfig(name="deepfm"),
         training=TrainingConfig(batch_size=batch_size),
         tables=tuple(
             TableConfig(name=table.name, num_embeddings=table.row_count, embedding_dim=width)

@@ -218,10 +218,13 @@ class Demand:
         distinct_counts = self.estimate_distinct_rows(np.full(self.table_count, sample_count))
         return np.minimum(distinct_counts / self.row_counts, 1) * ~self.is_frozen
 
+    @cached_property
+    def trained_fractions(self) -> FloatArray:
+        """The fraction of each table's rows that the whole job updates."""
+        return self.compute_changed_fractions(self.step_count * self.batch_size)
+
     def count_required_guests(self, tables: Sequence[TablePlan]) -> float:
         """Return the guest slots per host with which every used row of `tables` can move."""
-        used_rows = self.row_counts * self.compute_changed_fractions(
-            self.step_count * self.batch_size
-        )
+        used_rows = self.row_counts * self.trained_fractions
         is_relocated = [table.is_relocated for table in tables]
         return float(used_rows[is_relocated].sum() * self.remote_share / self.host_count)

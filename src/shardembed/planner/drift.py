@@ -64,6 +64,10 @@ def has_traffic_drifted(estimate: Estimate, host_counters: Sequence[TrafficCount
             for host in host_counters
         ]
     )
+    if "relocated_rows" in estimate.phase_bytes_per_sample:
+        # Moves change the requests, and which host updates a row, in the course of a commit.
+        columns = [COUNTER_NAMES.index(name) for name in ("lookup_count", "updated_row_count")]
+        predicted, measured = (each[:, columns].sum(0)[None] for each in (predicted, measured))
     scales = np.maximum(predicted.mean(axis=0), 1)
     return bool((np.abs(measured - predicted) > DRIFT_THRESHOLD * scales).any())
 

@@ -18,6 +18,8 @@ from shardembed.planner.traffic import TrafficModel
 
 COMMIT_INTERVAL_SECONDS = (10, 15, 20, 30, 45, 60, 90, 120, 180, 300, 450, 600)
 MAX_COMMIT_COST_FRACTION = 0.05
+# While guests return, no row leaves its owner. That costs almost as much as the returns.
+GUEST_RETURN_FACTOR = 1.8
 
 
 class HostEstimate(Struct, frozen=True):
@@ -159,7 +161,7 @@ class CostModel(TrafficModel):
         fractions = demand.compute_changed_fractions(step_count * demand.batch_size)
         guest_fractions = fractions[self.shapes.table_indices] * self.shapes.relocated_fractions
         guest_bytes = self.loads.value_bytes @ guest_fractions * demand.remote_share
-        return float(guest_bytes * memory.COMMIT_PACKING_FACTOR / step_count)
+        return float(guest_bytes * memory.COMMIT_PACKING_FACTOR * GUEST_RETURN_FACTOR / step_count)
 
     def sum_table_fractions(self, fractions: FloatArray) -> FloatArray:
         """Return each host's weights and optimizer state, counting a fraction of each table."""
@@ -175,7 +177,7 @@ class CostModel(TrafficModel):
         return {
             "shard_bytes": shard_bytes,
             "replica_bytes": np.full(demand.host_count, float(replica_bytes)),
-            "buffer_bytes": self.sum_by_host(memory.compute_owner_buffer_bytes(loads))
+            "buffer_bytes": self.sum_by_host(memory.compute_owner_buffer_bytes(demand, loads))
             + memory.compute_requester_buffer_bytes(demand, loads),
             "snapshot_bytes": np.array([memory.get_snapshot_budget(size) for size in shard_bytes]),
             "process_bytes": memory.compute_process_bytes(demand),

@@ -13,7 +13,7 @@ from shardembed.planner.loads import build_shard_shapes, compute_shard_loads, ge
 from shardembed.planner.options import divide_range
 from shardembed.storage.plan import Plan, TablePlan
 
-ROUND_COUNTS = (1, 2, 3, 4, 6, 8, 11, MAX_ROUND_COUNT)
+ROUND_COUNTS = (1, 2, 3, 4, 6, 8)
 # With fewer hosts a grid saves less than half of the messages.
 MIN_GRID_HOST_COUNT = 9
 # Messages per step on up to 64 hosts. Above that the limit grows with the number of host pairs.

@@ -50,7 +50,7 @@ def compute_memory_shortfall(
 ) -> float:
     """Return the memory that all hosts together lack. It is negative if the shards fit."""
     capacities = memory.compute_shard_capacities(demand, loads, replica_bytes)
-    required_bytes = (loads.stored_bytes + memory.compute_owner_buffer_bytes(loads)).sum()
+    required_bytes = (loads.stored_bytes + memory.compute_owner_buffer_bytes(demand, loads)).sum()
     shortfall = required_bytes - fill_fraction * capacities.sum()
     if capacities.min() < 0:
         shortfall = max(shortfall, -capacities.clip(max=0).sum())

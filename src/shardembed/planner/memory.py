@@ -8,22 +8,28 @@ from shardembed.planner.demand import LOOKUPS, Demand, FloatArray
 from shardembed.planner.loads import DIRECTORY_ENTRY_BYTES, ShardLoads
 from shardembed.storage.plan import TablePlan
 
-AGENT_BYTES = 300 * 2**20
-WORKER_BYTES = 300 * 2**20
+# The sizes below are fitted to measured runs. See journal/cost-model.md.
+# The agent, the libraries, and the pages that all workers share with the process they fork from.
+HOST_BYTES = 640 * 2**20
+WORKER_BYTES = 16 * 2**20
+# A worker that runs the model in PyTorch holds this many copies of a padded micro-batch.
+ACTIVATION_COPY_COUNT = 8
+PYTORCH_WORKER_BYTES = 48 * 2**20
+COMPILED_MODEL_NAMES = ("deepfm", "mlp")
 # Per dense parameter: gradients and their float64 sums in each worker; the replica, received
 # sums and outgoing messages in each host.
 WORKER_PARAMETER_BYTES = 16
-HOST_PARAMETER_BYTES = 32
-# Decoded samples that are held ahead of the step.
-INPUT_SAMPLE_COUNT = 2**15
-INPUT_LOOKUP_BYTES = 24
-# Buffer bytes per byte of a step's replies and gradients.
-OWNER_BUFFER_FACTOR = 2.0
-REQUESTER_BUFFER_FACTOR = 3.0
+HOST_PARAMETER_BYTES = 48
+# For decoding the input, per feature and per lookup of a mean sample.
+INPUT_COLUMN_BYTES = 2**18
+# Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
+LINK_BUFFER_FACTOR = 1.7
+VECTOR_BUFFER_FACTOR = 2.8
+# The indices of the steps that are prepared ahead, per lookup and per requested row of one step.
+INDEX_BYTES = 130
 # About a fifth of the rows are updated before a commit has read them.
 SNAPSHOT_FRACTION = 1 / 4
 MIN_SNAPSHOT_BYTES = 2**24
-COMMIT_BUFFER_BYTES = 2**26
 # Files of incremental commits and of a running compaction, relative to one full commit.
 COMMIT_FILE_FACTOR = 3.0
 # File bytes per byte of weights and optimizer state.
@@ -38,15 +44,18 @@ def get_snapshot_budget(shard_bytes: float) -> int:
 
 def compute_process_bytes(demand: Demand) -> FloatArray:
     """Return the memory of each host's interpreters, dense model and input."""
-    parameter_count = demand.layouts[-1].row_count * demand.layouts[-1].width
+    job, parameter_count = demand.job, demand.layouts[-1].row_count * demand.layouts[-1].width
     lookup_rate = demand.access_counts[:, LOOKUPS].sum() / demand.batch_size
-    input_sample_count = min(INPUT_SAMPLE_COUNT, demand.statistics.epoch_sample_count)
+    worker_bytes = WORKER_BYTES + WORKER_PARAMETER_BYTES * parameter_count
+    if job.model.name not in COMPILED_MODEL_NAMES:
+        sample_bytes = sum(4 * each.embedding_dim * (each.max_length or 1) for each in job.features)
+        sample_count = min(job.training.micro_batch_size, demand.batch_size)
+        worker_bytes += PYTORCH_WORKER_BYTES + ACTIVATION_COPY_COUNT * sample_count * sample_bytes
     return (
-        AGENT_BYTES
-        + COMMIT_BUFFER_BYTES
+        HOST_BYTES
         + HOST_PARAMETER_BYTES * parameter_count
-        + INPUT_LOOKUP_BYTES * lookup_rate * input_sample_count
-        + demand.worker_counts * (WORKER_BYTES + WORKER_PARAMETER_BYTES * parameter_count)
+        + INPUT_COLUMN_BYTES * (len(job.features) + lookup_rate)
+        + demand.worker_counts * worker_bytes
     )
 
 
@@ -68,14 +77,21 @@ def get_guest_bytes(demand: Demand, tables: Sequence[TablePlan]) -> int:
     return 0
 
 
-def compute_owner_buffer_bytes(loads: ShardLoads) -> FloatArray:
-    return OWNER_BUFFER_FACTOR * (loads.reply_bytes + loads.gradient_bytes)
+def compute_owner_buffer_bytes(demand: Demand, loads: ShardLoads) -> FloatArray:
+    remote_share = demand.remote_share
+    row_counts = remote_share * loads.served_row_counts + (1 - remote_share) * loads.lookup_counts
+    link_bytes = remote_share * (loads.reply_bytes + loads.gradient_bytes)
+    return LINK_BUFFER_FACTOR * link_bytes + INDEX_BYTES * row_counts
 
 
 def compute_requester_buffer_bytes(demand: Demand, loads: ShardLoads) -> FloatArray:
-    vector_bytes = (loads.reply_bytes + loads.gradient_bytes).sum()
-    relocated_bytes = (OWNER_BUFFER_FACTOR + REQUESTER_BUFFER_FACTOR) * loads.relocated_bytes.sum()
-    return (REQUESTER_BUFFER_FACTOR * vector_bytes + relocated_bytes) * demand.sample_shares
+    link_bytes = demand.remote_share * (loads.reply_bytes + loads.gradient_bytes).sum()
+    link_bytes += 2 * loads.relocated_bytes.sum()
+    return demand.sample_shares * (
+        LINK_BUFFER_FACTOR * link_bytes
+        + VECTOR_BUFFER_FACTOR * 4 * (demand.vector_counts @ demand.widths)
+        + INDEX_BYTES * loads.lookup_counts.sum()
+    )
 
 
 def compute_shard_capacities(demand: Demand, loads: ShardLoads, replica_bytes: int) -> FloatArray:
@@ -107,7 +123,7 @@ def compute_committed_fractions(demand: Demand) -> FloatArray:
     """Return the fraction of each table in the last commit. Seeded rows are not stored."""
     if demand.job.warm_start is not None:
         return np.ones(demand.table_count)
-    return demand.compute_changed_fractions(demand.step_count * demand.batch_size)
+    return demand.trained_fractions
 
 
 def compute_disk_bytes(

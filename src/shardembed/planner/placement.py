@@ -22,7 +22,8 @@ from shardembed.planner.options import (
 )
 from shardembed.storage.plan import TablePlan
 
-# After each commit the owners serve relocated rows, until those have spread again.
+# After each commit the owners serve relocated rows, until those have spread again. Each owner
+# also has an equal quota of guest slots.
 RELOCATION_WEIGHT = 0.05
 # For memory and relocated rows.
 SECONDARY_TOLERANCE_FACTOR = 20
@@ -50,12 +51,13 @@ class Placement:
         # Cutting such a shard by rows adds no traffic, wherever the parts go.
         self.is_divisible = ~shapes.is_pooled & (shapes.column_block_counts == 1)
         self.is_divisible &= get_settings(demand, "sharding")[self.table_indices, 0] == "auto"
-        self.shard_bytes = loads.stored_bytes + memory.compute_owner_buffer_bytes(loads)
+        self.shard_bytes = loads.stored_bytes + memory.compute_owner_buffer_bytes(demand, loads)
         self.free_bytes = memory.compute_shard_capacities(
             demand, loads, memory.compute_copy_bytes(demand, tables, guest_row_count)
         )
         self.max_capacity = max(self.free_bytes.max(), 1)
 
+        trained_rows = shapes.row_counts * demand.trained_fractions[self.table_indices]
         sizes = np.stack(
             [
                 loads.reply_bytes + loads.replica_update_bytes * demand.host_count,
@@ -63,6 +65,7 @@ class Placement:
                 loads.owner_seconds,
                 self.shard_bytes,
                 loads.relocated_bytes,
+                shapes.relocated_fractions * trained_rows,
             ],
             axis=1,
         )
@@ -78,7 +81,7 @@ class Placement:
         capacities[:, 2] = demand.worker_counts * demand.cpu_speeds
         capacities[:, 3] = np.maximum(self.free_bytes, 1)
         self.resource_weights = np.array(
-            [link_weight, link_weight, 1 - link_weight, MEMORY_WEIGHT, RELOCATION_WEIGHT]
+            [link_weight, link_weight, 1 - link_weight, MEMORY_WEIGHT, *[RELOCATION_WEIGHT] * 2]
         )
         self.weights = self.resource_weights * capacities.mean(axis=0) / capacities
 

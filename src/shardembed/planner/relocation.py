@@ -1,23 +1,28 @@
 """The choice of the tables whose rows move to the hosts that use them, and of the guest pools."""
 
+import math
 from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
+from shardembed.config.tables import get_relocation_class
 from shardembed.planner import memory
 from shardembed.planner.demand import Demand, get_plan_setting
 from shardembed.planner.exchange_settings import PlanResult
 from shardembed.planner.loads import build_shard_shapes, compute_shard_loads
 from shardembed.storage.plan import TablePlan
 
-RELOCATED_OPTIMIZERS = ("sgd", "rowwise_adagrad")
+# Each host's list of moves has a header that grows with the square of the host count.
+MAX_RELOCATION_HOST_COUNT = 128
 # Guests return to their owners before each commit, which costs more than it saves if that is often.
 MIN_COMMIT_INTERVAL_SECONDS = 20.0
 # The share of a table's traffic that relocation must save.
 MIN_TABLE_GAIN = 0.02
 GUEST_MEMORY_FRACTION = 0.8
+# Each owner has an equal quota of every pool, but owners have unequal numbers of rows.
+GUEST_MARGIN_FACTOR = 1.1
 MAX_GUEST_ROW_COUNT = 2**31 - 1
 
 
@@ -27,7 +32,7 @@ def can_relocate(demand: Demand, table_index: int, table: TablePlan) -> bool:
         table.scheme == "dedup"
         and table.column_block_count == 1
         and not (table.is_replicated or table.hot_rows or layout.is_frozen)
-        and layout.optimizer.name in RELOCATED_OPTIMIZERS
+        and get_relocation_class(layout) is not None
         and get_plan_setting(job, job.tables[table_index], "route") in ("auto", job.plan.route)
         and job.plan.route != "direct"
     )
@@ -36,8 +41,10 @@ def can_relocate(demand: Demand, table_index: int, table: TablePlan) -> bool:
 def is_relocation_promising(demand: Demand, result: PlanResult) -> bool:
     """Return whether a variant of `result` with relocation is worth evaluating."""
     setting, estimate = demand.job.plan.relocation, result.estimate
+    if not 1 < demand.host_count <= MAX_RELOCATION_HOST_COUNT:
+        return False
     if setting != "auto":
-        return setting and demand.host_count > 1
+        return setting
     commit = demand.job.commit
     interval_seconds = estimate.step_seconds * demand.step_count
     if commit.interval_steps is not None or commit.interval_seconds != "auto":
@@ -58,11 +65,11 @@ def mark_relocated_tables(demand: Demand, tables: Sequence[TablePlan]) -> list[T
     savings = np.bincount(
         shapes.table_indices, (1 - MIN_TABLE_GAIN) * shard_bytes - moving.relocated_bytes
     )
-    groups: defaultdict[tuple[float, ...], set[int]] = defaultdict(set)
+    groups: defaultdict[object, set[int]] = defaultdict(set)
     for index, (table, layout) in enumerate(zip(tables, demand.layouts, strict=False)):
         is_worthwhile = savings[index] > 0 or demand.job.plan.relocation is True
         if is_worthwhile and can_relocate(demand, index, table):
-            groups[layout.width, layout.learning_rate, layout.weight_grid].add(index)
+            groups[get_relocation_class(layout)].add(index)
     chosen = max(groups.values(), key=lambda group: savings[list(group)].sum(), default=set())
     return [replace(table, is_relocated=index in chosen) for index, table in enumerate(tables)]
 
@@ -76,4 +83,6 @@ def choose_guest_row_count(demand: Demand, tables: Sequence[TablePlan], result: 
     if (required_count := demand.count_required_guests(tables)) == 0:
         return 0
     affordable_count = GUEST_MEMORY_FRACTION * free_bytes / memory.get_guest_bytes(demand, tables)
-    return int(np.clip(np.ceil(required_count), 0, min(affordable_count, MAX_GUEST_ROW_COUNT)))
+    peer_count = demand.host_count - 1
+    quota = math.ceil(GUEST_MARGIN_FACTOR * required_count / peer_count)
+    return peer_count * min(quota, int(min(affordable_count, MAX_GUEST_ROW_COUNT)) // peer_count)
