@@ -56,6 +56,7 @@ def create_text_job(directory, content, name="log.csv", table=None, **data):
         (CLEAN.replace(",", ";"), {"delimiter": ";"}),
         (CLEAN.replace(",", "\t"), {"name": "log.tsv.gz"}),
         (CLEAN, {"name": "log.csv.zst"}),
+        (CLEAN, {"name": "log.csv.lz4"}),
         (CLEAN, {"name": "log.bz2", "format": "csv"}),
         ("\ufeff" + BODY.replace(",", "\t"), {"name": "day_0", "format": "tsv"} | COLUMN_NAMES),
         ("a,b,c,d\n" + BODY, {"header": True} | COLUMN_NAMES),

@@ -16,7 +16,7 @@ from shardembed.data.files import (
 )
 from shardembed.data.listing import Listing, get_file_url, get_patterns
 from shardembed.data.parquet import ParquetFileCache
-from shardembed.data.text import TextSource
+from shardembed.data.text import BlockIndex, TextSource
 
 
 class Segments(NamedTuple):
@@ -50,6 +50,7 @@ class FileReader:
         self.decoder = SampleDecoder(job, has_labels)
         self.column_names = job.get_column_names(has_labels)
         self.parquet_files = ParquetFileCache(self.column_names)
+        self.block_indices: dict[str, BlockIndex] = {}
 
     @classmethod
     def create_for_listing(cls, job: Job, listing: Listing) -> "FileReader":
@@ -63,6 +64,8 @@ class FileReader:
                 source, leaves = self.parquet_files.open_file(url, file.size, file.checksum)
                 rows = source.read_rows(leaves, start, stop)
             else:
+                if url not in self.block_indices:
+                    self.block_indices[url] = BlockIndex(file.text_blocks)
                 text = TextSource(url, self.job.data)
-                rows = text.read_rows(file.text_blocks, self.column_names, start, stop)
+                rows = text.read_rows(self.block_indices[url], self.column_names, start, stop)
             yield from map(self.decoder.decode, rows)

@@ -40,6 +40,19 @@ UNSUPPORTED_SIGNATURES = {
 }
 
 
+class BlockIndex:
+    """The first byte, line and row of each block of a file."""
+
+    def __init__(self, blocks: Sequence[TextBlock]) -> None:
+        self.blocks = blocks
+        sizes = np.array(
+            [(block.byte_count, block.line_count, block.row_count) for block in blocks]
+        )
+        self.byte_starts, self.line_starts, self.row_starts = (
+            sizes.cumsum(axis=0) - sizes
+        ).T.copy()
+
+
 class TextSource:
     """A delimited text file, read in blocks of complete records."""
 
@@ -134,28 +147,26 @@ class TextSource:
             raise InvalidInputError(f"{error} {hint}") from None
 
     def read_rows(
-        self, blocks: Sequence[TextBlock], column_names: list[str], start: int, stop: int
+        self, index: BlockIndex, column_names: list[str], start: int, stop: int
     ) -> Iterator[RawRows]:
         """Yield rows `start` to `stop` as strings, parsing only the blocks that contain them."""
+        first = int(index.row_starts.searchsorted(start, "right")) - 1
         with self.open_stream() as stream:
-            names = self.parse_header(self.read_block(stream, blocks[0]))
-            row, line, position = 0, 1 + blocks[0].line_count, blocks[0].byte_count
-            for block in blocks[1:]:
-                if row >= stop:
-                    return
-                if block.row_count and row + block.row_count > start:
-                    if not self.compression:
-                        stream.seek(position)
-                    text = self.read_block(stream, block)
-                    lines = self.scan(text, is_erasing=True)[0].astype(np.int64) + line
+            names = self.parse_header(self.read_block(stream, index.blocks[0]))
+            if self.compression:
+                for block in index.blocks[1:first]:
+                    stream.read_buffer(block.byte_count)
+            else:
+                stream.seek(index.byte_starts[first])
+            for block_index in range(first, index.row_starts.searchsorted(stop)):
+                text = self.read_block(stream, index.blocks[block_index])
+                record_lines = self.scan(text, is_erasing=True)[0]
+                if len(record_lines):
+                    lines = record_lines.astype(np.int64) + index.line_starts[block_index] + 1
                     batch = self.parse_block(text, names, column_names, lines)
+                    row = int(index.row_starts[block_index])
                     rows = slice(max(0, start - row), stop - row)
                     yield RawRows(batch[rows], self.url, max(row, start), lines[rows])
-                elif self.compression:
-                    stream.read_buffer(block.byte_count)
-                row += block.row_count
-                line += block.line_count
-                position += block.byte_count
 
     def read_block(self, stream: pa.NativeFile, block: TextBlock) -> bytearray:
         # The listing may have added a line feed to the last block. One more ends a trailing "\r".

@@ -1,0 +1,112 @@
+"""Time each input path on one host, and print one JSON line each.
+
+    python benchmarks/input_paths.py SCRATCH_DIRECTORY --samples 65536
+
+Each path runs in its own process. `read_cpu_us` is the CPU time per sample of reading, decoding,
+encoding and assembling. `memory_mib` is the growth of the peak resident memory after the kernels
+are loaded.
+"""
+
+import argparse
+import json
+import multiprocessing
+import shutil
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+
+from shardembed.config.job import Job
+from shardembed.config.loader import load_job
+from shardembed.data.listing import list_dataset
+from shardembed.data.reader import iterate_batches
+from shardembed.data.synthetic import generate_workload
+
+CRITEO_JOB = Path(__file__).parents[1] / "examples/criteo/job.toml"
+WARMUP_SAMPLE_COUNT = 64
+
+
+def draw_criteo_rows(sample_count: int) -> pa.Table:
+    rng = np.random.default_rng(0)
+    keys = pa.array([f"{value:08x}" for value in rng.integers(0, 2**32, 100_000)])
+
+    def draw_integers(limit: int) -> pa.Array:
+        return pa.array(rng.integers(0, limit, sample_count), mask=rng.random(sample_count) < 0.1)
+
+    columns = {"label": pa.array(rng.integers(0, 2, sample_count))}
+    columns |= {f"I{index}": draw_integers(1000) for index in range(1, 14)}
+    columns |= {f"C{index}": keys.take(draw_integers(len(keys))) for index in range(1, 27)}
+    return pa.table(columns)
+
+
+def write_jobs(directory: Path, sample_count: int) -> dict[str, Job]:
+    paths = {
+        name: generate_workload(name, directory / name, files=8, samples_per_file=sample_count // 8)
+        for name in ("marketplace", "multihot")
+    }
+    table = pq.read_table(directory / "marketplace/train")
+    pq.write_table(table, directory / "one_group.parquet", row_group_size=sample_count)
+    table = draw_criteo_rows(sample_count)
+    pq.write_table(table, directory / "criteo.parquet")
+    options = pyarrow.csv.WriteOptions(include_header=False, delimiter="\t", quoting_style="none")
+    for name in ("criteo.tsv", "criteo.tsv.gz"):
+        with pa.output_stream(directory / name) as stream:
+            pyarrow.csv.write_csv(table, stream, options)
+
+    def load_with_file(job_path: Path, name: str, *overrides: str) -> Job:
+        return load_job(job_path, [f"data.train={directory / name}", *overrides])
+
+    return {
+        "marketplace": load_job(paths["marketplace"]),
+        "marketplace, shuffled": load_job(paths["marketplace"], ["data.shuffle=true"]),
+        "marketplace, one row group": load_with_file(paths["marketplace"], "one_group.parquet"),
+        "multihot": load_job(paths["multihot"]),
+    } | {
+        name: load_with_file(CRITEO_JOB, name, "training.batch_size=4096")
+        for name in ("criteo.parquet", "criteo.tsv", "criteo.tsv.gz")
+    }
+
+
+def measure_path(warmup_job: Job, job: Job) -> dict[str, float]:
+    list(iterate_batches(warmup_job, list_dataset(warmup_job, "train"), "train"))
+    Path("/proc/self/clear_refs").write_text("5")  # Reset the peak resident memory.
+    initial_bytes = psutil.Process().memory_info().rss
+    start = time.perf_counter()
+    listing = list_dataset(job, "train")
+    list_seconds, start = time.perf_counter() - start, time.process_time()
+    sample_count = sum(batch.sample_count for batch in iterate_batches(job, listing, "train"))
+    cpu_seconds = time.process_time() - start
+    peak_kib = int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0])
+    return {
+        "list_seconds": round(list_seconds, 3),
+        "read_cpu_us": round(cpu_seconds / sample_count * 1e6, 1),
+        "memory_mib": (peak_kib * 1024 - initial_bytes) >> 20,
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scratch_directory", type=Path)
+    parser.add_argument("--samples", type=int, default=65536)
+    arguments = parser.parse_args()
+    directory = arguments.scratch_directory.resolve() / "input_paths"
+    directory.mkdir(parents=True)
+    try:
+        warmup_jobs = write_jobs(directory / "warmup", WARMUP_SAMPLE_COUNT)
+        jobs = write_jobs(directory, arguments.samples)
+        context = multiprocessing.get_context("spawn")
+        with ProcessPoolExecutor(1, context, max_tasks_per_child=1) as executor:
+            for name, job in jobs.items():
+                result = executor.submit(measure_path, warmup_jobs[name], job).result()
+                print(json.dumps({"path": name, "samples": arguments.samples} | result), flush=True)
+    finally:
+        shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()
