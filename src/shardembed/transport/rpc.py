@@ -10,6 +10,7 @@ from shardembed.transport.calls import CallChannel, Envelope, decode_error
 from shardembed.transport.frames import Buffer
 from shardembed.transport.handshake import Handshake, Hello
 from shardembed.transport.sockets import configure_socket, interrupt_socket, resolve_address
+from shardembed.transport.tuning import limit_send_buffer
 
 MAX_IDLE_CONNECTIONS_PER_ADDRESS = 4
 
@@ -99,6 +100,7 @@ class RpcClient:
         if self._is_closed:  # An interruption before connect() has no effect.
             raise ConnectionAbortedError
         Handshake(connection, self._token, timeout).request_connection(Hello(self._job_id))
+        limit_send_buffer(connection)  # Bulk calls share the link's queue with the mesh.
         connection.settimeout(timeout)
 
     def _release_channel(self, address: str, channel: CallChannel, is_reusable: bool) -> None:

@@ -19,6 +19,7 @@ from shardembed.transport.sockets import (
     interrupt_socket,
     resolve_address,
 )
+from shardembed.transport.tuning import limit_send_buffer
 
 LISTEN_BACKLOG = 4096
 MAX_HANDSHAKE_COUNT = 1024
@@ -73,6 +74,7 @@ class Server:
         self.job_id = job_id
         self.token = token
         self._listener = create_listener(address, token)
+        configure_socket(self._listener)
         self.address = format_address(*self._listener.getsockname()[:2])
         self._condition = threading.Condition()
         self._handlers: dict[str, Handler] = {}
@@ -144,13 +146,13 @@ class Server:
 
     def _serve_connection(self, connection: socket.socket) -> None:
         try:
-            configure_socket(connection)
             handshake = Handshake(connection, self.token, HANDSHAKE_TIMEOUT_SECONDS)
             hello = handshake.answer_request(lambda hello: self._judge_hello(connection, hello))
             if hello is None:
                 return
             if hello.generation is None:
                 connection.settimeout(None)
+                limit_send_buffer(connection)
                 channel = CallChannel(connection, self.job_id)
                 while True:
                     channel.send(*self._run_handler(*channel.receive()))

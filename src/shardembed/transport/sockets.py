@@ -28,6 +28,12 @@ def resolve_address(address: str) -> tuple[socket.AddressFamily, Any]:
 
 
 def configure_socket(connection: socket.socket) -> None:
+    """Call this before `connect`, or on a listener, whose connections inherit the options."""
+    # BBR leaves the link idle between the bursts of an all-to-all. Replacing it after the connection
+    # is established would keep its pacing, which costs a timer interrupt per packet. Reno is always
+    # available. See journal/mesh-transport.md.
+    if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     # Keepalive releases the idle connections of a host that lost power.
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

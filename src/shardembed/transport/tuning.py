@@ -12,6 +12,7 @@ from pathlib import Path
 MIN_ROUND_TRIP_OFFSET = 148
 # The send buffer does not limit a connection that is slower than this (25 Gbit/s).
 MAX_BYTES_PER_MICROSECOND = 3125
+QUEUED_BYTES = 3 * 2**18
 SEND_BUFFER_LIMIT_PATH = Path("/proc/sys/net/core/wmem_max")
 
 
@@ -23,12 +24,12 @@ class MeshTuning:
     unsent_bytes: int = 2**19
     # The unacknowledged bytes of a connection, in addition to its bandwidth-delay product. Equal
     # limits keep the link's queue short and give each peer an equal share. None is no limit.
-    queued_bytes: int | None = 3 * 2**18
+    queued_bytes: int | None = QUEUED_BYTES
     # SO_RCVLOWAT: wake when the rest of the frame has arrived, instead of for each packet.
     wait_for_whole_frames: bool = True
-    # BBR's estimates lag behind the bursts of an all-to-all, and it throttles a connection for
-    # 200 ms every 10 s. Any other system default is kept. Reno is always available.
-    replace_bbr: bool = True
+    # TCP_CONGESTION. None keeps the choice of `configure_socket`, which was faster on links without
+    # loss. Try "bbr" on a network that drops packets at random.
+    congestion_control: str | None = None
     workers_per_thread: int = 4
     # The nice value of the I/O threads, where the process may lower it. At the workers' priority, a
     # thread waits for a core for longer than its sockets' buffers last.
@@ -42,15 +43,19 @@ def raise_thread_priority(tuning: MeshTuning) -> None:
 
 def tune_connection(connection: socket.socket, tuning: MeshTuning) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, tuning.unsent_bytes)
-    algorithm = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
-    if tuning.replace_bbr and algorithm.startswith(b"bbr"):
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    if algorithm := tuning.congestion_control:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm.encode())
     if tuning.queued_bytes is not None:
-        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, MIN_ROUND_TRIP_OFFSET + 4)
-        round_trip_microseconds = int.from_bytes(info[MIN_ROUND_TRIP_OFFSET:], sys.byteorder)
-        buffer_bytes = tuning.queued_bytes + round_trip_microseconds * MAX_BYTES_PER_MICROSECOND
-        # The kernel doubles SO_SNDBUF, after truncating it to wmem_max. A truncated size could
-        # limit the throughput, so automatic sizing then remains in effect.
-        with contextlib.suppress(FileNotFoundError):  # Some kernels hide it in a namespace.
-            if buffer_bytes // 2 <= int(SEND_BUFFER_LIMIT_PATH.read_text()):
-                connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, buffer_bytes // 2)
+        limit_send_buffer(connection, tuning.queued_bytes)
+
+
+def limit_send_buffer(connection: socket.socket, queued_bytes: int = QUEUED_BYTES) -> None:
+    """Allow `queued_bytes` more than the bandwidth-delay product of an established connection."""
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, MIN_ROUND_TRIP_OFFSET + 4)
+    round_trip_microseconds = int.from_bytes(info[MIN_ROUND_TRIP_OFFSET:], sys.byteorder)
+    buffer_bytes = queued_bytes + round_trip_microseconds * MAX_BYTES_PER_MICROSECOND
+    # The kernel doubles SO_SNDBUF, after truncating it to wmem_max. A truncated size could limit
+    # the throughput, so automatic sizing then remains in effect.
+    with contextlib.suppress(FileNotFoundError):  # Some kernels hide the file in a namespace.
+        if buffer_bytes // 2 <= int(SEND_BUFFER_LIMIT_PATH.read_text()):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, buffer_bytes // 2)
