@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
-from shardembed.data.decode import SampleDecoder
+from shardembed.data.decode import RawRows, SampleDecoder
 from shardembed.data.files import (
     InputFile,
     get_file_format,
@@ -44,11 +44,17 @@ def build_segments(listing: Listing) -> Segments:
 class FileReader:
     """Decodes ranges of rows of listed files. One thread at a time may use it."""
 
-    def __init__(self, job: Job, patterns: Sequence[str], has_labels: bool = True) -> None:
+    def __init__(
+        self,
+        job: Job,
+        patterns: Sequence[str],
+        has_labels: bool = True,
+        extra_columns: Sequence[str] = (),
+    ) -> None:
         self.job = job
         self.patterns = patterns
         self.decoder = SampleDecoder(job, has_labels)
-        self.column_names = job.get_column_names(has_labels)
+        self.column_names = list(dict.fromkeys([*job.get_column_names(has_labels), *extra_columns]))
         self.parquet_files = ParquetFileCache(self.column_names)
         self.block_indices: dict[str, BlockIndex] = {}
 
@@ -58,6 +64,10 @@ class FileReader:
 
     def read_batches(self, file: InputFile, start: int, stop: int) -> Iterator[SampleBatch]:
         """Yield rows `start` to `stop` of `file` in non-empty batches of bounded size."""
+        return map(self.decoder.decode, self.read_raw_rows(file, start, stop))
+
+    def read_raw_rows(self, file: InputFile, start: int, stop: int) -> Iterator[RawRows]:
+        """Like `read_batches`, but not decoded, and with `extra_columns`."""
         url = get_file_url(self.job, self.patterns[file.pattern_index], file.name)
         with translate_read_errors(url):
             if get_file_format(self.job.data, url) == "parquet":
@@ -68,4 +78,4 @@ class FileReader:
                     self.block_indices[url] = BlockIndex(file.text_blocks)
                 text = TextSource(url, self.job.data)
                 rows = text.read_rows(self.block_indices[url], self.column_names, start, stop)
-            yield from map(self.decoder.decode, rows)
+            yield from rows

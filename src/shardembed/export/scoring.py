@@ -21,12 +21,10 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.loader import apply_override, expand_column_names, resolve_path
 from shardembed.config.validation import validate_data
-from shardembed.data.decode import check_columns
-from shardembed.data.files import InputFile, get_file_format, translate_read_errors
-from shardembed.data.listing import Listing, get_file_url, get_patterns, list_dataset, list_files
-from shardembed.data.parquet import ParquetSource
+from shardembed.data.decode import RawRows, check_columns
+from shardembed.data.files import InputFile, translate_read_errors
+from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files
 from shardembed.data.segments import FileReader, build_segments
-from shardembed.data.text import TextSource
 from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex
@@ -74,39 +72,35 @@ class Scorer:
     ) -> None:
         self._path, self._index = path, index
         self._kept_names = list(dict.fromkeys(request.kept_columns))
-        self._reader = FileReader(index.job, patterns, request.has_labels)
+        self._reader = FileReader(index.job, patterns, request.has_labels, self._kept_names)
 
     @functools.cached_property
     def model(self) -> ExportedModel:
         """Loaded by the first task, because a pool does not report errors of its initializer."""
         return ExportedModel(ExportDirectory(self._path), self._index)
 
-    def score_rows(self, task: Task) -> ScoredRows:
-        kept_columns = self.read_kept_columns(*task) if self._kept_names else pa.table({})
-        results = [
-            (self.model.predict_logits(batch), batch.labels, batch.sample_weights)
-            for batch in self._reader.read_batches(*task)
-        ]
-        logits, labels, sample_weights = map(np.concatenate, zip(*results, strict=True))
-        return ScoredRows(self.model.label_names, logits, labels, sample_weights, kept_columns)
+    def score_rows(self, task: Task) -> list[ScoredRows]:
+        results = []
+        for rows in self._reader.read_raw_rows(*task):
+            kept_columns = select_columns(rows, self._kept_names)
+            batch = self._reader.decoder.decode(rows)
+            logits = self.model.predict_logits(batch)
+            results.append(
+                ScoredRows(
+                    self.model.label_names, logits, batch.labels, batch.sample_weights, kept_columns
+                )
+            )
+        return results
 
-    def read_kept_columns(self, file: InputFile, start: int, stop: int) -> pa.Table:
-        job, names = self._index.job, self._kept_names
-        url = get_file_url(job, self._reader.patterns[file.pattern_index], file.name)
-        with translate_read_errors(url):
-            if get_file_format(job.data, url) == "parquet":
-                source = ParquetSource(url)
-                check_columns(names, source.get_schema().names, url)
-                paths = source.create_arrow_reader(pa.BufferReader(b"")).column_paths
-                leaves = [index for index, path in enumerate(paths) if path[0] in names]
-                parts = source.read_rows(leaves, start, stop)
-            else:
-                text = TextSource(url, job.data)
-                with text.open_stream() as stream:
-                    header = text.parse_header(text.read_block(stream, file.text_blocks[0]))
-                check_columns(names, header, url)
-                parts = text.read_rows(file.text_blocks, names, start, stop)
-            return pa.Table.from_batches([rows.batch.select(names) for rows in parts])
+
+def select_columns(rows: RawRows, names: list[str]) -> pa.Table:
+    """The fields of a text file, which are read as bytes, become strings."""
+    check_columns(names, rows.batch.schema.names, rows.source)
+    table = pa.table({name: rows.batch[name] for name in names})
+    if rows.line_numbers is None:
+        return table
+    with translate_read_errors(rows.source):
+        return table.cast(pa.schema((name, pa.string()) for name in names))
 
 
 worker_scorer: Scorer
@@ -127,7 +121,7 @@ def exit_with_parent() -> None:
         os._exit(1)
 
 
-def run_task(task: Task) -> ScoredRows:
+def run_task(task: Task) -> list[ScoredRows]:
     return worker_scorer.score_rows(task)
 
 
@@ -196,7 +190,7 @@ def score_files(request: ScoringRequest) -> Iterator[ScoredRows]:
             results = map_bounded(executor, run_task, tasks, max_pending=3 * worker_count)
             try:
                 with contextlib.closing(results):
-                    yield from results
+                    yield from itertools.chain.from_iterable(results)
             except BrokenProcessPool as error:
                 raise ShardembedError(f"a worker process exited: {error}") from error
 
