@@ -124,17 +124,22 @@ def parse_baseline_options(text: str) -> argparse.Namespace:
     return parser.parse_args(shlex.split(text))
 
 
-def run_ranks(conditions: Conditions, hosts: list[TestHost], python: str, directory: str) -> None:
-    """Each host's ranks share its cores. The first failure ends all ranks."""
+def build_rank_environment(interface: str, worker_count: int) -> dict[str, str]:
     if not (jemalloc := ctypes.util.find_library("jemalloc")):
         sys.exit("The TorchRec baseline needs jemalloc: apt-get install libjemalloc2")
-    environment = os.environ | {
+    return os.environ | {
         "LD_PRELOAD": jemalloc,
         "MALLOC_CONF": JEMALLOC_OPTIONS,
-        "GLOO_SOCKET_IFNAME": INTERFACE,
-        "LOCAL_WORLD_SIZE": str(conditions.worker_count),
+        "GLOO_SOCKET_IFNAME": interface,
+        "LOCAL_WORLD_SIZE": str(worker_count),
         "OMP_NUM_THREADS": "1",
     }
+
+
+def run_ranks(conditions: Conditions, hosts: list[TestHost], python: str, directory: str) -> None:
+    """Each host's ranks share its cores. The first failure ends all ranks."""
+    environment = build_rank_environment(INTERFACE, conditions.worker_count)
+    rendezvous_url = f"file://{directory}/rendezvous"
     script = Path(__file__).parent / "torchrec_baseline" / "rank.py"
     cores = np.array(sorted(os.sched_getaffinity(0))[: len(hosts) * conditions.worker_count])
     with contextlib.ExitStack() as stack:
@@ -143,7 +148,7 @@ def run_ranks(conditions: Conditions, hosts: list[TestHost], python: str, direct
         for host, host_cores in zip(hosts, np.split(cores, len(hosts)), strict=True):
             prefix = [*host.command_prefix, "taskset", "-c", ",".join(map(str, host_cores))]
             for _ in host_cores:
-                command = [*prefix, python, script, directory, str(len(processes))]
+                command = [*prefix, python, script, directory, str(len(processes)), rendezvous_url]
                 process = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
                 processes.append(stack.enter_context(process))
                 stack.callback(process.kill)

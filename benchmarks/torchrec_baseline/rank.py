@@ -1,4 +1,4 @@
-"""One rank of the TorchRec baseline: rank.py INPUT_DIRECTORY RANK. It needs only TorchRec."""
+"""One rank of the baseline: rank.py INPUT_DIRECTORY RANK RENDEZVOUS_URL. It needs only TorchRec."""
 
 import functools
 import gc
@@ -92,7 +92,7 @@ def main() -> None:
     torch.set_num_threads(1)
     torch.manual_seed(setup["job"]["seed"])
     torch.distributed.init_process_group(
-        "gloo", f"file://{directory}/rendezvous", rank=rank, world_size=setup["rank_count"]
+        "gloo", sys.argv[3], rank=rank, world_size=setup["rank_count"]
     )
     local_model = ClickModel(setup)
     start_time = time.time()
