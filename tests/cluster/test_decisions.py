@@ -137,6 +137,20 @@ def test_coordinator_in_a_minority_resigns():
     assert isinstance(decide_action(observation, POLICY), decisions.Resign)
 
 
+def test_coordinator_whose_workers_are_starting_resigns():
+    changes = {"a": {"fingerprint": None, "has_trained": False}}
+    decision = decide_action(observe(changes=changes, probe=CLEAN_PROBE), POLICY)
+    assert isinstance(decision, decisions.Resign)
+
+
+def test_signal_ends_the_job_only_if_every_live_host_has_one():
+    changes = {name: {"is_leaving": True} for name in IDS}
+    assert decide_action(observe(changes=changes), POLICY).stop_reason == "signal"
+    changes["d"] = {"silent_seconds": 5}
+    assert isinstance(decide_action(observe(changes=changes), POLICY), decisions.Resign)
+    assert isinstance(decide_action(observe(""), POLICY), decisions.Wait)
+
+
 def test_blocked_job_waits_for_another_agent_or_ends_if_none_can_come():
     blocker = Blocker("files are missing", 1, frozenset(IDS), 3, is_retry_due=False)
     observation = observe(blocker=blocker, probe=CLEAN_PROBE)

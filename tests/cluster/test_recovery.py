@@ -212,6 +212,18 @@ def test_coordinator_without_progress_is_replaced(harness, point, context):
     assert len({event["host"] for event in harness.read_events("coordinator_elected")}) > 1
 
 
+def test_host_with_a_hung_thread_is_left_out_and_restarted(harness):
+    harness.write_job(200)
+    harness.add_step_barrier(6)
+    harness.faults.add_rule("delay", "cluster.step", "delay", is_repeated=True, host_index=1)
+    command = harness.start_train(3, "--progress-timeout", 16)
+    harness.wait_for_event("training_started", lambda e: e["host"] != "host-0", host_count=2)
+    harness.wait_for_event("training_started", lambda e: e["generation"] > 1, host_count=3)
+    harness.faults.release("delay")
+    harness.check_result(command)
+    assert len(harness.read_events("agent_started", host="host-0")) == 2
+
+
 def test_agents_exit_with_their_launcher_and_the_directory_is_locked(harness):
     harness.write_job()
     harness.add_step_barrier(6)

@@ -46,6 +46,8 @@ class GenerationView:
     stalled_seconds: float = 0.0
     is_stopping: bool = False
     is_deadline_due: bool = False
+    # Whether the commit that restores redundancy after a change of members is running.
+    is_repairing: bool = False
 
 
 @dataclass(frozen=True)
@@ -276,6 +278,8 @@ def decide_during_generation(
     joining = [a for a in ready if a.agent_id not in member_ids and not a.is_backing_off]
     if generation.phase != "training" or vacancy_count <= 0 or not joining:
         return Continue()
+    if generation.is_repairing:  # A stop now would leave all hosts idle until it has finished.
+        return Continue()
     # Hosts that start together join together.
     if any(agent.age_seconds < policy.timeouts.restart for agent in select_starting(connected)):
         return Continue()
@@ -315,7 +319,13 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         return End(1, f"Training failed {count} times at the same step: {message}")
     if observation.unheard_count and observation.term_seconds < policy.timeouts.probe:
         return Wait("hosts are connecting to the coordinator")
-    if all(agent.is_leaving for agent in connected if agent.worker_count):
+    alive = [
+        a
+        for a in observation.agents
+        if a.is_registered or a.silent_seconds < policy.timeouts.host / 2
+    ]
+    leaving_flags = {agent.is_leaving for agent in alive if agent.worker_count}
+    if leaving_flags == {True} and not observation.unheard_count:
         return End(75, "All hosts received a signal.", "signal")
     registered_count = observation.unheard_count + sum(a.is_registered for a in observation.agents)
     if 2 * len(connected) < registered_count:
@@ -328,6 +338,11 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     if is_restart and (delay := find_restart_delay(observation, connected, policy)):
         return delay
     ready = select_ready(connected)
+    # The coordinator plans with the model description that its own workers report.
+    if any(agent.agent_id == observation.coordinator_id for agent in select_starting(connected)):
+        return Resign("its workers are still starting") if ready else Wait("workers are starting")
+    if observation.coordinator_id not in {agent.agent_id for agent in ready}:
+        return Wait("the coordinator's own heartbeat")
     if refusal := find_refusal(ready):
         return refusal
     candidates = [agent for agent in ready if not agent.is_backing_off]

@@ -5,6 +5,7 @@
 | agent_started, worker_started | pid |
 | coordinator_elected | |
 | coordinator_resigned | reason |
+| phase_started | phase (coordinator only) |
 | waiting | reason (coordinator only) |
 | training_started | generation, step, host_count, host_index |
 | step_committed | step, model_digest, sample_count, commit_bytes |

@@ -85,6 +85,7 @@ class GenerationDriver:
         self.head: CommitHead | None = None
         self.confirmed_head: CommitHead | None = None
         self.start_step = 0
+        self.starts_with_commit = True
         self._warm_start_report: tuple[str, ...] = ()
         self.commit_count = 0
         self.commit_interval_seconds = request.commit_interval_seconds
@@ -114,6 +115,7 @@ class GenerationDriver:
     def run(self) -> Outcome | None:
         """Return the outcome of the job, or None if another generation must follow."""
         prepared = self._host.get_prepared_job()
+        self._enter_phase("planning")
         commits = self._begin_generation()
         manifest = commits.manifest
         attachment = None
@@ -141,7 +143,8 @@ class GenerationDriver:
         is_unchanged = (
             manifest and attachment and (manifest.plan, attachment.disk_ids) == (plan, disk_ids)
         )
-        self._broadcast_command(Train(progress, starts_with_commit=not is_unchanged))
+        self.starts_with_commit = not is_unchanged
+        self._broadcast_command(Train(progress, self.starts_with_commit))
         attachment = Attachment(
             identity=prepared.identity,
             statistics=placement.statistics,
@@ -182,6 +185,7 @@ class GenerationDriver:
         self.mailbox.wait_until(lambda: True)
         reach_fault_point("cluster.phase", phase=phase)
         self.phase = phase
+        self._host.events.append("phase_started", phase=phase)
         self._on_change()
 
     def _broadcast_command(self, command: Command) -> None:

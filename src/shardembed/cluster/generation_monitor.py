@@ -52,6 +52,7 @@ class GenerationMonitor:
             failures=tuple(failures),
             stalled_seconds=self._measure_stall(heartbeats),
             is_stopping=self.driver.is_stopping,
+            is_repairing=self.driver.starts_with_commit and not self.driver.commit_count,
             is_deadline_due=self._is_deadline_due(heartbeats),
         )
 

@@ -13,13 +13,14 @@ from shardembed.cluster.deadline import parse_deadline
 from shardembed.cluster.events import EventLog
 from shardembed.cluster.identity import JobIdentity, build_identity
 from shardembed.cluster.job_metadata import MemberRecord
+from shardembed.cluster.listings import ListingProvider
 from shardembed.cluster.messenger import Messenger, start_task
 from shardembed.cluster.settings import AgentSettings
 from shardembed.cluster.step_recorder import StepRecorder
 from shardembed.cluster.workers import Workers
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout, build_table_layouts
-from shardembed.data.listing import Listing, list_dataset
+from shardembed.data.listing import Listing
 from shardembed.data.schedule import StepSchedule
 from shardembed.export.writer import check_output
 from shardembed.models.layout import DenseLayout
@@ -68,6 +69,7 @@ class Host:
             settings.name or self.server.address, self.server.address, disk_id, secrets.token_hex(8)
         )
         self.recorder = StepRecorder()
+        self.listing_provider = ListingProvider(job, self.member, self.messenger, self.directory)
         self._reported_commit_bytes = 0
         self.checkpointer = HostCheckpointer(
             settings.job_id,
@@ -78,7 +80,6 @@ class Host:
             on_confirmed=self._report_commit,
         )
         self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
-        self.listing: Listing | None = None
         self.prepared: PreparedJob | None = None
         self.messenger.register_method(
             "inventory", type(None), lambda _: self.checkpointer.get_inventory()
@@ -88,22 +89,20 @@ class Host:
         """Check the input and the output while the workers start."""
         job, settings = self.job, self.settings
         kernels = start_task("kernels", load_kernels, workers.arena)
-        eval_listing = start_task("listing", list_dataset, job, "eval")
-        self.listing = listing = list_dataset(job, "train")
         if settings.output:
             check_output(settings.output)
         local_host_count = settings.min_host_count if settings.local_agent_count else 1
         description = describe_host(settings.worker_count, self.directory, local_host_count)
+        listings = self.listing_provider.load_listings(self.timeouts)
+        listing = listings.train
         model = workers.describe_model()
         kernels.result()
         layouts = build_table_layouts(job, model.layout.row_count)
-        identity = build_identity(
-            job, listing, eval_listing.result(), model.fingerprint, settings.output
-        )
+        identity = build_identity(job, listing, listings.eval, model.fingerprint, settings.output)
         return PreparedJob(
             workers=workers,
             listing=listing,
-            eval_listing=eval_listing.result(),
+            eval_listing=listings.eval,
             step_count=StepSchedule(job, listing, "train").step_count,
             dense_layout=model.layout,
             layouts=layouts,
@@ -126,6 +125,7 @@ class Host:
     def _report_commit(self, head: CommitHead) -> None:
         """Every member has fsynced `head`."""
         self.recorder.record_commit(head)
+        self.listing_provider.write_cache()
         sent_bytes = self.checkpointer.get_sent_bytes()
         self.events.append(
             "step_committed",

@@ -29,6 +29,7 @@ class Membership:
         member: MemberRecord,
         lease_seconds: float,
         is_candidate: Callable[[], bool],
+        is_ready: Callable[[], bool],
         on_coordinator: Callable[[MemberRecord | None], None],
         on_outcome: Callable[[Outcome], None],
     ) -> None:
@@ -36,6 +37,7 @@ class Membership:
         self._member = member
         self._lease_seconds = lease_seconds
         self._is_candidate = is_candidate
+        self._is_ready = is_ready
         self._on_coordinator = on_coordinator
         self._on_outcome = on_outcome
         self._lease: int | None = None
@@ -132,9 +134,13 @@ class Membership:
             return
         revision = self._metadata.store.get_revision()
         state = self._metadata.read_state()
+        holder = state.coordinator
         if state.outcome and state.outcome != self._previous_outcome:
             self._on_outcome(state.outcome)
             self._closed.wait()
+        elif holder and holder != self._member and holder.address == self._member.address:
+            # This process listens on the holder's address, so the holder has exited.
+            self._metadata.resign_coordinator(state)
         elif self._should_stand_for_election(state):
             self._metadata.elect_coordinator(state, self._member, lease)
         else:
@@ -147,9 +153,7 @@ class Membership:
             self._metadata.store.wait_for_change(self._metadata.state_prefix, revision, timeout)
 
     def _should_stand_for_election(self, state: JobState) -> bool:
-        holder = state.coordinator
-        # This process listens on the holder's address, so an earlier agent there has exited.
-        if holder and (holder == self._member or holder.address != self._member.address):
+        if holder := state.coordinator:
             self._vacancy_time = None
             if holder != self._member:
                 self._election_delay_seconds = 0.0
@@ -160,4 +164,6 @@ class Membership:
         # A live coordinator whose lease expired in a pause may continue without a new generation.
         if self._is_coordinator_alive and self._coordinator != self._member:
             delay_seconds = max(delay_seconds, self._lease_seconds / 2)
+        if state.generation and not self._is_ready():
+            delay_seconds = max(delay_seconds, 2 * RETRY_SECONDS)
         return self._is_candidate() and vacant_seconds >= delay_seconds

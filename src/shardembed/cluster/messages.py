@@ -31,7 +31,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     worker_count: int
     # Whether the state directory had a commit when the agent started.
     has_head: bool = False
-    # Both are None until the workers have started and the input has been listed.
+    # None while the host cannot train: its workers are starting, or its last generation is stuck.
     fingerprint: str | None = None
     description: HostDescription | None = None
     is_leaving: bool = False

@@ -39,7 +39,7 @@ class Participant:
     def follow_coordinator(self, coordinator: MemberRecord | None) -> None:
         """Each coordinator gets its own thread, so a hung one does not delay its successor."""
         if coordinator != self._coordinator:
-            self._coordinator = coordinator
+            self._coordinator = self._host.listing_provider.coordinator = coordinator
             self._heartbeat_due = due = threading.Event()
             if coordinator:
                 threading.Thread(
@@ -89,9 +89,10 @@ class Participant:
         )
         if session is None:
             return heartbeat
-        trainer = session.trainer
+        trainer, is_stuck = session.trainer, session.get_stuck_seconds() > host.timeouts.abort
         return msgspec.structs.replace(
             heartbeat,
+            fingerprint=None if is_stuck else heartbeat.fingerprint,
             generation=session.generation,
             failure=session.failure,
             activity_counter=session.get_activity_counter(),

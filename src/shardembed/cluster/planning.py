@@ -48,10 +48,12 @@ class Planning:
 
     def start_statistics(self) -> None:
         """Begin to sample the input, which overlaps with the start of the workers."""
-        listing = self._host.listing
-        if self._initial_statistics is None and listing is not None:
+        listings = self._host.listing_provider.listings
+        if self._initial_statistics is None and listings:
             job = self._host.job
-            self._initial_statistics = start_task("statistics", collect_statistics, job, listing)
+            self._initial_statistics = start_task(
+                "statistics", collect_statistics, job, listings.train
+            )
 
     def choose_placement(
         self,
@@ -65,6 +67,9 @@ class Planning:
         cached, self._review = self._placement, None
         if cached and cached.agent_ids == agent_ids:
             return cached
+        # Other plan settings may need other statistics, and need not keep any shard in place.
+        if attachment and attachment.plan_settings != describe_plan_settings(job):
+            attachment = None
         if source := cached or attachment:
             statistics = source.statistics
         else:
@@ -74,7 +79,7 @@ class Planning:
         descriptions = tuple(member.description for member in members if member.description)
         cluster = ClusterDescription(descriptions, link or LinkDescription())
         previous_plan, previous_indices = None, []
-        if manifest and attachment and attachment.plan_settings == describe_plan_settings(job):
+        if manifest and attachment:
             indices = {disk_id: index for index, disk_id in enumerate(attachment.disk_ids)}
             previous_plan = manifest.plan
             previous_indices = [indices.get(heartbeat.member.disk_id) for heartbeat in members]

@@ -61,6 +61,7 @@ class Session:
         self._commands: queue.SimpleQueue[Command | None] = queue.SimpleQueue()
         self._lock = threading.Lock()
         self._is_aborted = False
+        self._abort_time = 0.0
         self._owns_resources = False
         self._completed_work_count = 0
         self.generation = begin.generation
@@ -103,12 +104,20 @@ class Session:
             counter += self._host.checkpointer.get_activity_counter()
         return counter
 
+    def get_stuck_seconds(self) -> float:
+        """Return how long this generation, or the one that it waits for, has ignored its abort."""
+        if previous := self._previous:
+            return previous.get_stuck_seconds()
+        is_stuck = self._is_aborted and self._thread.is_alive()
+        return self._host.clock.get_time() - self._abort_time if is_stuck else 0.0
+
     def abort(self, reason: str | None, failure: Failure | None = None) -> None:
         """End the generation on this host, from any thread. Only the first call has an effect."""
         with self._lock:
             if self._is_aborted:
                 return
             self.failure = failure
+            self._abort_time = self._host.clock.get_time()
             self._is_aborted = True
             if reason is not None and (failure or self.has_unfinished_work):
                 step = self._host.recorder.progress.step

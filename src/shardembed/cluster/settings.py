@@ -28,6 +28,11 @@ class Timeouts(Struct, frozen=True, kw_only=True):
     def probe(self) -> float:
         return self.host / 2
 
+    @property
+    def abort(self) -> float:
+        """A host whose aborted generation has not ended in this time cannot join the next."""
+        return self.progress / 8
+
     def scale(self, host_count: int) -> "Timeouts":
         """Return the timeouts of a cluster of `host_count` hosts, which has longer pauses."""
         factor = max(1.0, 0.875 + host_count / 512)

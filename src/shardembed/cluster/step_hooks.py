@@ -49,6 +49,9 @@ class CommitHooks:
         self._submit_commit = submit_commit
         self._snapshot_time = time.monotonic()
         self._is_paced = False
+        # A snapshot may follow its request by several steps, so the next request is made earlier.
+        self._request_time: float | None = None
+        self._request_delay_seconds = 0.0
         self._reset_measurements()
         self.automatic_interval_seconds = MIN_INTERVAL_SECONDS
         self.requires_stop = False
@@ -87,6 +90,9 @@ class CommitHooks:
         if self._is_paced:
             cost_seconds = estimate_commit_cost(self._busy, self._idle, self._blocked_seconds)
         self._snapshot_time = time.monotonic()
+        if self._request_time is not None:
+            self._request_delay_seconds = self._snapshot_time - self._request_time
+        self._request_time = None
         self._is_paced = is_paced
         self._reset_measurements()
         self._submit_commit(
@@ -109,14 +115,20 @@ class CommitHooks:
         reach_fault_point("cluster.step", step=report.progress.step, host_index=self._host_index)
 
     def _is_commit_due(self) -> bool:
+        if self._request_time is not None:
+            return True
         if self._config.interval_steps:
             return False
         interval_seconds = self.get_interval_seconds()
-        if time.monotonic() - self._snapshot_time < interval_seconds:
+        advance_seconds = min(self._request_delay_seconds, interval_seconds / 2)
+        if time.monotonic() - self._snapshot_time < interval_seconds - advance_seconds:
             return False
         # A commit just before the last step would only delay the final one.
         is_automatic = self._config.interval_seconds == "auto"
-        return not is_automatic or self._estimate_remaining_seconds() > interval_seconds / 2
+        if is_automatic and self._estimate_remaining_seconds() < interval_seconds / 2:
+            return False
+        self._request_time = time.monotonic()
+        return True
 
     def _estimate_remaining_seconds(self) -> float:
         remaining_step_count = self._step_count - self._recorder.progress.step

@@ -13,7 +13,7 @@ from shardembed.cluster.coordinator import Coordinator
 from shardembed.cluster.host import Host
 from shardembed.cluster.job_metadata import RETRY_SECONDS, JobMetadata, JobState, MemberRecord
 from shardembed.cluster.membership import Membership
-from shardembed.cluster.messages import Heartbeat, ResultHeader
+from shardembed.cluster.messages import Failure, Heartbeat, ResultHeader
 from shardembed.cluster.messenger import start_task
 from shardembed.cluster.outcome import Outcome, build_error_outcome
 from shardembed.cluster.participant import Participant
@@ -53,6 +53,7 @@ class Supervisor:
             host.member,
             host.timeouts.host,
             lambda: workers is not None and not leave_requested.is_set(),
+            lambda: host.prepared is not None,
             self._set_coordinator,
             self._set_outcome,
         )
@@ -184,7 +185,13 @@ class Supervisor:
 
     def _check_progress(self, now: float) -> None:
         session, coordinator = self._participant.session, self._coordinator
-        if self._watchdog and session and not session.is_aborted:
+        stuck_seconds = session.get_stuck_seconds() if session else 0.0
+        message = f"An aborted generation has not ended on this host after {stuck_seconds:.0f} s."
+        if stuck_seconds > self._host.timeouts.progress:
+            self._set_outcome(Outcome(exit_status=75, message=message, is_job_ended=False))
+        elif session and stuck_seconds > self._host.timeouts.abort:
+            session.abort(message, Failure(kind="peer", message=message))
+        elif self._watchdog and session and not session.is_aborted:
             self._watchdog.check_session(session)
         is_in_office = coordinator and not coordinator.is_closed
         if (

@@ -34,6 +34,7 @@ class Watchdog:
         if activity != self._activity or session.command_name is None:
             self._activity, self._activity_time, self._cpu_sample = activity, now, None
         elif now - self._activity_time >= self._host.timeouts.host / 4:
+            self._activity_time = now
             failure = self._find_hung_worker(session, now) or self._find_unreachable_peer(session)
             if failure and session.get_activity_counter() == activity[1]:
                 session.abort(failure.message, failure)
@@ -64,7 +65,8 @@ class Watchdog:
 
     def _find_unreachable_peer(self, session: Session) -> Failure | None:
         mesh = session.mesh
-        peers = mesh.get_pending_peers() if mesh else []
+        # Without a pending exchange, the host may be waiting for a connection or a commit file.
+        peers = (mesh.get_pending_peers() if mesh else []) or list(range(len(session.addresses)))
         peers = random.sample(peers, min(len(peers), MAX_PINGED_PEER_COUNT))
         timeout = 0.75 * self._host.timeouts.host
         addresses = [session.addresses[index] for index in peers]
