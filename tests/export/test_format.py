@@ -1,22 +1,27 @@
 """What an export contains, and how a damaged one is refused."""
 
+import io
 import json
+import os
 import resource
 import subprocess
 import sys
 import textwrap
 
 import numpy as np
+import pyarrow as pa
 import pytest
 import safetensors
 import safetensors.numpy
 import torch
 
+from shardembed.data.decode import decode_table
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.index import ExportError, InvalidExportError
 from shardembed.export.inspection import describe_export, has_model, is_export, verify_export
 from shardembed.export.model import load_model
 from shardembed.export.writer import check_output
+from shardembed.training.reference import ReferenceTrainer
 from tests.support.exports import (
     draw_model_values,
     publish_parts,
@@ -227,3 +232,38 @@ def test_table_larger_than_the_memory_limit(tmp_path):
     np.testing.assert_array_equal(stored[-1:], last_row)
     for path in (tmp_path / "model").iterdir():
         path.unlink()
+
+
+class SparseFile(io.BufferedWriter):
+    """Writes zeros as holes, so that a large export takes no disk space."""
+
+    def write(self, content):
+        if np.frombuffer(content, np.uint8).max(initial=0):
+            return super().write(content)
+        self.truncate(self.seek(len(content), os.SEEK_CUR))
+        return len(content)
+
+
+def test_last_row_of_a_table_with_more_than_2_to_the_31_values(tmp_path, monkeypatch):
+    monkeypatch.undo()  # Restore the sizes of blocks and parts.
+    monkeypatch.setattr(
+        "shardembed.export.directory.open_local_output",
+        lambda path: SparseFile(io.FileIO(path, "x")),
+    )
+    monkeypatch.setattr("shardembed.export.writer.verify_part", lambda *arguments: ())
+    row_count = 2**31 // 1280 + 2
+    table = {"name": "item", "num_embeddings": row_count, "embedding_dim": 1280}
+    job = create_job(
+        tmp_path, tables=[table | {"initializer": "constant", "initializer_scale": 0.0}]
+    )
+    trainer = ReferenceTrainer(job)
+    trainer.run_step(
+        decode_table(
+            job, pa.table({"item": [row_count - 1], "dense_0": [1], "dense_1": [1], "label": [1]})
+        )
+    )
+    trainer.export_model(str(tmp_path / "model"), {})
+    model = load_model(tmp_path / "model", verify_checksums=False)
+    rows = model.read_rows("item", [row_count - 2, row_count - 1])
+    assert not rows[0].any() and rows[1].any()
+    np.testing.assert_array_equal(rows[1:], trainer.get_chunks()[0].weights)

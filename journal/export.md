@@ -1,0 +1,76 @@
+# The export format and its writer
+
+All timings are from 16 cores of an AMD EPYC virtual machine while other jobs ran on them (load
+average 30 to 57), so they vary by a factor of two or more.
+
+## Problem
+
+Hosts must write a model of up to terabytes in parallel, at disk speed and in bounded memory. Shards
+are ranges of a row permutation and ranges of columns. A reader may need any other division.
+
+## Row order
+
+| Option | Outcome |
+|---|---|
+| Rows in ID order | Needs an all-to-all of the whole model before writing. Not built |
+| Shards as they are, plus a tensor of row IDs | 1.6% more bytes at width 128, and a lookup needs a hash table or a search over all rows. Not built |
+| Shards as they are, plus the permutation's multiplier | Chosen. A lookup is one modular product and a binary search over pieces: 17 ns per ID |
+| Only touched rows, with seeded values implied | Smallest for the reference, but plain safetensors could not read a row. The reference generates seeded rows block by block instead |
+
+The cost of the choice appears in a warm start of a grown table; see warm-start.md.
+
+## Writing
+
+`safetensors.numpy.save` needs all tensors in memory, so `parts.py` writes the header itself and
+streams blocks of 4 MiB from shard memory. Writing 6.2 GB adds 32 MiB of anonymous memory.
+
+Seconds for 6.2 GB including fsync, in three alternating rounds:
+
+| Variant | Seconds |
+|---|---|
+| One sequential write and fsync of as many bytes | 14.7, 4.0, 9.9 |
+| 1 thread, with read-back | 9.5, 10.5, 7.1 |
+| 4 threads, with read-back (chosen) | 4.8, 4.7, 3.5 |
+| 8 threads, with read-back | 5.1, 3.3, 2.8 |
+| 4 threads, no read-back | 3.3, 3.9, 2.3 |
+
+Eight threads are not clearly better, and several hosts often share one disk. The read-back costs
+about 1.2 s. It comes from the page cache on a local disk, so it detects a source that changed
+between hashing and writing, not a bad disk; on S3 it checks the stored object. It was kept because
+the coordinator cannot read terabytes before it publishes.
+
+Arrow's S3 stream uploads from an unbounded queue, so the writer flushes every 32 MiB.
+
+## Checksums
+
+One checksum per file would make a warm start read whole files. One per row costs 0.8% and a kernel.
+One per block of rows lets a host verify what it reads, and adds about 10 MB to the index at 2 TB
+(computed).
+
+Wrong guess: that validating the index structurally (pieces cover each table once, and fit their
+files) would be enough. A test that changes one random digit of `model.json` found a
+`row_multiplier` that loaded and returned other rows. The index now has its own checksum.
+
+A second wrong guess: storing the whole job. The job schema refuses unknown keys, so a new key in
+`[plan]` made an export unreadable by a process with the previous schema. `[plan]` and `[commit]`
+are no longer stored. A new key in another section still has this effect.
+
+## Replacing an export
+
+The first design was: verify the parts, rename the index, delete every other part. A paused
+coordinator of an older generation breaks it. It verifies its parts, its successor publishes and
+deletes them, and it then renames an index that references nothing.
+
+| Option | Why not |
+|---|---|
+| `flock` | A paused holder blocks its successor, and S3 has none |
+| Delete unreferenced parts only after a day | A failed attempt keeps up to a model's size on disk |
+| Delete pending indexes before parts | The old coordinator can write its pending index just after that |
+| Also write a tombstone first | Chosen. `publication.py` has the argument |
+
+`tests/export/test_crashes.py` runs three publishers under a seeded scheduler that switches at every
+file operation, and a crash or ENOSPC at every fault point with a model of what fsync made durable.
+Four planted bugs were each caught: no tombstone, no deletion of pending indexes, no fsync of files,
+and no fsync of the directory. The price is that the old coordinator can delete the live attempt,
+which then fails and must be repeated. On S3 the rename is a copy and a deletion, and a copy that
+is already in flight is not fenced.

@@ -1,0 +1,43 @@
+# Predicting from an export
+
+Timings are for `marketplace` (300 lookups per sample) on a loaded 16-core virtual machine. Figures
+per sample are thread CPU time.
+
+## Where the time goes
+
+With 6.2 GB of tables, in microseconds per sample:
+
+| Part | Time |
+|---|---|
+| Decoding an Arrow table | 4 |
+| Slicing micro-batches | 6 |
+| Row addresses | 5 |
+| Pooling from the mapped files | 50 to 69 |
+| The same pooling from anonymous huge pages | 21 |
+| The same with every lookup on one cached row | 11 |
+| All of `predict` | 75 to 110 |
+
+Pooling uses the reference's kernel, so `evaluate` gives the metrics of the training summary exactly
+in the tests. A first version had its own pooling kernel over column segments; it was removed before
+it was timed, because assembling split rows in a scratch buffer needs no second implementation.
+
+## Options
+
+- **Copying tables to huge pages** would save about 40 us per sample, but the export would have to
+  fit in memory. Not done.
+- **`MADV_HUGEPAGE` on the mapping, and verifying through it,** mapped 94% of the weights with huge
+  pages after a cold start. Predictions took 69 to 85 us instead of 69 to 138, but loading took 3.3
+  to 6.5 s instead of 1.8 to 2.2. That pays only after about 100,000 samples per process. Not adopted.
+- **Larger micro-batches** (0.6 GB of tables): 65 us at 64 samples, 50 at 256, 38 at 1,024. Not
+  adopted: PyTorch's bits depend on the batch shape, and a model that normalizes over the batch
+  would predict differently from its evaluation during training.
+- **Verifying on load** takes 1.2 s for 6.2 GB in the page cache and 2 s after eviction from it. It is
+  the default, because a mapped read cannot detect corruption.
+- **`mmap.mmap`** keeps a descriptor per file, and 2 TB is 8,000 files. Arrow's mapping does not.
+
+## Several cores
+
+Users' modules need not be thread-safe, so the commands use processes, forked from a server that
+imports PyTorch once while the parent verifies the export. Decoding in the parent would cost it at
+least 4 us per sample plus the transfer, and would limit the command to a few workers (estimated, not
+built). Workers therefore read their own row groups and return only logits.

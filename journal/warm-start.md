@@ -1,0 +1,41 @@
+# Warm start
+
+## Adam's step count
+
+Loading Adam's moments and restarting its step count applies the bias correction of step 1 to
+moments that need none. With the default betas, updates are then 0.32 times their proper size at the
+first step and 0.15 times at the tenth, and recover over about a thousand steps (computed).
+
+| Option | Outcome |
+|---|---|
+| Rescale the moments when loading | No constant factor works, because the correction decays at two rates |
+| Continue the job's step count | Would also skip the warm-up, and move `max_steps` and the data position |
+| A separate offset per table, stored in each commit | Chosen. A resumed job does not need the export |
+
+A test trains three nights of two steps, each from the previous export, and matches six uninterrupted
+steps to 1e-6. It is not bitwise, because the gradient grids restart.
+
+The opposite case is a new dense tensor: zero moments without bias correction make its updates up to
+6.5 times too large (computed). Dense tensors share one table and one offset, so a new parameter
+resets the dense Adam state, and the report says so. New rows of a grown table need nothing: they
+are like any row that was never touched.
+
+## Reading only what a host needs
+
+With an unchanged row count the permutation is unchanged, and a host reads the blocks of its own
+positions: under 1.05 times its shard in the test. A grown table has another permutation, so every
+block holds rows of every host.
+
+| Option for grown tables | Outcome |
+|---|---|
+| Gather rows from a mapping | With 512-byte rows in 4 KiB pages it saves nothing below 8 hosts, is random I/O above, cannot verify block checksums, and does not work on S3 |
+| Each host reads a share and forwards rows | One read of the table in total, but a new all-to-all phase with its own failure handling. Not built |
+| Each host reads all blocks of its columns and filters | Chosen. The reads grow with the number of row shards of that table |
+
+This is a known limit: a grown table of 191 GB on 64 row shards causes 12 TB of reads (computed).
+
+## Rows that were never touched
+
+An export contains every row. Loading all of them would put every row in the first commit and in the
+reference's memory. The loader regenerates each row's seeded value, and drops rows that equal it and
+have no optimizer state.
