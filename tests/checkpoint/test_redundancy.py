@@ -1,9 +1,12 @@
 import errno
 import itertools
 import shutil
+import threading
+from collections import Counter
 
 import pytest
 
+from shardembed.checkpoint import handoff
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
@@ -215,11 +218,43 @@ def test_commit_fails_while_too_few_disks_work(cluster):
     check_two_host_tolerance(cluster, range(3))
 
 
-def test_copy_that_the_disk_corrupts_is_not_committed(cluster):
+def test_copy_that_the_disk_corrupts_is_not_sent_on(cluster):
+    has_updated = threading.Event()
+
     def corrupt_copy(name, path=None, **context):
         if name == "commit.synced" and path.match("*-h0-*.full"):
             flip_byte(path, 10)
+            has_updated.wait()  # From then on, stripes are read from the copy.
 
     cluster.begin_generation(range(2))
-    with inject_faults(corrupt_copy), pytest.raises(CommitWriteError, match="differ"):
-        cluster.train()
+    cluster.update_rows()
+    with inject_faults(corrupt_copy):
+        cluster.take_snapshot()
+        cluster.update_rows()
+        has_updated.set()
+        with pytest.raises(CommitWriteError, match="differ"):
+            cluster.finish_commit()
+
+
+@pytest.mark.parametrize("is_training", [False, True])
+def test_large_file_is_intact_after_a_late_stripe_failure(tmp_path, monkeypatch, is_training):
+    monkeypatch.setattr(handoff, "MAX_BUFFERED_BYTES", 2**21)
+    write_counts = Counter()
+
+    def fail_third_write(name, path=None, **context):
+        if name == "commit.write" and path.match("*-h0-*.parity") and "host-3" in path.parts:
+            write_counts[path] += 1
+            if write_counts[path] == 3:
+                raise OSError(errno.ENOSPC, "injected")
+
+    with CheckpointCluster(tmp_path, build_job(((90_000, 128),))) as cluster:
+        cluster.begin_generation(range(4))
+        cluster.update_rows(1.0)
+        with inject_faults(fail_third_write):
+            cluster.take_snapshot()
+            if is_training:
+                cluster.update_rows(0.05)
+            cluster.finish_commit()
+        assert list(write_counts.values()) == [3]
+        cluster.destroy_hosts(0, 1)
+        cluster.begin_generation([2, 3])

@@ -43,6 +43,7 @@ class HostCommitter:
         self._maintainer = maintainer
         self._cancellation = cancellation
         self._pace = Pace()
+        self._writer: RedundantWriter | None = None
         self._copy_seconds = 0.0
         self._written_commit: HostCommit | None = None
         # This host's part of `Segment.live_bytes` in the confirmed commit.
@@ -54,6 +55,8 @@ class HostCommitter:
 
     def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
         start_time = time.perf_counter()
+        if self._writer:
+            self._writer.handoff.close()
         self.tracker.mark_rows(row_keys)
         self._copy_seconds += time.perf_counter() - start_time
 
@@ -74,19 +77,22 @@ class HostCommitter:
         self.tracker.begin_snapshot(retired)
         row_bytes = dirty_bytes + sum(live_bytes.pop(name) for name in retired)
         self._pace = Pace(duration_seconds, row_bytes)
+        sequence = get_next_sequence(self.view.head)
+        name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
+        writer = self._writer = self._create_writer(name)
         copy_seconds = self._copy_seconds + time.perf_counter() - start_time
         self._copy_seconds = 0.0
 
         def write_commit() -> HostCommit:
             try:
-                segment = self._write_segment(row_bytes)
+                segment = self._write_segment(writer, sequence, row_bytes)
             except BaseException as error:
                 self._cancellation.cancel(error)
                 raise
             piece_indices = range(len(segment.file.pieces) if segment else 0)
             self._written_commit = HostCommit(
                 generation=self._generation,
-                sequence=get_next_sequence(self.view.head),
+                sequence=sequence,
                 progress=progress,
                 digest=self.tracker.digest,
                 segment=segment,
@@ -130,7 +136,9 @@ class HostCommitter:
                 usages.append(SegmentUsage(segment.name, own_bytes, live_fraction, is_degraded))
         return usages
 
-    def _write_segment(self, row_bytes: int) -> Segment | None:
+    def _write_segment(
+        self, writer: RedundantWriter, sequence: int, row_bytes: int
+    ) -> Segment | None:
         if row_bytes == 0:
             self.tracker.end_snapshot()
             return None
@@ -146,14 +154,12 @@ class HostCommitter:
             self.tracker.end_snapshot()
             append(encode_index(entries))
 
-        sequence, generation = get_next_sequence(self.view.head), self._generation
-        name = FileName(self._job_tag, sequence, generation, f"h{self._host_index}")
-        file = self._create_writer(name).write_file(write_chunks, self._pace)
+        file = writer.write_file(write_chunks, self._pace)
         index = encode_index(entries)
         return Segment(
             file=file,
             sequence=sequence,
-            generation=generation,
+            generation=self._generation,
             host_index=self._host_index,
             index_offset=file.byte_count - len(index),
             index_checksum=compute_checksum(index),

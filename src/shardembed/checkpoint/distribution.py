@@ -1,7 +1,8 @@
 """Writing a file with its redundancy.
 
 One thread writes the full copy at the speed of the disk, which ends the snapshot early. Another
-reads that copy back and sends its stripes at a pace that leaves the links to training.
+reads that copy back and sends its stripes at a pace that leaves the links to training. While
+training is not running, the bytes pass between the two in memory instead.
 """
 
 import contextlib
@@ -18,6 +19,7 @@ import xxhash
 from shardembed.checkpoint.cancellation import Cancellation, start_thread
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore, PieceWriter
+from shardembed.checkpoint.handoff import Handoff
 from shardembed.checkpoint.locations import Locations, Placement
 from shardembed.checkpoint.names import FileName
 from shardembed.checkpoint.records import SHARED_ADDRESS, Piece, StoredFile
@@ -121,6 +123,7 @@ class RedundantWriter:
         address = locations.choose_placement(candidates, max_stripe_count).addresses[0]
         self._copy = Piece(name.extend_uniquely("full"), address)
         self._copy_writer: PieceWriter | None = None
+        self.handoff = Handoff(cancellation)
         self._start_time = time.monotonic()
 
     @property
@@ -142,6 +145,7 @@ class RedundantWriter:
             try:
                 stripes = self._write_stripes(placement, pace)
             except DiskError as error:
+                self.handoff.close()
                 self._locations.exclude_disk(error.address)
                 if error.address == self._copy.address:
                     raise CommitWriteError(str(error)) from error
@@ -153,6 +157,7 @@ class RedundantWriter:
 
     def _write_copy(self, produce: Callable[[Append], None]) -> int:
         def append(content: Bytes) -> None:
+            self.handoff.put(content)
             sender.append(content)
             self._count_bytes(self._copy.address, len(content))
 
@@ -174,6 +179,7 @@ class RedundantWriter:
             for label, address in zip(labels, placement.addresses[1:], strict=False)
         ]
         if not pieces:
+            self.handoff.close()
             self._cancellation.get_result(self._checksum)
             return []
         with contextlib.ExitStack() as stack:
@@ -191,19 +197,10 @@ class RedundantWriter:
 
     def _read_groups(self, group_bytes: int, pace: Pace) -> Iterator[ByteArray]:
         """Yield the full copy as it is written, and finally check that it was read intact."""
-        store = self._locations.get_store(self._copy.address)
         hasher = xxhash.xxh3_64()
         offset = 0
         while (stop := self._wait_for_group(offset, offset + group_bytes, pace)) > offset:
-            try:
-                parts = [
-                    store.read_range(self._copy.name, start, min(MAX_TRANSFER_BYTES, stop - start))
-                    for start in range(offset, stop, MAX_TRANSFER_BYTES)
-                ]
-            except (OSError, CorruptFileError) as error:
-                self._cancellation.get_result(self._checksum)  # A failed writer deletes the copy.
-                raise DiskError(self._copy.address, self._copy.name, error) from error
-            arrays = [np.frombuffer(part, np.uint8) for part in parts]
+            arrays = self.handoff.take(stop - offset) or self._read_copy(offset, stop)
             group = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
             hasher.update(group.data)
             yield group
@@ -211,6 +208,18 @@ class RedundantWriter:
         with attribute_disk_errors(self._copy):
             if hasher.intdigest() != self._checksum.result():
                 raise CorruptFileError("its contents differ from those that were written")
+
+    def _read_copy(self, start: int, stop: int) -> list[ByteArray]:
+        store = self._locations.get_store(self._copy.address)
+        try:
+            parts = [
+                store.read_range(self._copy.name, offset, min(MAX_TRANSFER_BYTES, stop - offset))
+                for offset in range(start, stop, MAX_TRANSFER_BYTES)
+            ]
+        except (OSError, CorruptFileError) as error:
+            self._cancellation.get_result(self._checksum)  # A failed writer deletes the copy.
+            raise DiskError(self._copy.address, self._copy.name, error) from error
+        return [np.frombuffer(part, np.uint8) for part in parts]
 
     def _wait_for_group(self, start: int, stop: int, pace: Pace) -> int:
         """Wait until a group is written and due. Return `stop`, or the file's size if lower."""
