@@ -13,6 +13,30 @@ def encode_and_decode(scratch, encoded, decoded, width, is_packed):
     return codec.get_encoded_size(header, width)
 
 
+@numba.njit
+def encode_and_decode_float32(values, encoded, decoded, scratch):
+    address, target, width = simd.get_address(encoded), simd.get_address(decoded), len(values)
+    header = codec.encode_float32(simd.get_address(values), address, width, True)
+    if not codec.decode_float32(address, header, target, width):
+        codec.add_vector(simd.get_address(scratch), address, header, width, True)
+        codec.write_float32(simd.get_address(scratch), target, width)
+    return codec.get_encoded_size(header, width)
+
+
+@pytest.mark.parametrize("width", [1, 17, 128])
+def test_float32_path_is_lossless_and_as_narrow(width):
+    rng = np.random.default_rng(width)
+    for bit_count in range(1, 40):
+        for exponent in (-149, -120, -100, -31, 0, 80):
+            integers = rng.integers(-(2**bit_count), 2**bit_count, width)
+            integers[0] = rng.choice([-(2**bit_count), 2**bit_count - 1, integers[0]])
+            values = np.ldexp(integers.astype(np.float32), exponent)
+            encoded, decoded = np.zeros(4 * width, np.uint8), np.ones(width, np.float32)
+            size = encode_and_decode_float32(values, encoded, decoded, np.zeros(width + 16))
+            np.testing.assert_array_equal(decoded, values)
+            assert exponent != -31 or not values.any() or size == measure_round_trip(values)
+
+
 def measure_round_trip(values, is_packed=True):
     """Assert that `values` decode unchanged and that no other byte is written. Return the size."""
     width = len(values)

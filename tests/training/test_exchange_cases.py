@@ -78,18 +78,25 @@ def test_every_sharding_and_scheme_equals_the_reference(cluster):
         )
 
 
-@pytest.mark.parametrize("table_options", [{"is_replicated": True}, {"hot_rows": (7,)}])
+# Row 7 is never updated. Rows 0 and 1 are overwritten by their owner before the next snapshot.
+@pytest.mark.parametrize(
+    ("table_options", "rows_from_end"),
+    [
+        ({"is_replicated": True}, 3),
+        ({"is_replicated": True}, 10),
+        ({"hot_rows": (7,)}, 1),
+        ({"hot_rows": (1,)}, 1),
+    ],
+)
 def test_flipped_replica_bit_prevents_the_next_snapshot(
-    cluster, install_fault_handler, table_options
+    cluster, install_fault_handler, table_options, rows_from_end
 ):
     flipped_steps = []
 
     def flip_bit(name, step=None, replicas=None, **context):
         if name == "step.applied" and step == 3 and not flipped_steps:
             flipped_steps.append(step)
-            # Row 7 of the first table is last in the replica block if it is the only hot row.
-            row_offset = 3 * 96 if "is_replicated" in table_options else 96
-            replicas[-row_offset:].view(np.uint32)[0] ^= 1
+            replicas[-96 * rows_from_end :].view(np.uint32)[0] ^= 1
 
     install_fault_handler(flip_bit)
     plan = build_plan(cluster.layouts, HOST_COUNT)

@@ -53,13 +53,13 @@ def write_replica_message(copy_list: CopyList, scope: Scope) -> NDArray[np.uint8
 
 
 def compute_checksums(routing: Routing, owned: CopyList) -> NDArray[np.uint64]:
-    """Return the checksums of this host's part of the replicated rows, and of its replicas.
+    """Return the checksums of the replicated rows that this host owns, of its replicas, and of all
+    changes to them. The first values of all hosts add up to each host's second and third values.
 
-    The first values of all hosts add up to each host's second value.
     """
     base = routing.store.arena.address
     starts = np.arange(0, len(routing.replicas), CHECKSUM_RUN_LENGTH)
     runs = starts << WIDTH_BITS | np.minimum(CHECKSUM_RUN_LENGTH, len(routing.replicas) - starts)
-    owned_checksum = replicas.hash_copies(base, owned.sources, owned.copies)
-    replica_checksum = replicas.hash_copies(base, routing.replica_offset + 4 * starts, runs)
-    return np.array([owned_checksum, replica_checksum], np.uint64)
+    owned_checksum = replicas.sum_checksums(base, owned.sources, owned.copies)
+    replica_checksum = replicas.sum_checksums(base, routing.replica_offset + 4 * starts, runs)
+    return np.array([owned_checksum, replica_checksum, *routing.running_checksum], np.uint64)

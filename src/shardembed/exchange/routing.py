@@ -61,6 +61,8 @@ class Routing:
             for layout, table in zip(store.layouts, plan.tables, strict=True)
         ]
         self.replicas = scope.create_array(np.float32, sum(replica_sizes))
+        self.replicas.fill(0)
+        self.running_checksum = np.zeros(1, np.uint64)
         self.replica_offset = store.arena.get_offset(self.replicas)
         self.has_replicated_embeddings = any(replica_sizes[:-1])
         self.guest_pool = create_guest_pool(plan, store, scope)

@@ -17,6 +17,9 @@ from shardembed.kernels import simd
 from shardembed.kernels.compilation import inline_kernel
 from shardembed.kernels.simd import CACHE_LINE_BYTES, LANE_COUNT
 
+# Kernels inline their work a second time for this width, so that its loops are fully unrolled.
+UNROLLED_WIDTH = 128
+
 FLOAT32_HEADER = 0
 FLOAT64_HEADER = 1
 BIT_COUNT_MASK = 63
@@ -24,6 +27,8 @@ EXPONENT_SHIFT = 6
 EXPONENT_BIAS = 512
 MIN_BIT_COUNT = 24
 MAX_MAGNITUDE_BITS = 51
+# Within this range of exponents, scaling a float32 value to an integer or back is exact.
+MAX_FLOAT32_EXPONENT = 90
 # Adding this to an integer below 2**51 in magnitude leaves it in the low bits of the float64.
 INTEGER_SHIFTER = 1.5 * 2.0**52
 INTEGER_SHIFTER_BITS = 0x4338000000000000
@@ -50,10 +55,8 @@ def get_encoded_size(header: int, width: int) -> int:
 
 @inline_kernel
 def prefetch_range(address: int, byte_count: int) -> None:
-    line = address & -CACHE_LINE_BYTES
-    while line < address + byte_count:
-        simd.prefetch(line)
-        line += CACHE_LINE_BYTES
+    for offset in range(0, byte_count, CACHE_LINE_BYTES):
+        simd.prefetch(address + offset)
 
 
 @inline_kernel
@@ -76,6 +79,34 @@ def write_bit_planes(address: int, values: simd.Vector, start: int, stop: int) -
 
 
 @inline_kernel
+def get_bias(bit_count: int) -> int:
+    return 1 << (bit_count - 1)
+
+
+@inline_kernel
+def read_narrow_group(address: int, bit_count: int) -> simd.Vector:
+    """Return the int32 values of a packed group of fewer than 32 bits."""
+    values = simd.convert(simd.load(address, np.uint16), np.int32)
+    values |= simd.convert(simd.load(address + 32, np.uint8), np.int32) << 16
+    return read_bit_planes(address, values, MIN_BIT_COUNT, bit_count) - get_bias(bit_count)
+
+
+@inline_kernel
+def write_narrow_group(address: int, values: simd.Vector, bit_count: int) -> None:
+    values += get_bias(bit_count)
+    simd.store(address, simd.convert(values, np.uint16))
+    simd.store(address + 32, simd.convert(values >> 16, np.uint8))
+    write_bit_planes(address, values, MIN_BIT_COUNT, bit_count)
+
+
+@inline_kernel
+def create_header(bit_count: int, top_exponent: int) -> int:
+    """Return the header for values below `2**top_exponent` in magnitude, in `bit_count` bits."""
+    bit_count = max(bit_count, MIN_BIT_COUNT)
+    return bit_count | (top_exponent + 1 - bit_count + EXPONENT_BIAS) << EXPONENT_SHIFT
+
+
+@inline_kernel
 def add_vector(scratch: int, address: int, header: int, width: int, is_first: bool) -> None:
     """Add the vector encoded at `address` to `scratch`, or overwrite `scratch` if `is_first`."""
     bit_count = header & BIT_COUNT_MASK
@@ -90,18 +121,17 @@ def add_vector(scratch: int, address: int, header: int, width: int, is_first: bo
             add_group(scratch + 8 * column, doubles, is_first)
         return
     scale = get_power_of_two((header >> EXPONENT_SHIFT) - EXPONENT_BIAS)
-    bias = 1 << (bit_count - 1)
     if bit_count < 32:
         for column in range(0, width, LANE_COUNT):
-            narrow = simd.convert(simd.load(address, np.uint16), np.int32)
-            narrow |= simd.convert(simd.load(address + 32, np.uint8), np.int32) << 16
-            narrow = read_bit_planes(address, narrow, MIN_BIT_COUNT, bit_count) - bias
+            narrow = read_narrow_group(address, bit_count)
             add_group(scratch + 8 * column, simd.convert(narrow, np.float64) * scale, is_first)
             address += 2 * bit_count
     else:
         for column in range(0, width, LANE_COUNT):
             wide = simd.convert(simd.load(address, np.uint32), np.int64)
-            wide = read_bit_planes(address, wide, 32, bit_count) + (INTEGER_SHIFTER_BITS - bias)
+            wide = read_bit_planes(address, wide, 32, bit_count) + (
+                INTEGER_SHIFTER_BITS - get_bias(bit_count)
+            )
             doubles = (simd.reinterpret(wide, np.float64) - INTEGER_SHIFTER) * scale
             add_group(scratch + 8 * column, doubles, is_first)
             address += 2 * bit_count
@@ -122,7 +152,7 @@ def choose_packed_header(scratch: int, width: int) -> int:
         largest = simd.maximum(largest, simd.reinterpret(magnitudes, np.int64))
     largest_bits = simd.reduce_maximum(largest)
     if largest_bits == 0:
-        return MIN_BIT_COUNT | EXPONENT_BIAS << EXPONENT_SHIFT
+        return create_header(np.int64(0), np.int64(0))
     top_exponent = (largest_bits >> 52) - 1022
     if abs(top_exponent) > EXPONENT_BIAS - 64:
         return FLOAT64_HEADER
@@ -139,8 +169,7 @@ def choose_packed_header(scratch: int, width: int) -> int:
     zero_count = simd.count_trailing_zeros(simd.reduce_or(used_bits))
     if zero_count == 0:
         return FLOAT64_HEADER
-    bit_count = max(MAX_MAGNITUDE_BITS + 2 - zero_count, MIN_BIT_COUNT)
-    return bit_count | (top_exponent + 1 - bit_count + EXPONENT_BIAS) << EXPONENT_SHIFT
+    return create_header(MAX_MAGNITUDE_BITS + 2 - zero_count, top_exponent)
 
 
 @inline_kernel
@@ -151,13 +180,6 @@ def is_float32_exact(scratch: int, width: int) -> bool:
         rounded = simd.convert(simd.convert(values, np.float32), np.float64)
         difference |= simd.reinterpret(values, np.int64) ^ simd.reinterpret(rounded, np.int64)
     return simd.reduce_or(difference) == 0
-
-
-@inline_kernel
-def round_to_float32(scratch: int, width: int) -> None:
-    for column in range(0, width, LANE_COUNT):
-        singles = simd.convert(simd.load(scratch + 8 * column, np.float64), np.float32)
-        simd.store(scratch + 8 * column, simd.convert(singles, np.float64))
 
 
 @inline_kernel
@@ -182,18 +204,76 @@ def encode_vector(scratch: int, address: int, width: int, is_packed: bool) -> in
         return FLOAT64_HEADER
     bit_count = header & BIT_COUNT_MASK
     scale = get_power_of_two(EXPONENT_BIAS - (header >> EXPONENT_SHIFT))
-    bias = 1 << (bit_count - 1)
     if bit_count < 32:
         for column in range(0, width, LANE_COUNT):
-            narrow = simd.convert(load_integers(scratch + 8 * column, scale), np.int32) + bias
-            simd.store(address, simd.convert(narrow, np.uint16))
-            simd.store(address + 32, simd.convert(narrow >> 16, np.uint8))
-            write_bit_planes(address, narrow, MIN_BIT_COUNT, bit_count)
+            narrow = simd.convert(load_integers(scratch + 8 * column, scale), np.int32)
+            write_narrow_group(address, narrow, bit_count)
             address += 2 * bit_count
     else:
         for column in range(0, width, LANE_COUNT):
-            wide = load_integers(scratch + 8 * column, scale) + bias
+            wide = load_integers(scratch + 8 * column, scale) + get_bias(bit_count)
             simd.store(address, simd.convert(wide, np.uint32))
             write_bit_planes(address, wide, 32, bit_count)
             address += 2 * bit_count
     return header
+
+
+@inline_kernel
+def copy_floats(source: int, target: int, width: int) -> None:
+    for column in range(0, width, LANE_COUNT):
+        values = simd.load_prefix(source + 4 * column, np.float32, width - column)
+        simd.store_prefix(target + 4 * column, values, width - column)
+
+
+@inline_kernel
+def find_largest_bits(address: int, width: int) -> np.int32:
+    """Return the bits of the largest magnitude of a float32 vector. NaN counts as largest."""
+    largest = simd.broadcast(0, np.int32)
+    for column in range(0, width, LANE_COUNT):
+        values = simd.load_prefix(address + 4 * column, np.float32, width - column)
+        largest = simd.maximum(largest, simd.reinterpret(simd.absolute(values), np.int32))
+    return simd.reduce_maximum(largest)
+
+
+@inline_kernel
+def encode_float32(source: int, address: int, width: int, is_packed: bool) -> int:
+    """Encode the float32 vector at `source` without a scratch buffer, in half the instructions."""
+    top_exponent = (find_largest_bits(source, width) >> 23) - 126
+    if is_packed and abs(top_exponent) <= MAX_FLOAT32_EXPONENT:
+        scale = np.float32(get_power_of_two(31 - top_exponent))
+        used_bits = fractions = simd.broadcast(0, np.int32)
+        for column in range(0, width, LANE_COUNT):
+            values = simd.load_prefix(source + 4 * column, np.float32, width - column)
+            integers = simd.convert(values * scale, np.int32)
+            used_bits |= integers
+            restored = simd.convert(integers, np.float32) * get_power_of_two(top_exponent - 31)
+            fractions |= simd.reinterpret(restored - values, np.int32)
+        zero_count = simd.count_trailing_zeros(np.int64(simd.reduce_or(used_bits)))
+        header = create_header(32 - zero_count, top_exponent)
+        if not simd.extract_mask(fractions) and get_encoded_size(header, width) < 4 * width:
+            bit_count = header & BIT_COUNT_MASK
+            for column in range(0, width, LANE_COUNT):
+                values = simd.load_prefix(source + 4 * column, np.float32, width - column)
+                integers = simd.convert(values * scale, np.int32) >> 32 - bit_count
+                write_narrow_group(address, integers, bit_count)
+                address += 2 * bit_count
+            return header
+    copy_floats(source, address, width)
+    return FLOAT32_HEADER
+
+
+@inline_kernel
+def decode_float32(address: int, header: int, target: int, width: int) -> bool:
+    """Decode to float32 without a scratch buffer. Return False if `header` needs one."""
+    bit_count, exponent = header & BIT_COUNT_MASK, (header >> EXPONENT_SHIFT) - EXPONENT_BIAS
+    if bit_count == FLOAT32_HEADER:
+        copy_floats(address, target, width)
+        return True
+    if not MIN_BIT_COUNT <= bit_count < 32 or abs(exponent) > MAX_FLOAT32_EXPONENT:
+        return False
+    scale = np.float32(get_power_of_two(exponent))
+    for column in range(0, width, LANE_COUNT):
+        values = simd.convert(read_narrow_group(address, bit_count), np.float32) * scale
+        simd.store_prefix(target + 4 * column, values, width - column)
+        address += 2 * bit_count
+    return True

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.tables import FLOAT32_PRECISION
 from shardembed.kernels import simd
-from shardembed.kernels.codec import get_power_of_two
+from shardembed.kernels.codec import UNROLLED_WIDTH, find_largest_bits, get_power_of_two
 from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.simd import LANE_COUNT
 
@@ -36,11 +36,7 @@ def build_feature_arrays(job: Job) -> FeatureArrays:
 @inline_kernel
 def round_vector(address: int, width: int, exponent: int) -> float:
     """Round one vector in place and return its largest magnitude before rounding."""
-    largest = simd.broadcast(0, np.int32)
-    for column in range(0, width, LANE_COUNT):
-        values = simd.load_prefix(address + 4 * column, np.float32, width - column)
-        largest = simd.maximum(largest, simd.reinterpret(simd.absolute(values), np.int32))
-    largest_bits = simd.reduce_maximum(largest)
+    largest_bits = find_largest_bits(address, width)
     top_exponent = (largest_bits >> 23) - 126
     exponent = max(exponent, top_exponent + 1 - FLOAT32_PRECISION, MIN_GRID_EXPONENT)
     exponent = min(exponent, MAX_GRID_EXPONENT)
@@ -74,7 +70,10 @@ def round_vector_gradients(
         for bag in range(feature * sample_count, (feature + 1) * sample_count):
             length = offsets[bag + 1] - offsets[bag]
             for _ in range(length if is_per_id else min(length, 1)):
-                magnitude = np.float64(round_vector(address, width, exponent))
+                if width == UNROLLED_WIDTH:
+                    magnitude = np.float64(round_vector(address, UNROLLED_WIDTH, exponent))
+                else:
+                    magnitude = np.float64(round_vector(address, width, exponent))
                 table_bound += magnitude if is_per_id else magnitude * length
                 address += 4 * width
         bound = max(bound, table_bound)

@@ -86,28 +86,29 @@ def set_step_sizes(rules: NDArray[Any], step: int, warmup_steps: int) -> None:
 
 
 @inline_kernel
-def load_gradient(scratch: int, column: int, scale: float) -> simd.Vector:
-    return simd.convert(simd.load(scratch + 8 * column, np.float64) * scale, np.float32)
+def scale_gradient(scratch: int, column_count: int, scale: float) -> None:
+    """Replace the float64 sum in `scratch` by the float32 gradient `sum * scale`."""
+    for column in range(0, column_count, LANE_COUNT):
+        gradient = simd.convert(simd.load(scratch + 8 * column, np.float64) * scale, np.float32)
+        simd.store(scratch + 4 * column, gradient)
 
 
 @inline_kernel
-def sum_block_squares(scratch: int, column: int, column_count: int, scale: float) -> np.float32:
-    """Return the sum of squared gradients in the column block that begins at `column`."""
-    gradient = load_gradient(scratch, column, scale)
-    squares = gradient * gradient
-    for start in range(
-        column + LANE_COUNT, min(column + COLUMN_BLOCK_WIDTH, column_count), LANE_COUNT
-    ):
-        gradient = load_gradient(scratch, start, scale)
-        squares += gradient * gradient
+def sum_block_squares(gradient: int, start: int, column_count: int) -> np.float32:
+    """Return the sum of squared gradients in the column block that begins at `start`."""
+    values = simd.load(gradient + 4 * start, np.float32)
+    squares, stop = values * values, min(start + COLUMN_BLOCK_WIDTH, column_count)
+    for column in range(start + LANE_COUNT, stop, LANE_COUNT):
+        values = simd.load(gradient + 4 * column, np.float32)
+        squares += values * values
     return simd.reduce_sum(squares)
 
 
 @inline_kernel
-def sum_row_squares(scratch: int, column_count: int, scale: float) -> np.float32:
+def sum_row_squares(gradient: int, column_count: int) -> np.float32:
     total = np.float32(0)
     for column in range(0, column_count, COLUMN_BLOCK_WIDTH):
-        total += sum_block_squares(scratch, column, column_count, scale)
+        total += sum_block_squares(gradient, column, column_count)
     return total
 
 
@@ -119,14 +120,20 @@ def prefetch_row(base: int, rule: Any, row: int) -> None:
 
 @inline_kernel
 def update_row(
-    base: int, rule: Any, row: int, scratch: int, scale: float, square_sum: np.float32
+    base: int,
+    rule: Any,
+    row: int,
+    column_count: int,
+    scratch: int,
+    scale: float,
+    square_sum: np.float32,
 ) -> bool:
     """Apply the gradient `scratch * scale`, and return whether the results are in range.
 
     `square_sum` is the sum of squared gradients of the whole row if the shard has only some of its
     columns, and negative otherwise.
     """
-    column_count = rule.column_count
+    scale_gradient(scratch, column_count, scale)
     weights = base + rule.weights + 4 * row * column_count
     state = base + rule.state + 4 * row * rule.state_width
     optimizer = BUFFER_MEAN if row >= rule.buffer_row_start else rule.optimizer
@@ -135,7 +142,7 @@ def update_row(
     largest_state = largest_weight = simd.broadcast(0, np.int32)
     if optimizer == ROWWISE_ADAGRAD:
         if square_sum < 0:
-            square_sum = sum_row_squares(scratch, column_count, scale)
+            square_sum = sum_row_squares(scratch, column_count)
         moment = simd.load_scalar(state, np.float32) + square_sum / np.float32(rule.table_width)
         simd.store(state, moment)
         largest_state = simd.reinterpret(simd.broadcast(abs(moment), np.float32), np.int32)
@@ -143,7 +150,7 @@ def update_row(
     reciprocal = np.float32(1) / grid
     for column in range(0, column_count, LANE_COUNT):
         count = column_count - column
-        direction = load_gradient(scratch, column, scale)
+        direction = simd.load(scratch + 4 * column, np.float32)
         if optimizer == ADAGRAD or optimizer == ADAM:  # noqa: SIM109 (Numba compiles `in` slowly)
             address = state + 4 * column
             squares = direction * direction
@@ -196,7 +203,9 @@ def update_summed_rows(
         prefetch_row(0, rule, rows[min(index + ROW_PREFETCH_DISTANCE, len(rows) - 1)])
         address = simd.get_address(gradient_sums) + 8 * index * rule.column_count
         add_vector(scratch, address, np.int64(FLOAT64_HEADER), rule.column_count, np.bool_(True))
-        is_in_range &= update_row(np.int64(0), rule, rows[index], scratch, scale, np.float32(-1))
+        is_in_range &= update_row(
+            np.int64(0), rule, rows[index], rule.column_count, scratch, scale, np.float32(-1)
+        )
     return is_in_range
 
 

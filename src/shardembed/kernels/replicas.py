@@ -12,10 +12,9 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.kernels import simd
+from shardembed.kernels.codec import copy_floats
 from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.requests import Routes, find_replica_row
-from shardembed.kernels.rows import mix_bits
-from shardembed.kernels.simd import LANE_COUNT
 from shardembed.kernels.sums import ROW_MASK
 
 WIDTH_BITS = 16
@@ -49,10 +48,13 @@ def list_copies(
 
 
 @inline_kernel
-def copy_floats(source: int, target: int, width: int) -> None:
-    for column in range(0, width, LANE_COUNT):
-        values = simd.load_prefix(source + 4 * column, np.float32, width - column)
-        simd.store_prefix(target + 4 * column, values, width - column)
+def compute_checksum(address: int, float_index: int, width: int) -> np.uint64:
+    """Return the sum of each float's bits times an odd number that its replica index determines."""
+    total = np.uint64(0)
+    for column in range(width):
+        bits = np.uint64(simd.load_scalar(address + 4 * column, np.uint32))
+        total += bits * np.uint64(np.uint32(2 * (float_index + column) + 1))
+    return total
 
 
 @kernel
@@ -69,9 +71,17 @@ def write_replica_message(
 
 @kernel
 def install_replica_messages(
-    base: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64], replicas: NDArray[np.float32]
+    base: int,
+    offsets: NDArray[np.int64],
+    lengths: NDArray[np.int64],
+    replicas: NDArray[np.float32],
+    running_checksum: NDArray[np.uint64],
 ) -> int:
-    """Apply each host's message. Return the first host whose message is invalid, or -1."""
+    """Apply each host's message. Return the first host whose message is invalid, or -1.
+
+    `running_checksum[0]` follows the changes. It loses the checksum of each row as that row is
+    overwritten, so corruption leaves a trace even if the row is replaced before the next commit.
+    """
     for host in range(len(offsets)):
         message, end = base + offsets[host], base + offsets[host] + lengths[host]
         count = simd.load_scalar(message, np.int64) if lengths[host] >= 8 else -1
@@ -83,18 +93,18 @@ def install_replica_messages(
             float_index, width = copy >> WIDTH_BITS, copy & WIDTH_MASK
             if not 0 <= float_index <= len(replicas) - width or address + 4 * width > end:
                 return host
-            copy_floats(address, simd.get_address(replicas) + 4 * float_index, width)
+            replica = simd.get_address(replicas) + 4 * float_index
+            running_checksum[0] -= compute_checksum(replica, float_index, width)
+            running_checksum[0] += compute_checksum(address, float_index, width)
+            copy_floats(address, replica, width)
             address += 4 * width
     return -1
 
 
 @kernel
-def hash_copies(base: int, sources: NDArray[np.int64], copies: NDArray[np.int64]) -> np.uint64:
-    """Return the sum, over all floats, of a hash of the float's bits and its replica index."""
+def sum_checksums(base: int, sources: NDArray[np.int64], copies: NDArray[np.int64]) -> np.uint64:
     total = np.uint64(0)
     for index in range(len(copies)):
-        float_index = copies[index] >> WIDTH_BITS
-        for column in range(copies[index] & WIDTH_MASK):
-            bits = simd.load_scalar(base + sources[index] + 4 * column, np.uint32)
-            total += mix_bits(mix_bits(np.uint64(float_index + column)) ^ np.uint64(bits))
+        float_index, width = copies[index] >> WIDTH_BITS, copies[index] & WIDTH_MASK
+        total += compute_checksum(base + sources[index], float_index, width)
     return total

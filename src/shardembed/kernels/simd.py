@@ -189,12 +189,17 @@ def load_scalar(typing_context: Any, address: Any, dtype: Any) -> Lowering:
 
 @intrinsic
 def convert(typing_context: Any, vector: Any, dtype: Any) -> Lowering:
-    """Convert each lane's value: float to float, integer to integer, or signed to float."""
+    """Convert each lane's value: between floats, between integers, or between signed and float.
+
+    A float becomes an integer by truncation, and must be in the integer's range.
+    """
     target = VectorType(dtype.dtype)
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         is_widening = target.dtype.bitwidth > vector.dtype.bitwidth
-        if vector.is_float:
+        if vector.is_float and not target.is_float:
+            instruction = "fptosi"
+        elif vector.is_float:
             instruction = "fpext" if is_widening else "fptrunc"
         elif target.is_float:
             instruction = "sitofp"

@@ -12,17 +12,21 @@ from numpy.typing import NDArray
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, ROW_KEY_BITS
 from shardembed.kernels import simd
 from shardembed.kernels.codec import (
+    FLOAT32_HEADER,
+    UNROLLED_WIDTH,
     add_vector,
+    decode_float32,
+    encode_float32,
     encode_vector,
     get_encoded_size,
     prefetch_range,
-    round_to_float32,
     write_float32,
 )
 from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.optimizers import (
     ROW_PREFETCH_DISTANCE,
     prefetch_row,
+    scale_gradient,
     sum_block_squares,
     update_row,
 )
@@ -31,6 +35,7 @@ HEADER_BITS = 16
 HEADER_MASK = 2**HEADER_BITS - 1
 ROW_MASK = 2**ROW_KEY_BITS - 1
 SOURCE_PREFETCH_DISTANCE = 12
+TARGET_PREFETCH_BYTES = 2048
 # Writing a sum costs about as much as reading this many sources.
 OUTPUT_COST = 2
 
@@ -65,22 +70,94 @@ def get_task_start(starts: NDArray[np.int32], start: int, stop: int, task: int, 
     return start
 
 
+class Sources(NamedTuple):
+    """Addresses for reading the sources of one task, which end before the index `end`."""
+
+    base: int
+    sources: int
+    references: int
+    end: int
+
+
 @inline_kernel
-def add_sources(
-    base: int, sources: int, references: int, start: int, stop: int, end: int, width: int, out: int
-) -> None:
-    """Write the sum of the sources in `[start, stop)` to `out`, prefetching those before `end`."""
+def open_sources(base: int, sums: SumList, references: NDArray[np.int64], stop: int) -> Sources:
+    addresses = simd.get_address(sums.sources), simd.get_address(references)
+    return Sources(base, addresses[0], addresses[1], int(sums.starts[stop] + 0))
+
+
+@inline_kernel
+def get_source(sources: Sources, index: int) -> tuple[int, int]:
+    """Return the address and header of a source."""
+    reference = simd.load_scalar(sources.sources + 8 * index, np.int64)
+    if reference < 0:
+        reference = simd.load_scalar(sources.references + 8 * ~reference, np.int64)
+    return sources.base + (reference >> HEADER_BITS), reference & HEADER_MASK
+
+
+@inline_kernel
+def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
+    """Call `get_source`, and prefetch a later source, which usually has the same width."""
+    address, _ = get_source(sources, min(index + SOURCE_PREFETCH_DISTANCE, sources.end - 1))
+    prefetch_range(address, 4 * width)
+    return get_source(sources, index)
+
+
+@inline_kernel
+def add_sources(sources: Sources, start: int, stop: int, width: int, scratch: int) -> None:
+    """Write the sum of the sources in `[start, stop)` to `scratch`."""
     for index in range(start, stop):
-        if index + SOURCE_PREFETCH_DISTANCE < end:
-            source = simd.load_scalar(sources + 8 * (index + SOURCE_PREFETCH_DISTANCE), np.int64)
-            if source < 0:
-                source = simd.load_scalar(references + 8 * ~source, np.int64)
-            size = get_encoded_size(source & HEADER_MASK, width)
-            prefetch_range(base + (source >> HEADER_BITS), size)
-        source = simd.load_scalar(sources + 8 * index, np.int64)
-        if source < 0:
-            source = simd.load_scalar(references + 8 * ~source, np.int64)
-        add_vector(out, base + (source >> HEADER_BITS), source & HEADER_MASK, width, index == start)
+        address, header = read_source(sources, index, width)
+        add_vector(scratch, address, header, width, index == start)
+
+
+@inline_kernel
+def write_sum(
+    sources: Sources, start: int, stop: int, width: int, scratch: int, target: int, next_target: int
+) -> None:
+    prefetch_range(next_target, 4 * width)
+    if stop - start == 1:
+        address, header = read_source(sources, start, width)
+        if decode_float32(address, header, target, width):
+            return
+    add_sources(sources, start, stop, width, scratch)
+    write_float32(scratch, target, width)
+
+
+@inline_kernel
+def encode_sum(
+    sources: Sources,
+    start: int,
+    stop: int,
+    width: int,
+    scratch: int,
+    target: int,
+    is_finished: bool,
+    is_packed: bool,
+) -> int:
+    prefetch_range(target + TARGET_PREFETCH_BYTES, 4 * width)
+    if stop - start == 1 and get_source(sources, start)[1] == FLOAT32_HEADER:
+        return encode_float32(read_source(sources, start, width)[0], target, width, is_packed)
+    add_sources(sources, start, stop, width, scratch)
+    if not is_finished:
+        return encode_vector(scratch, target, width, is_packed)
+    write_float32(scratch, scratch, width)
+    return encode_float32(scratch, target, width, is_packed)
+
+
+@inline_kernel
+def update_sum(
+    sources: Sources,
+    start: int,
+    stop: int,
+    width: int,
+    scratch: int,
+    rule: Any,
+    row: int,
+    scale: float,
+    square_sum: np.float32,
+) -> bool:
+    add_sources(sources, start, stop, width, scratch)
+    return update_row(sources.base, rule, row, width, scratch, scale, square_sum)
 
 
 @kernel
@@ -96,17 +173,17 @@ def write_sums(
     output: int,
 ) -> None:
     """Write one task's sums to their targets from the address `output`, rounded to float32."""
-    starts, targets = sums.starts, sums.targets
-    sources, received = simd.get_address(sums.sources), simd.get_address(references)
+    starts, _, widths, targets = sums
     task_stop = get_task_start(starts, start, stop, task + 1, task_count)
-    end = np.int64(starts[task_stop])
+    sources = open_sources(base, sums, references, task_stop)
     for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
-        ahead = min(index + SOURCE_PREFETCH_DISTANCE, task_stop - 1)
-        prefetch_range(output + 4 * targets[ahead], 4 * sums.widths[ahead])
-        width = np.int64(sums.widths[index])
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
-        add_sources(base, sources, received, first, last, end, width, scratch)
-        write_float32(scratch, output + 4 * targets[index], width)
+        target = output + 4 * targets[index]
+        next_target = output + 4 * targets[min(index + ROW_PREFETCH_DISTANCE, task_stop - 1)]
+        if widths[index] == UNROLLED_WIDTH:
+            write_sum(sources, first, last, UNROLLED_WIDTH, scratch, target, next_target)
+        else:
+            write_sum(sources, first, last, np.int64(widths[index]), scratch, target, next_target)
 
 
 @kernel
@@ -124,19 +201,20 @@ def encode_sums(
     is_packed: bool,
 ) -> None:
     """Encode one task's sums back to back, from where they would begin if all were float64."""
-    starts, sources = sums.starts, simd.get_address(sums.sources)
+    starts, _, widths, targets = sums
     task_start = get_task_start(starts, start, stop, task, task_count)
     task_stop = get_task_start(starts, start, stop, task + 1, task_count)
-    address, end = base + buffer + 8 * sums.targets[task_start], np.int64(starts[task_stop])
+    sources = open_sources(base, sums, references, task_stop)
+    target = base + buffer + 8 * targets[task_start]
     for index in range(task_start, task_stop):
-        width = np.int64(abs(sums.widths[index]))
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
-        add_sources(base, sources, simd.get_address(references), first, last, end, width, scratch)
-        if sums.widths[index] < 0 and last - first > 1:
-            round_to_float32(scratch, width)
-        header = encode_vector(scratch, address, width, is_packed)
+        width, rest = np.int64(abs(widths[index])), (scratch, target, widths[index] < 0, is_packed)
+        if width == UNROLLED_WIDTH:
+            header = encode_sum(sources, first, last, UNROLLED_WIDTH, *rest)
+        else:
+            header = encode_sum(sources, first, last, width, *rest)
         headers[index] = header
-        address += get_encoded_size(header, width)
+        target += get_encoded_size(header, width)
 
 
 @kernel
@@ -211,19 +289,21 @@ def update_rows(
     `square_sums` is empty, or has one whole-row value for each sum from `start`.
     """
     starts, keys = sums.starts, sums.targets
-    sources, received = simd.get_address(sums.sources), simd.get_address(references)
-    task_start = get_task_start(starts, start, stop, task, task_count)
     task_stop = get_task_start(starts, start, stop, task + 1, task_count)
-    end, failed_shard = np.int64(starts[task_stop]), -1
-    for index in range(task_start, task_stop):
+    sources, failed_shard = open_sources(base, sums, references, task_stop), -1
+    for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
         next_key = keys[min(index + ROW_PREFETCH_DISTANCE, task_stop - 1)]
         prefetch_row(base, rules[next_key >> ROW_KEY_BITS], next_key & ROW_MASK)
         rule, row = rules[keys[index] >> ROW_KEY_BITS], keys[index] & ROW_MASK
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
-        add_sources(base, sources, received, first, last, end, rule.column_count, scratch)
         scale = scales[1] if row >= rule.buffer_row_start else scales[0]
         square_sum = square_sums[index - start] if len(square_sums) else np.float32(-1)
-        if not update_row(base, rule, row, scratch, scale, square_sum):
+        rest = (scratch, rule, row, scale, square_sum)
+        if rule.column_count == UNROLLED_WIDTH:
+            is_in_range = update_sum(sources, first, last, UNROLLED_WIDTH, *rest)
+        else:
+            is_in_range = update_sum(sources, first, last, rule.column_count, *rest)
+        if not is_in_range:
             failed_shard = keys[index] >> ROW_KEY_BITS
     return failed_shard
 
@@ -243,17 +323,13 @@ def write_block_squares(
     output_starts: NDArray[np.int64],
 ) -> None:
     """Write each column block's sum of squared gradients, from `output_starts[sum - start]`."""
-    starts, sources, received = (
-        sums.starts,
-        simd.get_address(sums.sources),
-        simd.get_address(references),
-    )
+    starts = sums.starts
     task_stop = get_task_start(starts, start, stop, task + 1, task_count)
-    end = np.int64(starts[task_stop])
+    sources = open_sources(base, sums, references, task_stop)
     for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
         width, position = np.int64(sums.widths[index]), output_starts[index - start]
-        first, last = np.int64(starts[index]), np.int64(starts[index + 1])
-        add_sources(base, sources, received, first, last, end, width, scratch)
+        add_sources(sources, np.int64(starts[index]), np.int64(starts[index + 1]), width, scratch)
+        scale_gradient(scratch, width, scale)
         for column in range(0, width, COLUMN_BLOCK_WIDTH):
-            output[position] = sum_block_squares(scratch, column, width, scale)
+            output[position] = sum_block_squares(scratch, column, width)
             position += 1

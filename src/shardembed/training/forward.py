@@ -49,6 +49,15 @@ class StepBuffers:
         self.early_moves = [GrowingBuffer(scope), GrowingBuffer(scope)]  # Two steps overlap.
 
 
+def count_round_workers(worker_count: int, round_index: int, round_count: int) -> int:
+    """Return how many workers share the encoding or the update of a round.
+
+    The step waits for its first and last rounds, so all workers share those. Other rounds overlap,
+    and fewer tasks cost the driver less.
+    """
+    return worker_count if not 0 < round_index < round_count - 1 else -(-worker_count // 4)
+
+
 def share_sums(
     outgoing: Outgoing, references: NDArray[np.int64], start: int, stop: int, worker_count: int
 ) -> tasks.SumRange:
@@ -100,9 +109,10 @@ class VectorExchange:
         """Run one all-to-all. Every message begins with `prefix`, whose size all hosts share."""
         routing, links, outgoing = self._routing, self._links, self._outgoing
         starts = routing.get_peer_starts(outgoing.group_starts, round_index, route_index)
-        work = share_sums(
-            outgoing, self._incoming.references, starts[0], starts[-1], self._runtime.worker_count
+        worker_count = count_round_workers(
+            self._runtime.worker_count, round_index, routing.round_count
         )
+        work = share_sums(outgoing, self._incoming.references, starts[0], starts[-1], worker_count)
         output = (self._headers, self._buffer.offset)
         await self._runtime.scheduler.run_tasks(
             tasks.encode_vectors,
@@ -140,7 +150,12 @@ class ForwardPass:
             message = await run_in_thread(write_replica_message, copy_list, scope)
             offsets, lengths, _ = await self.links.gather(step, Phase.REPLICAS, message, scope)
             invalid_host = await run_in_thread(
-                install_replica_messages, scope.arena.address, offsets, lengths, routing.replicas
+                install_replica_messages,
+                scope.arena.address,
+                offsets,
+                lengths,
+                routing.replicas,
+                routing.running_checksum,
             )
             check_message(invalid_host, routing.host_count, "replica rows")
             scope.free()

@@ -69,7 +69,7 @@ def load_index_kernels(arena: Arena) -> None:
         copy_list = replicas.list_all_copies(routing, scope)
         replicas.write_replica_message(copy_list, scope)
         replicas.compute_checksums(routing, copy_list)
-    install_replica_messages(0, NO_INTEGERS, NO_INTEGERS, NO_FLOATS)
+    install_replica_messages(0, NO_INTEGERS, NO_INTEGERS, NO_FLOATS, routing.running_checksum)
     sums.list_segments(NO_SUMS, NO_SUMS.targets, 0, NO_HEADERS)
     sums.locate_vectors(0, NO_INTEGERS, NO_INTEGERS, NO_INTEGERS, NO_SUMS.widths, NO_INTEGERS)
     optimizers.set_step_sizes(NO_RULES, 0, 0)

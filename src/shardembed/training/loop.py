@@ -119,8 +119,9 @@ class TrainingLoop:
         )
         payload = scope.copy_array(own_checksums.view(np.uint8))
         received = await self._forward.links.gather(step, Phase.CHECKSUMS, payload, scope)
-        checksums = scope.arena.read_words(received.offsets, 2).view(np.uint64)
-        if len(hosts := np.flatnonzero(checksums[:, 1] != checksums[:, 0].sum())):
+        checksums = scope.arena.read_words(received.offsets, len(own_checksums)).view(np.uint64)
+        is_different = (checksums[:, 1:] != checksums[:, 0].sum()).any(axis=1)
+        if len(hosts := np.flatnonzero(is_different)):
             raise ReplicaMismatchError(
                 f"after step {step}, the replicated rows on host {', '.join(map(str, hosts[:8]))} "
                 "differ from their owning shards"
