@@ -8,11 +8,11 @@ import pytest
 
 from shardembed.cluster import commit_interval
 from shardembed.cluster.commit_interval import DurationStatistics
-from shardembed.cluster.deadline import parse_deadline
 from shardembed.cluster.job_metadata import MemberRecord
 from shardembed.cluster.messages import Envelope, Export, Failure, Heartbeat
 from shardembed.cluster.messenger import BROADCAST_FANOUT, Messenger
 from shardembed.cluster.roster import MAX_PROBE_TARGET_COUNT, Roster
+from shardembed.config.deadline import parse_deadline
 from shardembed.errors import InvalidJobError, PeerError
 
 

@@ -50,7 +50,7 @@ def test_worker_fault_keeps_all_hosts(harness, action):
 
 @pytest.mark.parametrize("is_coordinator", [False, True])
 def test_dead_host_is_replaced_and_joins_at_a_commit(harness, is_coordinator):
-    harness.write_job(200)
+    harness.write_job(160)
     harness.add_step_delay()
     command = harness.start_train(3)
     harness.wait_for_event("step_committed", step=4)
@@ -66,7 +66,7 @@ def test_dead_host_is_replaced_and_joins_at_a_commit(harness, is_coordinator):
 
 @pytest.mark.parametrize("is_coordinator", [False, True])
 def test_hung_host_is_excluded_and_joins_after_it_resumes(harness, is_coordinator):
-    harness.write_job(200)
+    harness.write_job(160)
     harness.add_step_delay()
     command = harness.start_train(3, *SHORT_HOST_TIMEOUT)
     harness.wait_for_event("step_committed", step=4)
@@ -84,7 +84,7 @@ def test_hung_host_is_excluded_and_joins_after_it_resumes(harness, is_coordinato
 
 
 def test_pause_of_the_whole_cluster_is_not_a_fault(harness):
-    harness.write_job(200)
+    harness.write_job(160)
     harness.add_step_delay()
     command = harness.start_train(2, *SHORT_HOST_TIMEOUT)
     harness.wait_for_event("step_committed", step=4)
@@ -177,6 +177,13 @@ def test_full_disk_moves_the_copies_to_other_hosts(harness):
     assert harness.faults.has_fired("full")
 
 
+def test_corrupt_replica_is_rolled_back_and_reported(harness):
+    harness.write_job(plan={"sharding": "replicated"})
+    harness.faults.add_rule("corrupt", "step.applied", "corrupt_replicas", step=9)
+    assert harness.check_result(harness.start_train(2))["recovery_count"] == 1
+    assert any("replica" in event["reason"] for event in harness.read_events("training_paused"))
+
+
 def test_nan_ends_the_job_before_it_is_committed(harness):
     harness.write_job()
     harness.faults.add_rule("nan", "worker.gradients", "corrupt_gradients", step=10)
@@ -213,7 +220,7 @@ def test_coordinator_without_progress_is_replaced(harness, point, context):
 
 
 def test_host_with_a_hung_thread_is_left_out_and_restarted(harness):
-    harness.write_job(200)
+    harness.write_job(160)
     harness.add_step_barrier(6)
     harness.faults.add_rule("delay", "cluster.step", "delay", is_repeated=True, host_index=1)
     command = harness.start_train(3, "--progress-timeout", 16)

@@ -7,12 +7,12 @@ import shutil
 import signal
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 import shardembed
 from shardembed.errors import InvalidJobError
-from tests.support.clusters import wait_until
 from tests.support.jobs import DEFAULT_TABLES
 
 SUMMARY_KEYS = {
@@ -159,27 +159,28 @@ def test_deadline_exports_a_partial_model(harness):
 
 
 def test_status_names_a_slow_host_which_causes_no_recovery(harness):
-    harness.write_job(400)
-    harness.faults.add_rule("slow", "feed_read", "delay", is_repeated=True, host_index=1)
+    harness.write_job(100)
+    harness.faults.add_rule("slow", "worker.gradients", "delay", is_repeated="process")
     command = harness.start_train(3)
-    harness.wait_for_event("progress", lambda event: event["step"] >= 4)
+    harness.wait_for_event("progress", lambda event: event["step"] >= 12)
 
     def get_status():
         status = harness.start_command("status", "--state-dir", harness.state_directory, "--json")
         return json.loads(status.wait_for_exit().stdout)
 
-    status = wait_until(lambda: (s := get_status())["slow_hosts"] and s, "a slow host")
-    assert status["slow_hosts"] == ["host-1"]
-    assert (status["phase"], status["host_count"], status["step_count"]) == ("training", 3, 400)
+    [slow_worker] = harness.read_events("worker_started", pid=harness.faults.get_pid("slow"))
+    status = get_status()
+    assert status["slow_hosts"][0] == slow_worker["host"]
+    assert (status["phase"], status["host_count"], status["step_count"]) == ("training", 3, 100)
     assert status["remaining_seconds"] > 0
     text = harness.start_command("status", "--state-dir", harness.state_directory).wait_for_exit()
-    assert "host-1" in text.stdout
+    assert slow_worker["host"] in text.stdout
     watcher = harness.start_command(
         "status", "--state-dir", harness.state_directory, "--watch", "--json"
     )
     harness.faults.release("slow")
     assert harness.check_result(command)["recovery_count"] == 0
-    assert watcher.get_summary()["committed_step"] == 400
+    assert watcher.get_summary()["committed_step"] == 100
 
 
 def test_python_api(harness):
@@ -215,3 +216,44 @@ def test_throttled_links_and_pinned_cores(harness):
     assert len({os.readlink(f"/proc/{pid}/ns/net") for pid in (*pids, os.getpid())}) == 3
     harness.faults.release("barrier")
     harness.check_result(command)
+
+
+def test_timed_commits_go_to_commit_url_and_survive_the_loss_of_all_state(harness, tmp_path):
+    harness.write_job(60, commit={"interval_seconds": 1, "url": str(tmp_path / "shared")})
+    harness.add_step_delay()
+    command = harness.start_train(2)
+    commit = harness.wait_for_event("step_committed", lambda event: event["step"] > 0)
+    command.kill()
+    shutil.rmtree(harness.state_directory)
+    harness.faults.release("delay")
+    harness.check_result(harness.start_train(3))
+    assert 60 > harness.read_events("training_started")[0]["step"] >= commit["step"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("tc"), reason="needs root and iproute2")
+def test_changed_traffic_gets_a_new_plan_at_a_commit(harness):
+    rng = np.random.default_rng(0)
+
+    def draw_file(sample_count, id_count):
+        ids = rng.integers(0, id_count, 8 * sample_count)
+        bags = pa.ListArray.from_arrays(np.arange(0, len(ids) + 1, 8, dtype=np.int32), ids)
+        return {"item": bags, "label": rng.integers(0, 2, sample_count)}
+
+    harness.write_job(
+        tables=[{"name": "item", "num_embeddings": 200_000, "embedding_dim": 64}],
+        train_data=[draw_file(150_000, 50), draw_file(450_000, 200_000)],
+        row_group_size=8192,
+        dense_feature_count=0,
+        training={"batch_size": 2048, "micro_batch_size": 256, "epochs": 1000},
+        plan={"relocation": False},
+    )
+    command = harness.start_train(2, "--link-bandwidth", "50mbit")
+    assert "plan" in harness.wait_for_event("stop_requested")["reason"]
+    start = harness.wait_for_event("training_started", generation=2)
+    assert start["step"] == harness.read_events("training_paused")[0]["step"]
+    harness.wait_for_event("step_committed", lambda event: event["step"] > start["step"])
+    command.process.terminate()
+    summary = command.get_summary(75)
+    steps = f"training.max_steps={summary['committed_step']}"
+    expected = harness.start_command("reference", harness.job_path, "--set", steps).get_summary()
+    assert (summary["model_digest"], summary["recovery_count"]) == (expected["model_digest"], 0)

@@ -29,7 +29,8 @@ class FaultRules:
     def add_rule(self, name, point, action, *, skip_count=0, is_repeated=False, **context):
         """Run `action` at `point` when `context` matches, once in all processes together.
 
-        A repeated rule runs at every match until it is released.
+        A repeated rule runs at every match until it is released. With `is_repeated="process"`, it
+        repeats only in the first process that ran it.
         """
         self._rules[name] = {
             "point": point,
@@ -86,6 +87,8 @@ def run_action(action, released_path, context):
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
     elif action == "corrupt_gradients":
         context["gradients"][:] = float("nan")
+    elif action == "corrupt_replicas":
+        context["replicas"].view("uint32")[...] ^= 1 << 20
     else:
         raise ValueError(f"unknown action {action!r}")
 
@@ -104,6 +107,7 @@ def handle_fault(point, **context):
         try:
             os.symlink(str(os.getpid()), directory / f"{name}.fired")
         except FileExistsError:
-            if not rule["is_repeated"]:
+            is_first_process = os.readlink(directory / f"{name}.fired") == str(os.getpid())
+            if not (is_first_process if rule["is_repeated"] == "process" else rule["is_repeated"]):
                 continue
         run_action(rule["action"], released_path, context)

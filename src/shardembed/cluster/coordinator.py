@@ -32,7 +32,7 @@ from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
 
 # A worker may crash this often between two commits before its host backs off.
-FREE_WORKER_FAULT_COUNT = 3
+FREE_WORKER_FAULT_COUNT = 5
 # A pass takes time in proportion to the agents, so a large cluster has fewer.
 PAUSE_SECONDS_PER_AGENT = 0.0002
 
@@ -160,7 +160,9 @@ class Coordinator:
             for agent in decisions.select_connected(observation, policy)
         ]
         self._apply_decision(decision, connected, policy)
-        self._publish_directive(snapshot, connected, isinstance(decision, decisions.Wait))
+        is_settled = observation.term_seconds > policy.timeouts.host
+        is_blocked = is_settled and isinstance(decision, decisions.Wait)
+        self._publish_directive(snapshot, connected, is_blocked)
         time.sleep(PAUSE_SECONDS_PER_AGENT * len(observation.agents))
 
     def _build_policy(self, agent_count: int) -> Policy:
@@ -241,6 +243,8 @@ class Coordinator:
         self, decision: decisions.Decision, connected: list[Heartbeat], policy: Policy
     ) -> None:
         probe_result, self._probe_result = self._probe_result, None
+        if not isinstance(decision, decisions.Refuse):
+            self._refusals = {}
         match decision:
             case decisions.Continue():
                 return
@@ -329,6 +333,7 @@ class Coordinator:
 
     def _stop_generation(self, decision: decisions.Stop) -> None:
         assert self._monitor
+        self._host.events.append("stop_requested", reason=decision.description)
         self._monitor.driver.request_stop(decision.stop_reason)
         self._waiting_for = f"a commit, because {decision.description}"
 
@@ -339,7 +344,7 @@ class Coordinator:
         return build_summary(self._get_head(), stop_reason, self.status.recovery_count)
 
     def _publish_directive(
-        self, snapshot: StoreSnapshot, connected: list[Heartbeat], is_waiting: bool
+        self, snapshot: StoreSnapshot, connected: list[Heartbeat], is_blocked: bool
     ) -> None:
         driver = self._monitor.driver if self._monitor else None
         last_driver = self._last_monitor.driver if self._last_monitor else None
@@ -353,7 +358,7 @@ class Coordinator:
         if driver and driver.commit_count:
             self._required_ids = frozenset(driver.agent_ids)
         else:
-            self._required_ids = frozenset() if is_waiting and last_driver else None
+            self._required_ids = frozenset() if is_blocked else None
         is_stopping = driver and driver.is_stopping
         self._directive = Directive(
             status=shorten_status(self.status),

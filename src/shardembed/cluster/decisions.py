@@ -16,7 +16,7 @@ MAX_LISTED_NAME_COUNT = 5
 # On a cluster that no other host can join, an attempt that failed this often cannot succeed.
 MAX_BLOCKED_ATTEMPT_COUNT = 3
 # A host fault that recurs this often at one step is caused by the job.
-MAX_REPEATED_FAULT_COUNT = 6
+MAX_REPEATED_FAULT_COUNT = 10
 
 
 @dataclass(frozen=True)

@@ -1,19 +1,4 @@
-"""The event log of one agent: JSON lines with `event` and `time` (Unix seconds).
-
-| event | fields |
-|---|---|
-| agent_started, worker_started | pid |
-| coordinator_elected | |
-| coordinator_resigned | reason |
-| phase_started | phase (coordinator only) |
-| waiting | reason (coordinator only) |
-| training_started | generation, step, host_count, host_index |
-| step_committed | step, model_digest, sample_count, commit_bytes |
-| training_paused | reason, step, is_fault |
-| progress | step, sample_count, train_loss, samples_per_second, host_index, seconds per step |
-| job_finished | summary |
-| agent_stopped | exit_status, message |
-"""
+"""The event log of one agent. docs/operations.md lists the events and their fields."""
 
 import logging
 import time

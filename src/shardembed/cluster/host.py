@@ -9,7 +9,6 @@ from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
 from shardembed.checkpoint.records import CommitHead
 from shardembed.cluster.clock import ProcessClock
-from shardembed.cluster.deadline import parse_deadline
 from shardembed.cluster.events import EventLog
 from shardembed.cluster.identity import JobIdentity, build_identity
 from shardembed.cluster.job_metadata import MemberRecord
@@ -18,6 +17,7 @@ from shardembed.cluster.messenger import Messenger, start_task
 from shardembed.cluster.settings import AgentSettings
 from shardembed.cluster.step_recorder import StepRecorder
 from shardembed.cluster.workers import Workers
+from shardembed.config.deadline import parse_deadline
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.data.listing import Listing

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 
+import msgspec
 from msgspec import Struct
 
 from shardembed.checkpoint.records import Manifest
@@ -14,7 +15,7 @@ from shardembed.cluster.messenger import start_task
 from shardembed.planner.cluster import ClusterDescription, LinkDescription
 from shardembed.planner.drift import TrafficCounters, has_traffic_drifted, propose_plan
 from shardembed.planner.search import PlanResult, create_plan
-from shardembed.planner.statistics import Statistics, collect_statistics
+from shardembed.planner.statistics import SAMPLE_COUNT, Statistics, collect_statistics
 
 
 class Attachment(Struct, frozen=True):
@@ -45,6 +46,8 @@ class Planning:
         self._initial_statistics: Future[Statistics] | None = None
         self._review: Future[Placement] | None = None
         self._placement: Placement | None = None
+        # By host, since the last review.
+        self._traffic: list[TrafficCounters] = []
 
     def start_statistics(self) -> None:
         """Begin to sample the input, which overlaps with the start of the workers."""
@@ -64,7 +67,7 @@ class Planning:
     ) -> Placement:
         job, prepared = self._host.job, self._host.get_prepared_job()
         agent_ids = tuple(heartbeat.member.agent_id for heartbeat in members)
-        cached, self._review = self._placement, None
+        cached, self._review, self._traffic = self._placement, None, []
         if cached and cached.agent_ids == agent_ids:
             return cached
         # Other plan settings may need other statistics, and need not keep any shard in place.
@@ -91,12 +94,17 @@ class Planning:
 
     def review_traffic(self, traffic: Sequence[TrafficCounters], step: int) -> None:
         """Search for a better plan in the background if `traffic` differs from the estimate."""
+        totals = self._traffic or [TrafficCounters() for _ in traffic]
+        for total, counters in zip(totals, traffic, strict=False):
+            total.add(*msgspec.structs.astuple(counters))
+        # Frequent commits each have too few samples for a comparison.
+        self._traffic = totals if totals[0].sample_count < SAMPLE_COUNT else []
         placement = self._placement
         if (
             placement
             and self._review is None
             and step < self._host.get_prepared_job().step_count
-            and has_traffic_drifted(placement.result.estimate, traffic)
+            and has_traffic_drifted(placement.result.estimate, totals)
         ):
             self._review = start_task("plan review", self._propose_placement, placement, step)
 

@@ -1,5 +1,6 @@
 """One host's part in one generation: it runs the coordinator's commands in order."""
 
+import contextlib
 import gc
 import queue
 import sys
@@ -29,7 +30,7 @@ from shardembed.cluster.messages import (
 from shardembed.cluster.messenger import start_task
 from shardembed.cluster.step_hooks import CommitHooks
 from shardembed.config.job import Route
-from shardembed.errors import AbortedError
+from shardembed.errors import AbortedError, WorkerError
 from shardembed.exchange.routing import list_routes
 from shardembed.export.rows import build_array_source
 from shardembed.export.warm_start import WarmStart
@@ -165,11 +166,15 @@ class Session:
             trainer, self.trainer, self.mesh = self.trainer, None, None
         self._host.checkpointer.fence()
         if trainer:
-            self._prepared.workers.pool.fence()
+            # The old workers are gone in either case. The next generation starts new ones.
+            with contextlib.suppress(WorkerError):
+                self._prepared.workers.pool.fence()
             trainer.close()
 
     def _run_command(self, command: Command) -> object:
         match command:
+            case Begin():
+                self._prepared.workers.pool.fence()
             case MeasureLink(host_count):
                 return self._measure_link(host_count)
             case Restore():

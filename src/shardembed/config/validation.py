@@ -1,5 +1,6 @@
 """Checks of a job file that the schema types cannot express, and readable schema errors."""
 
+import datetime
 import functools
 import math
 import re
@@ -10,6 +11,7 @@ from typing import Any
 import msgspec
 from msgspec import inspect
 
+from shardembed.config.deadline import parse_deadline
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.tables import DENSE_TABLE_NAME
@@ -187,6 +189,7 @@ def validate_training(job: Job) -> None:
         training.deadline or not training.stop_at_deadline,
         "training.stop_at_deadline requires training.deadline.",
     )
+    parse_deadline(training.deadline, datetime.datetime.now())
     require(not (model.name and model.factory), "Set only one of model.name and model.factory.")
     require(model.factory or not model.kwargs, "model.kwargs requires model.factory.")
     for key in ("factory", "loss"):
