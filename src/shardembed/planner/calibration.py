@@ -6,7 +6,6 @@ from pathlib import Path
 
 import numpy as np
 import psutil
-from numpy.typing import NDArray
 
 from shardembed.errors import PeerError
 from shardembed.planner.cluster import HostDescription, LinkDescription
@@ -18,7 +17,7 @@ from shardembed.transport.transfers import Allocator
 REFERENCE_ROW_SECONDS = 58e-9
 PROBE_ROW_COUNT = 2**14
 PROBE_REPEAT_COUNT = 8
-LATENCY_REPEAT_COUNT = 5
+LATENCY_REPEAT_COUNT = 8
 # The bytes that each host sends in one all-to-all, until that takes MIN_TRANSFER_SECONDS.
 TRANSFER_BYTE_COUNTS = (2**18, 2**20, 2**22, 2**24)
 MIN_TRANSFER_SECONDS = 0.02
@@ -84,8 +83,10 @@ class LinkProbe:
         self.host_count = host_count
         self.exchange_count = 0
 
-    def exchange_payload(self, payload: Buffer, is_ring: bool = False) -> NDArray[np.float64]:
-        """Send `payload` to all hosts or the next one. Return each 8-byte payload as a float."""
+    def exchange_payload(
+        self, payload: bytes, is_ring: bool = False, copies_result: bool = False
+    ) -> bytes:
+        """Send `payload` to all hosts or the next. Return what arrives if `copies_result`."""
         payloads: list[list[Buffer] | None] = [None if is_ring else [payload]] * self.host_count
         payloads[(self.host_index + 1) % self.host_count] = [payload]
         sources = [(self.host_index - 1) % self.host_count] if is_ring else None
@@ -98,22 +99,25 @@ class LinkProbe:
                 f"The link measurement got no answer from hosts {self.mesh.get_pending_peers()} "
                 f"within {EXCHANGE_TIMEOUT_SECONDS} s."
             ) from None
-        offsets = received.offsets[received.lengths == 8].tolist()
-        values = b"".join(self.allocator.memory[offset : offset + 8] for offset in offsets)
+        extents = zip(received.offsets.tolist(), received.lengths.tolist(), strict=True)
+        memory = self.allocator.memory
+        values = b"".join(memory[start : start + size] for start, size in extents if copies_result)
         for block in received.blocks:
             self.allocator.free(block)
-        return np.frombuffer(values, np.float64)
+        return values
 
-    def time_exchange(self, payload: Buffer, repeat_count: int, is_ring: bool = False) -> float:
-        """Return the median duration over repetitions and hosts. All hosts get the same value."""
+    def time_exchange(self, payload: bytes, repeat_count: int, is_ring: bool = False) -> float:
+        """Return the median over hosts of the fastest repetition. All hosts get the same value."""
         durations = []
         # The first exchange opens TCP windows, maps pages and empties a traffic shaper's bucket.
         for _ in range(1 + repeat_count):
             start = time.perf_counter()
             self.exchange_payload(payload, is_ring)
             durations.append(time.perf_counter() - start)
-        duration = np.median(durations[1:])
-        return float(np.median([duration, *self.exchange_payload(duration.tobytes())]))
+        own_values = np.array(durations[1:]).tobytes()
+        values = np.frombuffer(own_values + self.exchange_payload(own_values, copies_result=True))
+        # Other work on the hosts can only add time.
+        return float(np.median(values.reshape(self.host_count, -1), axis=0).min())
 
 
 def measure_link(

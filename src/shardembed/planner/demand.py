@@ -58,6 +58,10 @@ class Demand:
         return 1 - 1 / self.host_count
 
     @property
+    def has_compiled_model(self) -> bool:
+        return self.job.model.name in ("deepfm", "mlp")
+
+    @property
     def table_count(self) -> int:
         return len(self.job.tables)
 

@@ -279,9 +279,8 @@ def compute_dense_seconds(demand: Demand) -> FloatArray:
         kernels.model_vector_seconds * (demand.vector_counts @ demand.widths) / REFERENCE_WIDTH
         + kernels.model_parameter_seconds * parameter_count * demand.batch_size
     )
-    micro_batch_seconds = (
-        kernels.micro_batch_seconds + kernels.micro_batch_parameter_seconds * parameter_count
-    )
+    seconds = batch_seconds * demand.sample_shares
+    seconds += kernels.micro_batch_seconds * demand.host_micro_batch_counts
     return (
-        batch_seconds * demand.sample_shares + micro_batch_seconds * demand.host_micro_batch_counts
-    ) / demand.cpu_speeds
+        seconds * (1 if demand.has_compiled_model else kernels.pytorch_slowdown) / demand.cpu_speeds
+    )

@@ -4,29 +4,29 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from shardembed.planner.demand import LOOKUPS, Demand, FloatArray
+from shardembed.planner.demand import Demand, FloatArray
 from shardembed.planner.loads import DIRECTORY_ENTRY_BYTES, ShardLoads
 from shardembed.storage.plan import TablePlan
 
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
 # The agent, the libraries, and the pages that all workers share with the process they fork from.
-HOST_BYTES = 640 * 2**20
+HOST_BYTES = 730 * 2**20
+PARITY_BUFFER_BYTES = 140 * 2**20  # With three or more hosts.
 WORKER_BYTES = 16 * 2**20
 # A worker that runs the model in PyTorch holds this many copies of a padded micro-batch.
 ACTIVATION_COPY_COUNT = 8
 PYTORCH_WORKER_BYTES = 48 * 2**20
-COMPILED_MODEL_NAMES = ("deepfm", "mlp")
 # Per dense parameter: gradients and their float64 sums in each worker; the replica, received
 # sums and outgoing messages in each host.
 WORKER_PARAMETER_BYTES = 16
 HOST_PARAMETER_BYTES = 48
-# For decoding the input, per feature and per lookup of a mean sample.
-INPUT_COLUMN_BYTES = 2**18
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
-LINK_BUFFER_FACTOR = 1.7
-VECTOR_BUFFER_FACTOR = 2.8
-# The indices of the steps that are prepared ahead, per lookup and per requested row of one step.
-INDEX_BYTES = 130
+LINK_BUFFER_FACTOR = 1.55
+RELOCATION_BUFFER_FACTOR = 5.0
+VECTOR_BUFFER_FACTOR = 2.3
+# The input and the indices that are prepared ahead, per lookup and per served row of one step.
+REQUESTER_INDEX_BYTES = 470
+OWNER_INDEX_BYTES = 130
 # About a fifth of the rows are updated before a commit has read them.
 SNAPSHOT_FRACTION = 1 / 4
 MIN_SNAPSHOT_BYTES = 2**24
@@ -43,18 +43,17 @@ def get_snapshot_budget(shard_bytes: float) -> int:
 
 
 def compute_process_bytes(demand: Demand) -> FloatArray:
-    """Return the memory of each host's interpreters, dense model and input."""
+    """Return the memory of each host's interpreters, dense model and commit I/O."""
     job, parameter_count = demand.job, demand.layouts[-1].row_count * demand.layouts[-1].width
-    lookup_rate = demand.access_counts[:, LOOKUPS].sum() / demand.batch_size
     worker_bytes = WORKER_BYTES + WORKER_PARAMETER_BYTES * parameter_count
-    if job.model.name not in COMPILED_MODEL_NAMES:
+    if not demand.has_compiled_model:
         sample_bytes = sum(4 * each.embedding_dim * (each.max_length or 1) for each in job.features)
         sample_count = min(job.training.micro_batch_size, demand.batch_size)
         worker_bytes += PYTORCH_WORKER_BYTES + ACTIVATION_COPY_COUNT * sample_count * sample_bytes
     return (
         HOST_BYTES
         + HOST_PARAMETER_BYTES * parameter_count
-        + INPUT_COLUMN_BYTES * (len(job.features) + lookup_rate)
+        + PARITY_BUFFER_BYTES * (demand.host_count > 2)
         + demand.worker_counts * worker_bytes
     )
 
@@ -81,16 +80,16 @@ def compute_owner_buffer_bytes(demand: Demand, loads: ShardLoads) -> FloatArray:
     remote_share = demand.remote_share
     row_counts = remote_share * loads.served_row_counts + (1 - remote_share) * loads.lookup_counts
     link_bytes = remote_share * (loads.reply_bytes + loads.gradient_bytes)
-    return LINK_BUFFER_FACTOR * link_bytes + INDEX_BYTES * row_counts
+    return LINK_BUFFER_FACTOR * link_bytes + OWNER_INDEX_BYTES * row_counts
 
 
 def compute_requester_buffer_bytes(demand: Demand, loads: ShardLoads) -> FloatArray:
     link_bytes = demand.remote_share * (loads.reply_bytes + loads.gradient_bytes).sum()
-    link_bytes += 2 * loads.relocated_bytes.sum()
     return demand.sample_shares * (
         LINK_BUFFER_FACTOR * link_bytes
+        + RELOCATION_BUFFER_FACTOR * 2 * loads.relocated_bytes.sum()
         + VECTOR_BUFFER_FACTOR * 4 * (demand.vector_counts @ demand.widths)
-        + INDEX_BYTES * loads.lookup_counts.sum()
+        + REQUESTER_INDEX_BYTES * loads.lookup_counts.sum()
     )
 
 

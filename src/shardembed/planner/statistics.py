@@ -13,6 +13,9 @@ from shardembed.data.reader import iterate_batches
 from shardembed.data.sampling import read_sample_batches
 
 SAMPLE_COUNT = 2**14
+# Fewer samples are read if they are so large that SAMPLE_COUNT of them exceed this size on disk.
+MAX_SAMPLE_BYTES = 2**26
+MIN_SAMPLE_COUNT = 2**10
 MAX_HOT_ROW_COUNT = 64
 # The rate of a row with fewer sampled lookups is mostly sampling noise.
 MIN_HOT_ROW_LOOKUP_COUNT = 16
@@ -45,13 +48,15 @@ class Statistics(Struct, frozen=True):
 
 def collect_statistics(job: Job, listing: Listing, start_step: int | None = None) -> Statistics:
     """Sample the whole training input or, with `start_step`, the batches from that step on."""
+    sample_bytes = sum(file.size for file in listing.files) / max(listing.sample_count, 1)
+    sample_count = int(np.clip(MAX_SAMPLE_BYTES / sample_bytes, MIN_SAMPLE_COUNT, SAMPLE_COUNT))
     batches = []
     if start_step is not None:
-        step_count = -(-SAMPLE_COUNT // job.training.batch_size)
+        step_count = -(-sample_count // job.training.batch_size)
         batches = list(
             itertools.islice(iterate_batches(job, listing, "train", start_step), step_count)
         )
-    batches = batches or read_sample_batches(job, listing, SAMPLE_COUNT)
+    batches = batches or read_sample_batches(job, listing, sample_count)
     return compute_statistics(job, concatenate_batches(batches), listing.sample_count)
 
 
