@@ -56,6 +56,8 @@ def test_resume_on_other_host_counts(harness):
     harness.check_result(harness.start_train(7))
     starts = harness.read_events("training_started", host="host-0")
     assert [(e["step"], e["host_count"]) for e in starts] == [(0, 4), (5, 3), (10, 1), (15, 7)]
+    plans = sorted(harness.read_events("plan_chosen"), key=lambda event: event["time"])
+    assert [plan["messages_per_step"] > 0 for plan in plans] == [True, True, False, True]
 
 
 def test_finished_job_is_exported_again_without_training(harness):

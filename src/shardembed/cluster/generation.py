@@ -126,6 +126,7 @@ class GenerationDriver:
         members = self.request.members
         placement = self._planning.choose_placement(members, link, manifest, attachment)
         plan = placement.result.plan
+        self._host.events.append("plan_chosen", **placement.describe_prediction())
 
         self._enter_phase("restoring")
         commits.begin_generation(self._get_generation().number, plan, self.addresses)

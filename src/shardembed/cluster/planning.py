@@ -37,6 +37,19 @@ class Placement:
     statistics: Statistics
     result: PlanResult
 
+    def describe_prediction(self) -> dict[str, object]:
+        plan, estimate = self.result
+        fields = msgspec.structs.asdict(estimate)
+        del fields["hosts"], fields["phase_bytes_per_sample"]
+        return fields | {
+            "link": self.cluster.link,
+            "control_route": plan.control_route,
+            "table_routes": sorted({table.route for table in plan.tables[:-1]}),
+            "round_count": plan.round_count,
+            "hot_row_count": sum(len(table.hot_rows) for table in plan.tables),
+            "guest_row_count": plan.guest_row_count,
+        }
+
 
 class Planning:
     """A cache for one coordinator. Everything in it can be computed again from the manifest."""
