@@ -39,6 +39,8 @@ class RowDirectory:
         self._directory.free_slots[:] = np.arange(quota)[::-1]
         self._is_draining_for_deadline = False
         self._drain_step_count = 0
+        # Whether all remaining guests return in the latest planned step.
+        self.is_last_return = False
         # Set by the step loop, from the votes of all hosts.
         self.is_commit_requested = self.is_stop_requested = False
 
@@ -61,6 +63,7 @@ class RowDirectory:
         request_starts = np.concatenate([[0], np.cumsum(lengths // 4)])
         request_count = int(request_starts[-1])
         is_draining, return_count = self._choose_returns(request_count, deadline_step_count)
+        self.is_last_return = 0 < return_count == self.guest_count
         with Scope(scope.arena) as temporary:
             capacity = request_count + return_count
             used_rows = temporary.create_array(np.int32, capacity, USED_ROW_COLUMN_COUNT)
@@ -75,7 +78,7 @@ class RowDirectory:
             )
             check_message(~count, self._host_count, "row queries")
             count = directory.decide_moves(
-                self._directory, used_rows, count, is_draining, return_count
+                self._directory, used_rows, count, is_draining, return_count, self.is_last_return
             )
             header_count = ORDER_KIND_COUNT * self._host_count**2
             messages = scope.create_array(np.int32, header_count + 2 * count + request_count)

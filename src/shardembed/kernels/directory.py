@@ -32,8 +32,8 @@ LOCATION, STAMP = range(2)
 # Elements of Directory.counters.
 FIRST_STAMP, PREVIOUS_STAMP_COUNT, RETURN_CURSOR = range(3)
 # Columns of the rows that a step uses.
-ENTRY, OLD_LOCATION, NEW_LOCATION, CANDIDATE, IS_LATE = range(5)
-USED_ROW_COLUMN_COUNT = 5
+ENTRY, OLD_LOCATION, NEW_LOCATION, CANDIDATE, IS_LATE, IS_SHARED = range(6)
+USED_ROW_COLUMN_COUNT = 6
 
 
 class Directory(NamedTuple):
@@ -66,6 +66,7 @@ def find_used_row(
     # After the stamps wrap around, an old one can look recent. That only delays a move.
     used_rows[count, IS_LATE] = index >= STAMP_MASK + 1 - counters[PREVIOUS_STAMP_COUNT]
     used_rows[count, ENTRY], used_rows[count, CANDIDATE] = entry, -1
+    used_rows[count, IS_SHARED] = False
     used_rows[count, OLD_LOCATION] = used_rows[count, NEW_LOCATION] = entries[entry, LOCATION]
     entries[entry, STAMP] = counters[FIRST_STAMP] + count
     return count
@@ -112,6 +113,7 @@ def list_used_rows(
                 used_rows[index, CANDIDATE] = host
                 count += 1
                 continue
+            used_rows[index, IS_SHARED] = True
             holder = get_holder(np.int64(used_rows[index, OLD_LOCATION]), home, slot_bits)
             best_rank = rank_candidate(entry, np.int64(used_rows[index, CANDIDATE]), holder, home)
             if rank_candidate(entry, host, holder, home) > best_rank:
@@ -126,25 +128,35 @@ def decide_moves(
     count: int,
     is_draining: bool,
     return_count: int,
+    is_last_return: bool,
 ) -> int:
     """Set the new location of each used row, and return the new count of `used_rows`.
 
     While `is_draining`, no row leaves home, and `return_count` guests return whether they are used
-    or not. `return_count` must not exceed the number of guests.
+    or not. `return_count` must not exceed the number of guests. A row that its new holder would
+    have to serve to other hosts never moves late, unless `is_last_return`, so that the replies of
+    a step need not wait for its late moves.
     """
     home, slot_bits, entries, slot_entries, free_slots, free_counts, counters = directory
     host_count, quota = slot_entries.shape
+    used_count = count
     while return_count:
         cursor = counters[RETURN_CURSOR] = (counters[RETURN_CURSOR] + 1) % (host_count * quota)
         entry = np.int64(slot_entries[cursor % host_count, cursor // host_count])
         if entry >= 0:
             index = find_used_row(entries, counters, used_rows, count, entry)
+            used_rows[index, IS_SHARED] |= (
+                used_rows[index, CANDIDATE] != home and index < used_count
+            )
             used_rows[index, CANDIDATE] = home
             count, return_count = count + (index == count), return_count - 1
     for index in range(count):
         entry, target = used_rows[index, ENTRY], used_rows[index, CANDIDATE]
         location = np.int64(used_rows[index, OLD_LOCATION])
-        if target == get_holder(location, home, slot_bits):
+        delays_replies = used_rows[index, IS_LATE] and used_rows[index, IS_SHARED]
+        if target == get_holder(location, home, slot_bits) or (
+            delays_replies and not is_last_return
+        ):
             continue
         if target == home:
             location = AT_HOME

@@ -138,6 +138,7 @@ class ForwardPass:
     ) -> None:
         self.runtime, self.links, self.routing, self.buffers = runtime, links, routing, buffers
         self.replicas_ready: Awaitable[None]
+        self.late_moves: list[asyncio.Task[None]] = []  # Of the current step.
 
     def publish_replicas(self, step: int, copy_list: CopyList, scope: Scope) -> None:
         """Begin to bring every host's replicas up to date for `step`, then free `scope`.
@@ -188,7 +189,7 @@ class ForwardPass:
         starts = np.searchsorted(rounds, range(len(replies) + 1)).tolist()
 
         async def run_round(index: int) -> list[Any]:
-            await wait_for_all(replicas_ready, *replies[: index + 1])
+            await wait_for_all(replicas_ready, *self.late_moves, *replies[: index + 1])
             source = tasks.ModelInput(
                 prepared.batch,
                 starts[index],

@@ -49,12 +49,16 @@ class RowMover:
         self.early_moves: asyncio.Task[None] | None = None
 
     async def move_rows(self, prepared: PreparedStep) -> None:
-        """Finish the moves of a step, and begin those of the next. All updates must be done."""
+        """Wait for the moves that a step's replies need, and begin those of the next step.
+
+        All updates of the previous step must have finished.
+        """
         start = self._runtime.start_coroutine
         early_moves = self.early_moves or start(self._move(prepared, EARLY, []))
         moves = [early_moves, start(self._move(prepared, LATE, []))]
         self.early_moves = start(self._move_next_rows(prepared.step + 1, moves))
-        await wait_for_all(*moves)
+        self._forward.late_moves = moves[1:]
+        await wait_for_all(*moves[: 1 + prepared.serves_late_moves])
 
     async def _move_next_rows(self, step: int, earlier_moves: list[asyncio.Task[None]]) -> None:
         if prepared := await self._prefetcher.wait_for_step(step):
@@ -76,5 +80,5 @@ class RowMover:
             installs, references, 0, installs.group_starts[-1], self._runtime.worker_count
         )
         await self._runtime.scheduler.run_tasks(
-            tasks.install_rows, work.task_count, Priority.LATE_MOVES, prepared.scope, work
+            tasks.install_rows, work.task_count, priority, prepared.scope, work
         )

@@ -34,6 +34,7 @@ class PreparedStep:
     owner: OwnerIndex
     moves: list[Moves]  # Early and late, or empty without relocation.
     has_guests: bool  # Whether other hosts hold rows of this home after the step.
+    serves_late_moves: bool  # Whether this host's replies read rows that arrive late.
 
 
 class Prefetcher:
@@ -107,7 +108,7 @@ class Prefetcher:
         self._latest_plan = plan = self._runtime.loop.create_future()
         scope, pieces = await self._samples.pop(step)
         batch = await run_in_thread(self._assemble_batch, step, pieces, scope)
-        queries, moves, has_guests = NO_QUERIES, [], False
+        queries, moves, has_guests, serves_late_moves = NO_QUERIES, [], False, False
         if self._directory is not None:
             queries = await run_in_thread(list_queries, routing, batch, scope)
             offsets, lengths, _ = await self._links.scatter(
@@ -119,6 +120,7 @@ class Prefetcher:
                 self._directory.plan_step, offsets, lengths, deadline_step_count, scope
             )
             has_guests = self._directory.guest_count > 0
+            serves_late_moves = self._directory.is_last_return
             plan.set_result(None)
             offsets, lengths, _ = await self._links.scatter(
                 step, Phase.LOCATIONS, messages, bounds, scope
@@ -140,7 +142,9 @@ class Prefetcher:
             build_owner_index, routing, offsets, lengths, requester.local_gradients, scope
         )
         reach_fault_point("step.prepared", step=step, is_training=self._is_training)
-        return PreparedStep(step, scope, batch, requester, owner, moves, has_guests)
+        return PreparedStep(
+            step, scope, batch, requester, owner, moves, has_guests, serves_late_moves
+        )
 
     def _count_steps_to_snapshot(self, step: int) -> int:
         """Return the steps until the next scheduled snapshot, `step` included."""

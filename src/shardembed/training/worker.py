@@ -22,6 +22,8 @@ from shardembed.training.tasks import WorkerContext
 
 PR_SET_PDEATHSIG = 1
 MAX_ERROR_CHARACTERS = 8000
+# The agent's short bursts keep the links and all workers busy, so it must be able to preempt them.
+NICENESS = 10
 
 
 def run_tasks(context: WorkerContext, task_socket: socket.socket) -> None:
@@ -52,6 +54,7 @@ def fork_worker(context: WorkerContext, index: int, descriptor: int, control: Co
         ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
         if os.getppid() == template_pid:
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            os.nice(NICENESS)
             context.worker_index = index
             run_tasks(context, socket.socket(fileno=descriptor))
     finally:
