@@ -45,7 +45,8 @@ class ValueBits(NamedTuple):
 
 
 PACKED_BITS = ValueBits(26, 28, 24, 28, 36)
-UNPACKED_BITS = ValueBits(32, 32, 32, 64, 64)
+# An unpacked sum of gradients takes 64 bits per value unless it is exact in float32.
+UNPACKED_BITS = ValueBits(32, 32, 32, 52, 64)
 
 
 class ShardShapes(NamedTuple):
@@ -146,9 +147,11 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
 
     # A row that k hosts need moves to one of them unless it is there, and serves the other k - 1.
     moving = shapes.relocated_fractions
+    shared_count = np.maximum(row_requests - updates, 0)
     move_count = np.maximum(updates - row_requests / demand.host_count, 0)
     relocated_bytes = moving * (
-        np.maximum(row_requests - updates, 0) * (weight + gradient_sum)
+        shared_count * (weight + gradient)
+        + np.minimum(remote_share**2 * repeated_requests, shared_count) * (gradient_sum - gradient)
         + move_count * (weight + MOVED_STATE_BYTES + LOCATION_BYTES)
         + row_requests * remote_share * LOCATION_BYTES
     )

@@ -54,7 +54,7 @@ def compute_process_bytes(demand: Demand) -> FloatArray:
         HOST_BYTES
         + HOST_PARAMETER_BYTES * parameter_count
         + PARITY_BUFFER_BYTES * (demand.host_count > 2)
-        + demand.worker_counts * worker_bytes
+        + demand.worker_counts.astype(np.float64) * worker_bytes
     )
 
 

@@ -135,6 +135,9 @@ class TrafficModel:
         """Return the messages that one host sends in `phase`."""
         if phase.name == "samples" and phase.route != "grid":  # One or two hosts send them.
             return min(self.demand.host_count - 1, 1)
+        if phase.name == "block_sums" and phase.route == "host":  # Among the owners of a row.
+            pair_count = (self.shapes.column_block_counts - 1).sum()
+            return min(self.demand.host_count - 1, pair_count / self.demand.host_count)
         exchange_count = RELOCATION_EXCHANGE_COUNT if phase.name == "relocated_rows" else 1
         return get_peer_count(self.demand, phase.route) * (
             round_count if phase.has_rounds else exchange_count
