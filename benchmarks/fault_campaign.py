@@ -29,6 +29,9 @@ def run_campaign(
     export: Annotated[bool, typer.Option(help="End each job with a restart and export.")] = True,
     scenario: Annotated[list[str] | None, typer.Option(help="Run these in order.")] = None,
     fault_free_seconds: Annotated[float, typer.Option(help="Before the first fault.")] = 0,
+    agent_argument: Annotated[
+        list[str] | None, typer.Option(help="For each agent. {directory} is the job's directory.")
+    ] = None,
     planted_bug: Annotated[str, typer.Option(help="A name from planted_bugs.py.")] = "",
 ):
     fault_counts, totals = collections.Counter(), collections.Counter()
@@ -44,6 +47,7 @@ def run_campaign(
                 fault_count=fault_count,
                 scenario_names=tuple(scenario or ()),
                 fault_free_seconds=fault_free_seconds,
+                agent_arguments=tuple(agent_argument or ()),
                 planted_bug=planted_bug,
             )
             for seed in range(first_seed, first_seed + job_count)

@@ -15,8 +15,9 @@ from typing import Annotated
 import typer
 
 from benchmarks.campaign.disks import PlainDisk
+from benchmarks.campaign.injector import REDUNDANT_HOST_COUNT
 from benchmarks.campaign.record import check_generations, check_restored_steps
-from benchmarks.campaign.scenarios import REDUNDANT_HOST_COUNT, Scenarios
+from benchmarks.campaign.scenarios import Scenarios
 from benchmarks.campaign.testbed import create_testbed, send_signal
 from shardembed.planner.cluster import parse_bandwidth
 

@@ -7,6 +7,7 @@ action. The first process of the host that reaches the point claims the file by 
 import errno
 import os
 import signal
+import threading
 import time
 from pathlib import Path
 
@@ -15,11 +16,16 @@ from benchmarks.campaign.planted_bugs import PLANTED_BUG_VARIABLE, PLANTED_BUGS
 TRIGGER_DIRECTORY_VARIABLE = "CAMPAIGN_TRIGGER_DIRECTORY"
 FIRED_NAME = "fired"
 POLL_SECONDS = 0.02
+FLIP_DELAY_SECONDS = 0.01
 
 
 def get_trigger_name(point, context):
     qualifier = context.get("task") or context.get("command") or context.get("operation")
     return f"{point}:{qualifier}" if qualifier else point
+
+
+def flip_bit(words, seed):
+    words[seed * 7919 % len(words)] ^= 1 << 22
 
 
 def run_action(action, fired_path, context):
@@ -33,8 +39,9 @@ def run_action(action, fired_path, context):
     elif action == "io_error":
         raise OSError(errno.EIO, os.strerror(errno.EIO))
     elif action == "flip_replica_bit":
-        replicas = context["replicas"].view("uint32")
-        replicas[context["step"] * 7919 % len(replicas)] ^= 1 << 22
+        # The step's own updates would overwrite a flip that happened at once.
+        arguments = (context["replicas"].view("uint32"), context["step"])
+        threading.Timer(FLIP_DELAY_SECONDS, flip_bit, arguments).start()
     elif action != "continue":
         raise ValueError(f"unknown action {action!r}")
 

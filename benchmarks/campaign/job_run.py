@@ -10,9 +10,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from benchmarks.campaign.disks import enter_private_mount_namespace
+from benchmarks.campaign.injector import REDUNDANT_HOST_COUNT
 from benchmarks.campaign.planted_bugs import PLANTED_BUG_VARIABLE
 from benchmarks.campaign.record import Violation, check_record
-from benchmarks.campaign.scenarios import REDUNDANT_HOST_COUNT, SCENARIO_WEIGHTS, Scenarios
+from benchmarks.campaign.scenarios import SCENARIO_WEIGHTS, Scenarios
 from benchmarks.campaign.testbed import ViolationError, create_testbed
 from benchmarks.campaign.workload import compute_reference, draw_job_options, write_campaign_job
 from shardembed.errors import ShardembedError
@@ -33,6 +34,8 @@ class RunSettings(NamedTuple):
     scenario_names: tuple[str, ...] = ()
     fault_free_seconds: float = 0
     planted_bug: str = ""
+    # More arguments of `shardembed agent`.
+    agent_arguments: tuple[str, ...] = ()
     ends_with_export: bool = True
 
 
@@ -110,6 +113,7 @@ def run_job(settings):
     arguments = [
         *(job_path, "--workers", settings.worker_count, "--output", directory / "model"),
         *("--min-hosts", REDUNDANT_HOST_COUNT, "--progress-timeout", PROGRESS_TIMEOUT_SECONDS),
+        *(argument.format(directory=directory) for argument in settings.agent_arguments),
     ]
     environment = {PLANTED_BUG_VARIABLE: settings.planted_bug}
     violations, export_digest = [], None

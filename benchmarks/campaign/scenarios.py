@@ -5,18 +5,14 @@ must always continue. While at least three connected hosts remain, it must conti
 repair.
 """
 
-import json
 import shutil
 import signal
 import time
 
+from benchmarks.campaign.injector import FaultInjector
 from benchmarks.campaign.record import Violation
 from benchmarks.campaign.testbed import ViolationError, is_running, send_signal
 
-REDUNDANT_HOST_COUNT = 3
-PLANNED_PAUSE_REASON = "stopped at a commit"
-# A trigger that no process reaches within this time is disarmed, and is not counted as a fault.
-TRIGGER_TIMEOUT_SECONDS = 12
 SLOW_HOST_SECONDS = 15
 SLOW_HOST_SLICE_SECONDS = 0.02
 COMMIT_POINTS = (
@@ -51,98 +47,7 @@ def register_scenario(weight):
     return register
 
 
-class Scenarios:
-    def __init__(self, testbed, rng):
-        self.testbed, self.rng = testbed, rng
-        self.faults = []
-
-    def record_fault(self, kind, *nodes, **details):
-        """Count one fault, however many nodes it hits. Return its time."""
-        fault = {"kind": kind, "time": time.time(), "nodes": [n.name for n in nodes]} | details
-        self.faults.append(fault)
-        with (self.testbed.directory / "faults.jsonl").open("a") as file:
-            print(json.dumps(fault), file=file)
-        return fault["time"]
-
-    def choose_members(self, count):
-        """Wait until the job can lose `count` members, and return that many at random."""
-        testbed = self.testbed
-        required_count = min(REDUNDANT_HOST_COUNT + count, len(testbed.hosts))
-        description = f"a commit with {required_count} hosts"
-        testbed.wait_for_generation(0, lambda names: len(names) >= required_count, description)
-        return self.rng.sample(testbed.get_members(), count)
-
-    def choose_coordinator(self):
-        self.choose_members(1)
-        return self.testbed.get_coordinator()
-
-    def wait_for_trigger(self, host):
-        return self.testbed.poll_until(host.has_trigger_fired, TRIGGER_TIMEOUT_SECONDS)
-
-    def require_recovery(self, fault_time, lost_hosts):
-        testbed = self.testbed
-        if len(testbed.hosts) - len(lost_hosts) < REDUNDANT_HOST_COUNT:
-            return
-        if set(lost_hosts) & set(testbed.get_members()):
-            testbed.wait_for_recovery(fault_time, lost_hosts)
-        testbed.wait_for_commit()
-
-    def require_no_recovery(self, start_time):
-        self.testbed.wait_for_commit()
-        for event in self.testbed.record.list_events("training_paused", start_time):
-            if event["reason"] != PLANNED_PAUSE_REASON:
-                raise ViolationError(Violation("no false recovery", str(event)))
-
-    def restart_hosts(self, hosts, fault_time):
-        """Restart `hosts` after the recovery, or at once as a service manager does."""
-        if self.rng.random() < 0.7:
-            self.require_recovery(fault_time, hosts)
-        self.testbed.start_agents(hosts)
-        self.testbed.wait_for_commit()
-
-    def restart_damaged_hosts(self, hosts, fault_time):
-        self.restart_hosts(hosts, fault_time)
-        self.testbed.wait_for_members(hosts, fault_time)
-
-    def kill_hosts(self, kind, hosts, **details):
-        self.testbed.kill_nodes(hosts)
-        return self.record_fault(kind, *hosts, **details)
-
-    def set_partition(self, links):
-        """Drop the packets of each (sender, receiver) in `links`. No links heals the network."""
-        for node in self.testbed.nodes:
-            node.drop_packets_from([sender for sender, receiver in links if receiver is node])
-
-    def split_network(self, first_side, second_side):
-        links = [(first, second) for first in first_side for second in second_side]
-        self.set_partition(links + [(second, first) for first, second in links])
-
-    def heal_network(self):
-        self.set_partition([])
-        self.testbed.wait_for_commit()
-
-    def list_other_nodes(self, *nodes):
-        return [node for node in self.testbed.nodes if node not in nodes]
-
-    def pause_host(self, kind, host):
-        host.send_signal(signal.SIGSTOP)
-        fault_time = self.record_fault(kind, host)
-        if self.rng.random() < 0.6:
-            self.require_recovery(fault_time, [host])
-        else:  # The pause ends near the host timeout.
-            self.testbed.sleep(self.rng.uniform(1, 6))
-        host.send_signal(signal.SIGCONT)
-        self.testbed.wait_for_commit()
-
-    def restart_all_hosts(self):
-        """Resume on a random host count that lacks at most two disks, then add the others."""
-        testbed, start_time = self.testbed, time.time()
-        missing_count = self.rng.randint(0, min(2, len(testbed.hosts) - REDUNDANT_HOST_COUNT))
-        missing = self.rng.sample(testbed.hosts, missing_count)
-        testbed.start_agents([host for host in testbed.hosts if host not in missing])
-        testbed.wait_for_recovery(start_time)
-        testbed.start_agents(missing)
-
+class Scenarios(FaultInjector):
     @register_scenario(4)
     def kill_worker(self):
         (host,) = self.choose_members(1)
@@ -435,8 +340,29 @@ class Scenarios:
         self.restart_all_hosts()
 
     @register_scenario(0)
+    def lose_three_hosts(self):
+        """The job continues if the right pieces remain. Otherwise it must wait and say why."""
+        testbed = self.testbed
+        testbed.wait_for_members(testbed.hosts)
+        hosts = self.rng.sample(testbed.hosts, 3)
+        log_path = (
+            next(host for host in testbed.hosts if host not in hosts).directory / "output.log"
+        )
+        log_size = log_path.stat().st_size
+        fault_time = self.kill_hosts("three_hosts_lost", hosts)
+
+        def has_reacted():
+            is_explained = b"cannot be restored" in log_path.read_bytes()[log_size:]
+            return is_explained or testbed.record.list_generations(fault_time)
+
+        testbed.wait_until(has_reacted, "a recovery, or a message that names the missing files")
+        testbed.start_agents(hosts)
+        testbed.wait_for_members(hosts, fault_time)
+
+    @register_scenario(0)
     def flip_replica_bit(self):
-        (host,) = self.choose_members(1)
+        self.testbed.wait_for_members(self.testbed.hosts)
+        host = self.rng.choice(self.testbed.hosts)
         host.arm_trigger("step.applied", "flip_replica_bit")
         self.wait_for_trigger(host)
         if host.disarm_trigger():
