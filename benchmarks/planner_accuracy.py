@@ -67,32 +67,38 @@ class Case(NamedTuple):
 
 
 def list_cases() -> list[Case]:
-    sparse_forced = [
+    # These are combined with relocation=false, so that each shows its own effect.
+    stationary_forced = [
         "scheme=dedup", "scheme=pooled", "sharding=row_wise", "sharding=column_wise",
-        "hot_rows=64", "route=direct", "route=grid", "packing=false", "round_count=1",
-        "relocation=false",
+        "hot_rows=64", "route=direct", "route=grid", "packing=false",
     ]  # fmt: skip
+    sparse_forced = [
+        "round_count=1",
+        "round_count=3",
+        "relocation=false",
+        *(f"relocation=false+{setting}" for setting in stationary_forced),
+    ]
     long_forced = ["sharding=table_wise", "sharding=row_wise", "sharding=column_wise"]
     groups = [
         (Case("marketplace", 4, 4, "5gbit", 40, row_count=16_000_000), ["relocation=false"]),
         (Case("uniform", 4, 4, "5gbit", 30, row_count=16_000_000), ["relocation=false"]),
         (Case("multihot", 4, 4, "5gbit", 100, row_count=16_000_000), []),
-        (Case("marketplace", 4, 2, "1gbit", 18), sparse_forced),
+        (Case("marketplace", 4, 2, "1gbit", 16), sparse_forced),
         (Case("multihot", 4, 2, "1gbit", 40), [*long_forced, "scheme=dedup", "scheme=pooled"]),
-        (Case("multihot", 4, 2, "5gbit", 80), [*long_forced, "hot_rows=0"]),
+        (Case("multihot", 4, 2, "5gbit", 80), [*long_forced, "hot_rows=0", "round_count=2"]),
         (Case("long_bags", 4, 2, "2gbit", 30), long_forced),
         (Case("uniform", 3, 2, "2gbit", 18), ["scheme=pooled"]),
         (Case("mixed", 2, 2, "1gbit", 30), ["scheme=dedup"]),
         (Case("marketplace", 2, 2, "20gbit", 40), ["packing=false", "scheme=pooled"]),
         (Case("marketplace", 1, 2, "20gbit", 40), []),
         (Case("marketplace", 8, 1, "1gbit", 20), []),
-        (Case("marketplace", 16, 1, "1gbit", 24), []),
-        (Case("sorted", 16, 1, "1gbit", 24), []),
+        (Case("marketplace", 16, 1, "1gbit", 16), ["relocation=false"]),
+        (Case("sorted", 16, 1, "1gbit", 16), ["relocation=false"]),
     ]
     return [
         base._replace(plan_settings=settings)
         for base, forced in groups
-        for settings in [(), *((setting,) for setting in forced)]
+        for settings in [(), *(tuple(text.split("+")) for text in forced)]
     ]
 
 

@@ -10,7 +10,7 @@ from shardembed.storage.plan import TablePlan
 
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
 # The agent, the libraries, and the pages that all workers share with the process they fork from.
-HOST_BYTES = 730 * 2**20
+HOST_BYTES = 750 * 2**20
 PARITY_BUFFER_BYTES = 140 * 2**20  # With three or more hosts.
 WORKER_BYTES = 16 * 2**20
 # A worker that runs the model in PyTorch holds this many copies of a padded micro-batch.
