@@ -1,0 +1,117 @@
+# The mesh: frames, sockets and threads
+
+## Problem
+
+In a `marketplace` step each of 4 hosts sends and receives about 70 MB in about 15 overlapping
+exchanges, on 4 cores that it shares with its workers. At 5 Gbit/s that is 112 ms of link time, and
+headers limit the payload to 99.3% of the link rate. The goals: over 95% utilization, an urgent
+message overtakes within a few ms, and over 1.3 GB/s each way without a limit.
+
+All figures are from `benchmarks/all_to_all.py` on a 32-core AMD EPYC virtual machine (Linux 7.3,
+default congestion control BBR). Other jobs shared its cores, so each table states the load.
+"Utilization" is payload over link rate, with a barrier after each step. "Urgent" is the one-way time
+of an 8-byte exchange to the last of 3 peers.
+
+## First version
+
+Frames of 256 KiB, `TCP_NOTSENT_LOWAT` of 512 KiB, one epoll thread, BBR. Idle machine, single runs.
+
+| | Plain sockets | Mesh |
+|---|---|---|
+| No limit: MB/s each way; CPU ms per step | 1,679; 36 | 1,458; 43 |
+| 5 Gbit/s: utilization | 92% | 90% |
+| 5 Gbit/s, 4 busy processes per host | 83% | 64% |
+
+## Scheduling was the largest loss
+
+With busy workers, the I/O thread gets half a core, in slices longer than its buffers last.
+Utilization at 5 Gbit/s with 4 busy processes, single runs on a nearly idle machine:
+
+| | BBR | Reno |
+|---|---|---|
+| Equal priority | 77% | 80% |
+| I/O thread with a 0.1 ms scheduler slice (`sched_setattr`) | 37% | 79% |
+| I/O thread at nice -10 | 82% | 93% |
+| **I/O thread at nice -20** | 90% | 94% |
+| I/O thread with `SCHED_FIFO` | 90% | 93% |
+| Workers at nice 10 | 88% | 94% |
+| **Workers at nice 19** | 91% | 97% |
+| Workers with `SCHED_IDLE` | 90% | 95% |
+
+I expected the short slice to be the unprivileged fix. It is not: the thread lacks CPU share, not
+only wake-up latency. The mesh lowers its threads' nice value where it may. Lowering the workers'
+priority needs no privilege and does as well.
+
+## Congestion control and queues
+
+BBR stayed at about 90% under every priority. Reno reached 97%, but filled the link's queue: the
+round trip rose to 12 ms and so did the urgent time. `TCP_NOTSENT_LOWAT` does not help there, because
+those bytes have been sent. `SO_SNDBUF` bounds them, and equal bounds give equal shares. Reno, single
+runs, light load:
+
+| Send buffer (after the kernel's doubling) | Median step, ms | Urgent p50, ms |
+|---|---|---|
+| Automatic | 115.6 | 9.5 |
+| 1,600 kB | 118.2 | 6.9 |
+| 800 kB | 121.8 | 4.4 |
+| 426 kB | 118.9 | 2.9 |
+| **800 kB, frames of 512 KiB** | **115.4** | **4.5** |
+| 1,600 kB, frames of 1 MiB, `TCP_NOTSENT_LOWAT` 2 MiB | 121.4 | 9.9 |
+
+Cubic was within the noise of Reno, but an unprivileged process may not select it. Only BBR is
+replaced, so a fleet that runs DCTCP keeps it. Links with random loss were not measured.
+
+A fixed buffer would cap a long path, so the bandwidth-delay product at 25 Gbit/s is added. With
+100 Gbit/s there, the noise in the handshake's round trip made the buffers differ by 1.6 times.
+
+**A mistake.** I first replaced BBR on the established connection. A count of `hrtimer_start` showed
+45,650 `tcp_pace_kick` timers in 25 steps beside 122,235 of the token bucket: a socket that has run
+BBR keeps its pacing. Set before `connect` and on the listener, the count is 0.
+
+## CPU per byte
+
+On one core over loopback, without wake-ups, ms per 64 MiB, median of 25 alternating rounds:
+
+| Frames of 512 KiB | Hash | Send | Receive | Hash | Total |
+|---|---|---|---|---|---|
+| No checksums | | 17.2 | 5.5 | | 22.9 |
+| **XXH3 on both sides** | 4.8 | 11.0 | 5.3 | 2.7 | **24.6** |
+| XXH3, `sendfile` from the arena's memfd | 4.6 | 9.2 | 6.4 | 2.6 | 22.8 |
+| XXH3, frames of 256 KiB | 5.2 | 12.0 | 6.1 | 2.1 | 26.1 |
+| XXH3, frames of 128 KiB | 5.8 | 11.6 | 7.4 | 1.9 | 27.0 |
+
+- Checksums cost only 1.7 ms, because the sender's hash takes the cache misses from the kernel's copy.
+- `sendfile` saves the copy and the zeroing of socket pages, but pays for each 4 KiB page: 7% in all.
+  A buffer would also have to stay unchanged until the peer has read it, which needs acknowledgements.
+  Rejected.
+- A step takes about 170 sends, 180 receives and 100 polls per host, and the interpreter is 5% to 6%
+  of the thread's profile. A compiled loop would gain little.
+- Behind the token bucket the thread is charged 60 to 110 ms per step, and plain sockets 47 to 77.
+  Much of it is the emulation: about 1,150 timers per host and step, which are slow in a virtual
+  machine. Pacing in user space just below the link rate, to keep the bucket from running empty, cut
+  120 ms to 94 under heavy load but lengthened the step from 138 ms to 148. It also needs the exact
+  link rate. Rejected.
+
+## Many hosts
+
+CPU ms per exchange and host, under heavy load (about 3 runnable processes per core):
+
+| | Plain | `host` | `grid` |
+|---|---|---|---|
+| 64 hosts, 2 kB per pair | 3.4 | 6.0 | 3.6 |
+| 64 hosts, 32 kB per pair | 4.6 | 9.1 | 8.7 |
+| 64 hosts: time to connect, s | 0.6 | 0.6 | 0.2 |
+| One mesh and 1,023 echoing mock peers, 2 kB | | 50 | 12 |
+| The same: time to connect, s | | 2.0 | 0.16 |
+
+Relaying padded slices without re-measuring them took `grid` from 13.9 ms to 11.7. The profile is
+then flat, with system calls on top.
+
+## Protocol decisions
+
+- A connection that arrives before the local mesh exists waits up to 1 s in the handshake and is then
+  told to retry. Nothing is stored for an unknown generation, so a stale peer holds no memory.
+- End of stream fails only the exchanges that need that peer. Otherwise the first host to finish
+  would fail the last exchange of the others.
+- The header has its own checksum, because its length is used to allocate before the payload's
+  checksum can be known.
