@@ -1,7 +1,7 @@
 """Run one machine's ranks of the TorchRec baseline. Host 0 prints the result as JSON.
 
 Run the same command on every machine, with its own --host-index:
-    cluster_torchrec.py job.toml --rendezvous host0:7800 --hosts 16 --host-index 3 --workers 4
+    multihost_torchrec.py job.toml --rendezvous host0:7800 --hosts 16 --host-index 3 --workers 4
 """
 
 import argparse
