@@ -7,8 +7,10 @@ from collections import Counter
 import pytest
 
 from shardembed.checkpoint import handoff
+from shardembed.checkpoint import host as host_module
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
+from shardembed.checkpoint.locations import Locations
 from shardembed.checkpoint.reader import open_commit
 from tests.support.checkpoints import CheckpointCluster, build_job, flip_byte, inject_faults
 
@@ -102,6 +104,42 @@ def test_intact_restart_needs_no_commit(cluster):
     cluster.stop_hosts(*range(4))
     cluster.begin_generation([3, 1, 0, 2])
     assert not cluster.needs_commit
+
+
+def test_restore_does_not_wait_for_a_host_whose_pieces_are_redundant(cluster, monkeypatch):
+    monkeypatch.setattr(host_module, "FAST_READ_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.setattr(Locations.get_store, "__defaults__", (3600,))
+    is_released = threading.Event()
+
+    def block_reads(name, path=None, **context):
+        if name == "commit.read" and "host-3" in path.parts and not path.match("*-head"):
+            is_released.wait()
+
+    cluster.begin_generation(range(4))
+    cluster.train()
+    with inject_faults(block_reads):
+        try:
+            cluster.begin_generation(range(3), is_full=True)
+        finally:
+            is_released.set()
+
+
+def test_restore_waits_for_a_slow_host_that_has_the_only_copy(cluster, monkeypatch):
+    monkeypatch.setattr(host_module, "FAST_READ_TIMEOUT_SECONDS", 0.05)
+    is_repeated, read_paths = threading.Event(), set()
+
+    def block_first_read(name, path=None, **context):
+        if name == "commit.read" and path.match("*-h0-*"):
+            if path in read_paths:
+                is_repeated.set()
+            read_paths.add(path)
+            is_repeated.wait()
+
+    cluster.begin_generation([0])
+    cluster.train()
+    with inject_faults(block_first_read):
+        cluster.begin_generation([1])
+    assert is_repeated.is_set()
 
 
 DAMAGES = {

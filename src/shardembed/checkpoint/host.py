@@ -1,6 +1,7 @@
 """The checkpointer of one agent."""
 
 import contextlib
+import functools
 import secrets
 import threading
 from collections.abc import Callable, Iterable, Sequence
@@ -30,7 +31,7 @@ from shardembed.checkpoint.records import (
     get_next_sequence,
     select_latest_head,
 )
-from shardembed.checkpoint.remote import FILE_METHOD, FileService
+from shardembed.checkpoint.remote import FAST_READ_TIMEOUT_SECONDS, FILE_METHOD, FileService
 from shardembed.checkpoint.restore import Baseline, RowLoader
 from shardembed.checkpoint.retention import (
     delete_abandoned_files,
@@ -245,7 +246,12 @@ class HostCheckpointer:
 
     def create_reader(self) -> FileReader:
         locations = self.locations
-        return FileReader(locations.get_store, locations.address, self.maintainer.report_damage)
+        get_fast_store = functools.partial(
+            locations.get_store, read_timeout=FAST_READ_TIMEOUT_SECONDS
+        )
+        return FileReader(
+            locations.get_store, locations.address, self.maintainer.report_damage, get_fast_store
+        )
 
     def create_writer(
         self, name: FileName, candidates: Sequence[str], cancellation: Cancellation

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.files import FileStore, ManagedFileStore
 from shardembed.checkpoint.records import SHARED_ADDRESS, StoredFile
-from shardembed.checkpoint.remote import RemoteDirectory
+from shardembed.checkpoint.remote import READ_TIMEOUT_SECONDS, RemoteDirectory
 from shardembed.transport.rpc import RpcClient
 
 # With this many hosts that have a piece, any two can be lost.
@@ -63,10 +63,12 @@ class Locations:
         self.client = client
         self._failure_times: dict[str, float] = {}
 
-    def get_store(self, address: str) -> FileStore:
+    def get_store(self, address: str, read_timeout: float = READ_TIMEOUT_SECONDS) -> FileStore:
         if address == SHARED_ADDRESS and self.shared_store:
             return self.shared_store
-        return self.directory if address == self.address else RemoteDirectory(self.client, address)
+        if address == self.address:
+            return self.directory
+        return RemoteDirectory(self.client, address, read_timeout)
 
     def exclude_disk(self, address: str) -> None:
         self._failure_times[address] = time.monotonic()

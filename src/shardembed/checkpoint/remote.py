@@ -21,6 +21,8 @@ FILE_METHOD = "checkpoint.file"
 # The cluster detects a hung member sooner, and aborts the generation. A slow disk is no failure.
 WRITE_TIMEOUT_SECONDS = 120
 READ_TIMEOUT_SECONDS = 20
+# For the first attempt of a restore, which can use other pieces instead.
+FAST_READ_TIMEOUT_SECONDS = 2
 
 
 class FileRequest(Struct, frozen=True, array_like=True):
@@ -118,8 +120,9 @@ class FileService:
 class RemoteDirectory:
     """A `FileStore`. It raises OSError for the holder's disk, and PeerError for the network."""
 
-    def __init__(self, client: RpcClient, address: str) -> None:
+    def __init__(self, client: RpcClient, address: str, read_timeout: float) -> None:
         self._client = client
+        self._read_timeout = read_timeout
         self._address = address
 
     def create_file(self, name: str) -> "RemoteFile":
@@ -132,7 +135,7 @@ class RemoteDirectory:
         return content
 
     def send_request(self, request: FileRequest, payload: Bytes = b"") -> memoryview:
-        timeout = READ_TIMEOUT_SECONDS if request.operation == "read" else WRITE_TIMEOUT_SECONDS
+        timeout = self._read_timeout if request.operation == "read" else WRITE_TIMEOUT_SECONDS
         message, content = self._client.call(
             self._address, FILE_METHOD, encode_record(request), payload, timeout=timeout
         )

@@ -71,19 +71,28 @@ def describe_missing_pieces(file: StoredFile) -> str:
     return f"{len(missing)} of its {len(file.pieces)} pieces are missing: {', '.join(missing)}"
 
 
+class FastReadError(PeerError):
+    """A host did not reply within the short timeout."""
+
+
 class FileReader:
-    """Reads checksummed ranges of stored files. Thread-safe."""
+    """Reads checksummed ranges of stored files. Thread-safe.
+
+    A host is read through `get_fast_store`, which has a short timeout, until a read from it fails.
+    From then on it is used only where no other piece can replace it, through `get_store`.
+    """
 
     def __init__(
         self,
         get_store: Callable[[str], FileStore],
         local_address: str = "",
         report_damage: Callable[[str], object] = lambda name: None,
+        get_fast_store: Callable[[str], FileStore] | None = None,
     ) -> None:
         self._get_store = get_store
+        self._get_fast_store = get_fast_store or get_store
         self._local_address = local_address
         self._report_damage = report_damage
-        # Sources on these hosts are tried last, so that each read does not wait for a timeout.
         self._unreachable_addresses: set[str] = set()
 
     def read_verified(
@@ -91,20 +100,30 @@ class FileReader:
     ) -> memoryview:
         """Return a range that has `checksum`, or raise CommitUnavailableError."""
         failures: dict[str, None] = {}
-        suspects: set[str] | None = None
-        for source in self._order_sources(file, offset, byte_count):
+        suspects: set[str] = set()
+        tried_sources: set[int] = set()
+        while sources := [
+            source
+            for source in self._order_sources(file, offset, byte_count)
+            if source not in tried_sources
+        ]:
+            source = sources[0]
+            tried_sources.add(source)
             used_pieces: set[str] = set()
             try:
                 content = self._read_source(file, source, offset, byte_count, used_pieces)
+            except FastReadError:
+                tried_sources.remove(source)  # It is now ordered last, with the long timeout.
+                continue
             except STORE_ERRORS as error:
                 failures[str(error)] = None
                 continue
             if compute_checksum(content) == checksum:
-                for name in (suspects or set()) - used_pieces:
+                for name in suspects - used_pieces:
                     self._report_damage(name)
                 return content
             failures[f"wrong checksum in {' or '.join(sorted(used_pieces))}"] = None
-            suspects = (suspects or set()) | used_pieces
+            suspects |= used_pieces
         if any(piece.is_missing for piece in file.pieces):
             failures[describe_missing_pieces(file)] = None
         raise CommitUnavailableError(
@@ -163,11 +182,15 @@ class FileReader:
         return (parts[0] if len(parts) == 1 else np.concatenate(parts)).data
 
     def _read_piece(self, piece: Piece, offset: int, byte_count: int) -> ByteArray:
+        has_failed = piece.address in self._unreachable_addresses
+        store = (self._get_store if has_failed else self._get_fast_store)(piece.address)
         try:
-            content = self._get_store(piece.address).read_range(piece.name, offset, byte_count)
-        except PeerError:
+            content = store.read_range(piece.name, offset, byte_count)
+        except PeerError as error:
+            if has_failed:
+                raise
             self._unreachable_addresses.add(piece.address)
-            raise
+            raise FastReadError(str(error)) from error
         except STORE_ERRORS:
             self._report_damage(piece.name)
             raise
