@@ -27,20 +27,20 @@ class Phase(enum.IntEnum):
     REPLICAS = 0
     CHECKSUMS = 1
     MOVES = 2
-    REPLIES = 3
-    DENSE_GRADIENTS = 4
-    GRADIENTS = 5
-    BLOCK_SUMS = 6
-    REQUESTS = 7
-    LOCATIONS = 8
-    QUERIES = 9
+    REQUESTS = 3
+    LOCATIONS = 4
+    QUERIES = 5
+    REPLIES = 6
+    DENSE_GRADIENTS = 7
+    GRADIENTS = 8
+    BLOCK_SUMS = 9
     SAMPLES = 10
     METRICS = 11
 
 
-# These phases start early, and use the link while it is otherwise idle. At the latest they follow
-# the gradients of the step that precedes their own by this many steps.
-PRIORITY_LEAD_STEPS = {Phase.REQUESTS: 2, Phase.LOCATIONS: 3, Phase.QUERIES: 4, Phase.SAMPLES: 6}
+# These phases get the priority of the step that precedes their own by this many steps. Indexing is
+# a chain of small exchanges, which must not wait. Samples come in bursts, and use idle time.
+PRIORITY_LEAD_STEPS = {Phase.REQUESTS: 3, Phase.LOCATIONS: 3, Phase.QUERIES: 3, Phase.SAMPLES: 5}
 INDEX_COUNT = 256
 
 

@@ -80,7 +80,10 @@ class TrainingLoop:
             if prepared.moves:
                 runtime.waiting_for = "relocated rows"
                 await self._mover.move_rows(prepared)
-            result = await self._runner.run_step(prepared, self._progress)
+            replies = self._forward.start_replies(prepared)
+            # Indexing would compete with the first replies, which all hosts are waiting for.
+            replies[0].add_done_callback(lambda _, step=step: self._prefetcher.prefetch_after(step))
+            result = await self._runner.run_step(prepared, replies, self._progress)
             self._progress = result.progress
             reach_fault_point("step.applied", step=step, replicas=self._routing.replicas)
             commit_start_time = time.perf_counter()

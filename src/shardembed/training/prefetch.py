@@ -20,7 +20,7 @@ from shardembed.training.runtime import Runtime
 from shardembed.transport.frames import Buffer
 
 SAMPLE_LOOKAHEAD_STEPS = 8
-INDEX_LOOKAHEAD_STEPS = 4
+INDEX_LOOKAHEAD_STEPS = 3
 
 
 @dataclass(frozen=True)
@@ -64,7 +64,8 @@ class Prefetcher:
         self._read_lock = asyncio.Lock()  # Fair, so steps are read in order.
         self._next_sample_step = self._next_index_step = steps.start
 
-    async def take_step(self, step: int) -> PreparedStep:
+    def prefetch_after(self, step: int) -> None:
+        """Begin to prepare the steps after `step` that are within the lookahead."""
         start = self._runtime.start_coroutine
         while self._next_sample_step < min(step + 1 + SAMPLE_LOOKAHEAD_STEPS, self._steps.stop):
             self._samples[self._next_sample_step] = start(self._forward(self._next_sample_step))
@@ -72,6 +73,9 @@ class Prefetcher:
         while self._next_index_step < min(step + 1 + INDEX_LOOKAHEAD_STEPS, self._steps.stop):
             self._prepared[self._next_index_step] = start(self._prepare(self._next_index_step))
             self._next_index_step += 1
+
+    async def take_step(self, step: int) -> PreparedStep:
+        self.prefetch_after(step - 1)
         self._prepared.pop(step - 1, None)
         return await self._prepared[step]
 

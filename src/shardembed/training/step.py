@@ -75,9 +75,8 @@ class StepRunner:
         )
         self.dense_sums.fill(0)
 
-    async def run_step(self, prepared: PreparedStep, progress: TrainingProgress) -> StepResult:
+    async def run_step(self, prepared: PreparedStep, replies: list[asyncio.Task[None]], progress: TrainingProgress) -> StepResult:
         runtime, step = self._runtime, prepared.step
-        replies = self._forward.start_replies(prepared)
         rows_prepared = runtime.start_coroutine(self._gate.prepare_rows(prepared.owner.row_keys))
         sample_count = self._schedule.get_sample_count(step)
         micro_batch_count = -(-sample_count // self._micro_batch_size)
