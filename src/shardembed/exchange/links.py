@@ -1,6 +1,7 @@
 """The all-to-alls of a step: their order on a link, and the framing of vector messages."""
 
 import asyncio
+import contextlib
 import enum
 from collections.abc import Collection, Sequence
 from concurrent.futures import Future
@@ -70,14 +71,21 @@ class Links:
         priority = (due_step * len(Phase) + phase) * INDEX_COUNT + index
         route = routing.route_names[route_index]
 
-        def adopt_blocks(future: Future[Received]) -> None:
-            if not future.cancelled() and future.exception() is None:
+        loop, is_finished = asyncio.get_running_loop(), asyncio.Event()
+
+        def finish_exchange(future: Future[Received]) -> None:
+            if future.exception() is None:
                 scope.adopt(future.result().blocks)
+            with contextlib.suppress(RuntimeError):  # The loop has ended after a stop or a failure.
+                loop.call_soon_threadsafe(is_finished.set)
 
         future = self._mesh.exchange(tag, route, payloads, priority, sources)
-        future.add_done_callback(adopt_blocks)
-        with self._tracer.measure_span("links", f"{phase.name.lower()} {step}.{index}"):
-            return future.result() if future.done() else await asyncio.wrap_future(future)
+        is_immediate = future.done()
+        future.add_done_callback(finish_exchange)
+        if not is_immediate:
+            with self._tracer.measure_span("links", f"{phase.name.lower()} {step}.{index}"):
+                await is_finished.wait()
+        return future.result()
 
     async def exchange_ranges(
         self,

@@ -35,8 +35,8 @@ class Priority(enum.IntEnum):
     EARLY_MOVES = 4 * NO_ROUND
     MODEL = 5 * NO_ROUND
     UPDATE_DENSE = 6 * NO_ROUND
+    CLEAR = UPDATE_DENSE + 1
     UPDATE = 7 * NO_ROUND
-    CLEAR = 8 * NO_ROUND
 
 
 class StepBuffers:
@@ -82,6 +82,7 @@ class VectorExchange:
         self._outgoing, self._incoming, self._buffer = outgoing, incoming, buffer
         sum_count = int(outgoing.group_starts[-1])
         self._headers = prepared.scope.create_array(np.uint16, sum_count)
+        self.has_begun_sending = asyncio.Event()
         buffer.grow(8 * int(outgoing.sums.targets[sum_count]))
 
     async def exchange_round(
@@ -90,12 +91,12 @@ class VectorExchange:
         """Run the all-to-all of each route. `index` is unique within the step and `phase`."""
         if self._routing.host_count == 1:
             return
-        await asyncio.gather(
-            *(
-                self.exchange_route(phase, round_index, index, priority, route_index)
-                for route_index in range(len(self._routing.route_names))
-            )
+        route_indices = range(len(self._routing.route_names))
+        first, *others = (
+            self.exchange_route(phase, round_index, index, priority, route_index)
+            for route_index in route_indices
         )
+        await wait_for_all(first, *map(self._runtime.start_coroutine, others))
 
     async def exchange_route(
         self,
@@ -124,6 +125,7 @@ class VectorExchange:
         payloads = links.list_vector_payloads(
             outgoing.sums, starts, work.task_count, *output, prefix
         )
+        self.has_begun_sending.set()
         received = await links.exchange(
             self._step, phase, payloads, self._scope, index=index, route_index=route_index
         )
@@ -147,10 +149,12 @@ class ForwardPass:
         """
 
         async def publish() -> None:
-            routing, run_in_thread = self.routing, self.runtime.run_in_thread
-            message = await run_in_thread(write_replica_message, copy_list, scope)
+            routing, run_kernel = self.routing, self.runtime.run_kernel
+            byte_count = 4 * copy_list.float_count
+            message = await run_kernel(byte_count, write_replica_message, copy_list, scope)
             offsets, lengths, _ = await self.links.gather(step, Phase.REPLICAS, message, scope)
-            invalid_host = await run_in_thread(
+            invalid_host = await run_kernel(
+                lengths.sum(),
                 install_replica_messages,
                 scope.arena.address,
                 offsets,
@@ -167,14 +171,15 @@ class ForwardPass:
         """Begin to serve all rounds. Every update of the previous step must have finished."""
         outgoing, incoming = prepared.owner.replies, prepared.requester.replies
         exchange = VectorExchange(self, prepared, outgoing, incoming, self.buffers.replies)
-        return [
-            self.runtime.start_coroutine(
-                exchange.exchange_round(
-                    Phase.REPLIES, index, index, Priority.ENCODE_REPLIES + index
-                )
-            )
-            for index in range(self.routing.round_count)
-        ]
+
+        async def exchange_replies(index: int) -> None:
+            if index and self.routing.host_count > 1:  # The first round must not wait for these.
+                await exchange.has_begun_sending.wait()
+            priority = Priority.ENCODE_REPLIES + index
+            await exchange.exchange_round(Phase.REPLIES, index, index, priority)
+
+        rounds = range(self.routing.round_count)
+        return [self.runtime.start_coroutine(exchange_replies(index)) for index in rounds]
 
     def start_model_rounds(
         self,
@@ -208,6 +213,6 @@ class ForwardPass:
 
 
 async def wait_for_all(*awaitables: Awaitable[Any]) -> None:
-    """Wait for operations that are already running. Finished ones cost no event loop iteration."""
+    """Await each in turn. Unlike `asyncio.gather`, this adds no event loop iteration."""
     for awaitable in awaitables:
         await awaitable

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
@@ -30,11 +31,14 @@ from shardembed.training.pool import WorkerPool
 from shardembed.training.prefetch import INDEX_LOOKAHEAD_STEPS
 from shardembed.training.runtime import Runtime
 from shardembed.transport.mesh import Mesh
+from shardembed.transport.tuning import set_niceness
 
 Result = TypeVar("Result")
 
 # One per step that is being indexed, and one each for reading, commit hooks and replicas.
 THREAD_COUNT = INDEX_LOOKAHEAD_STEPS + 4
+# Every task and message waits for the thread of the event loop, which runs for microseconds.
+DRIVER_NICENESS = -20
 
 
 class Activity(NamedTuple):
@@ -63,7 +67,7 @@ class HostTrainer:
         self._routing = Routing(job, plan, host_index, store, self._scope)
         self._owned_replicas = list_all_copies(self._routing, self._scope)
         self._buffers = StepBuffers(self._scope)
-        self._executor = ThreadPoolExecutor(THREAD_COUNT, "step")
+        self._executor = ThreadPoolExecutor(THREAD_COUNT, "step", set_niceness, (os.nice(0),))
         self._tracer = Tracer(host_index)
         self._runtimes: list[Runtime] = []
         self._is_aborted = False
@@ -135,5 +139,7 @@ class HostTrainer:
             forward.publish_replicas(first_step, self._owned_replicas, self._scope.create_child())
             return await runtime.run(run_steps(forward, feed))
 
-        with contextlib.closing(feed):
+        with contextlib.closing(feed), contextlib.ExitStack() as stack:
+            stack.callback(set_niceness, os.nice(0))
+            set_niceness(DRIVER_NICENESS)
             return asyncio.run(run())

@@ -1,5 +1,6 @@
 """The sequence of training steps on one host, and the snapshots between them."""
 
+import asyncio
 import time
 
 import numpy as np
@@ -83,6 +84,7 @@ class TrainingLoop:
             replies = self._forward.start_replies(prepared)
             # Indexing would compete with the first replies, which all hosts are waiting for.
             replies[0].add_done_callback(lambda _, step=step: self._prefetcher.prefetch_after(step))
+            await asyncio.sleep(0)  # Dispatch the first replies before setting up the other phases.
             result = await self._runner.run_step(prepared, replies, self._progress)
             self._progress = result.progress
             reach_fault_point("step.applied", step=step, replicas=self._routing.replicas)

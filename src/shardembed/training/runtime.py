@@ -11,6 +11,8 @@ from shardembed.training.scheduler import TaskScheduler
 
 Result = TypeVar("Result")
 
+MAX_INLINE_BYTES = 2**21
+
 
 class Runtime:
     """Runs coroutines, helper threads and worker tasks. The first failure ends them all."""
@@ -57,6 +59,14 @@ class Runtime:
                 return function(*arguments)
 
         return self.loop.run_in_executor(self._executor, call)
+
+    async def run_kernel(
+        self, byte_count: int, function: Callable[..., Result], *arguments: Any
+    ) -> Result:
+        """Run a kernel over `byte_count` bytes, in a thread only if that is worth the hand-off."""
+        if byte_count <= MAX_INLINE_BYTES:
+            return function(*arguments)
+        return await self.run_in_thread(function, *arguments)
 
     def _finish_coroutine(self, task: asyncio.Task[Any]) -> None:
         self._coroutines.discard(task)

@@ -75,7 +75,9 @@ class StepRunner:
         )
         self.dense_sums.fill(0)
 
-    async def run_step(self, prepared: PreparedStep, replies: list[asyncio.Task[None]], progress: TrainingProgress) -> StepResult:
+    async def run_step(
+        self, prepared: PreparedStep, replies: list[asyncio.Task[None]], progress: TrainingProgress
+    ) -> StepResult:
         runtime, step = self._runtime, prepared.step
         rows_prepared = runtime.start_coroutine(self._gate.prepare_rows(prepared.owner.row_keys))
         sample_count = self._schedule.get_sample_count(step)

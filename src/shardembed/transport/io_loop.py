@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from shardembed.transport.frames import Buffer, MessageReader, OutgoingMessage, skip_sent_bytes
 from shardembed.transport.transfers import TransferTable
-from shardembed.transport.tuning import MeshTuning, raise_thread_priority, tune_connection
+from shardembed.transport.tuning import MeshTuning, set_niceness, tune_connection
 
 
 class PeerConnection:
@@ -121,7 +121,7 @@ class IoLoop:
 
     def _run_loop(self) -> None:
         try:
-            raise_thread_priority(self._tuning)
+            set_niceness(self._tuning.thread_nice)
             while self._table.failure is None:
                 for descriptor, events in self._poller.poll():
                     if connection := self._connections.get(descriptor):

@@ -36,9 +36,10 @@ class MeshTuning:
     thread_nice: int = -20
 
 
-def raise_thread_priority(tuning: MeshTuning) -> None:
+def set_niceness(niceness: int) -> None:
+    """Set the nice value of the calling thread, if the process is allowed to."""
     with contextlib.suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), tuning.thread_nice)
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), niceness)
 
 
 def tune_connection(connection: socket.socket, tuning: MeshTuning) -> None:
