@@ -42,7 +42,7 @@ from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
 
 POLL_SECONDS = 0.03
-MEMORY_POLL_SECONDS = 1.0
+MEMORY_POLL_SECONDS = 0.5
 # The first steps load kernels and fault in buffers.
 WARMUP_STEP_COUNT = 6
 
@@ -133,9 +133,12 @@ def read_memory_bytes(processes: list[psutil.Process]) -> int:
         )
         rows = [line.split() for line in text.splitlines() if line.endswith(" kB")]
         sizes = {row[0]: int(row[1]) for row in rows}
-        private_kilobytes += sizes.get("Pss_Anon:", 0) + sizes.get("Pss_Shmem:", 0)
+        private_kilobytes += sizes.get("Pss_Anon:", 0)
         file_kilobytes = max(file_kilobytes, sizes.get("RssFile:", 0))
-    return 1024 * (private_kilobytes + file_kilobytes)
+    descriptors = Path(f"/proc/{processes[1].pid}/fd").iterdir()
+    arenas = [path.stat() for path in descriptors if "memfd:shardembed" in os.readlink(path)]
+    arena_bytes = 512 * max((arena.st_blocks for arena in arenas), default=0)
+    return arena_bytes + 1024 * (private_kilobytes + file_kilobytes)
 
 
 class HostMonitor:

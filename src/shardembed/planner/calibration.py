@@ -14,9 +14,10 @@ from shardembed.transport.mesh import Mesh
 from shardembed.transport.transfers import Allocator
 
 # The time per row of `measure_row_seconds` on the core for which KernelConstants are stated.
-REFERENCE_ROW_SECONDS = 58e-9
-PROBE_ROW_COUNT = 2**14
-PROBE_REPEAT_COUNT = 8
+REFERENCE_ROW_SECONDS = 50e-9
+# The probe is short and stays in the cache, so that other work on the host barely affects it.
+PROBE_ROW_COUNT = 2**9
+PROBE_REPEAT_COUNT = 400
 LATENCY_REPEAT_COUNT = 8
 # The bytes that each host sends in one all-to-all, until that takes MIN_TRANSFER_SECONDS.
 TRANSFER_BYTE_COUNTS = (2**18, 2**20, 2**22, 2**24)
@@ -27,18 +28,17 @@ MIN_MESSAGE_SECONDS = 10e-6
 
 
 def measure_row_seconds() -> float:
-    """Return the CPU time of gathering and adding one row of 128 floats."""
+    """Return the time of gathering and adding one row of 128 floats."""
     table = np.ones((PROBE_ROW_COUNT, 128), np.float32)
-    rows = np.random.default_rng(0).permutation(PROBE_ROW_COUNT).reshape(-1, 256)
+    rows = np.random.default_rng(0).permutation(PROBE_ROW_COUNT).reshape(-1, 128)
     sums = np.zeros((rows.shape[1], 128))
     durations = []
     for _ in range(PROBE_REPEAT_COUNT):
-        start = time.thread_time()
+        start = time.perf_counter()
         for chunk in rows:
             sums += table[chunk]
-        durations.append(time.thread_time() - start)
-    # A coarse CPU clock can report zero.
-    return max(float(np.median(durations)) / PROBE_ROW_COUNT, REFERENCE_ROW_SECONDS / 8)
+        durations.append(time.perf_counter() - start)
+    return min(durations) / PROBE_ROW_COUNT
 
 
 def read_memory_limit(

@@ -29,6 +29,8 @@ REQUESTER_INDEX_BYTES = 470
 OWNER_INDEX_BYTES = 130
 # About a fifth of the rows are updated before a commit has read them.
 SNAPSHOT_FRACTION = 1 / 4
+# For the rows of the steps that run before the commit has read anything.
+SNAPSHOT_STEP_BYTES = 2**27
 MIN_SNAPSHOT_BYTES = 2**24
 # Files of incremental commits and of a running compaction, relative to one full commit.
 COMMIT_FILE_FACTOR = 3.0
@@ -39,7 +41,8 @@ MAX_DATA_STRIPE_COUNT = 8
 
 def get_snapshot_budget(shard_bytes: float) -> int:
     """Return the size of a host's copy-on-write buffer."""
-    return max(int(shard_bytes * SNAPSHOT_FRACTION), MIN_SNAPSHOT_BYTES)
+    budget = min(shard_bytes, shard_bytes * SNAPSHOT_FRACTION + SNAPSHOT_STEP_BYTES)
+    return max(int(budget), MIN_SNAPSHOT_BYTES)
 
 
 def compute_process_bytes(demand: Demand) -> FloatArray:
@@ -101,7 +104,9 @@ def compute_shard_capacities(demand: Demand, loads: ShardLoads, replica_bytes: i
         - compute_requester_buffer_bytes(demand, loads)
         - replica_bytes
     )
-    return np.minimum(free_bytes / (1 + SNAPSHOT_FRACTION), free_bytes - MIN_SNAPSHOT_BYTES)
+    # The inverse of `shard_bytes + get_snapshot_budget(shard_bytes)`.
+    large_capacities = (free_bytes - SNAPSHOT_STEP_BYTES) / (1 + SNAPSHOT_FRACTION)
+    return np.minimum(np.maximum(large_capacities, free_bytes / 2), free_bytes - MIN_SNAPSHOT_BYTES)
 
 
 def get_redundancy_factor(demand: Demand) -> float:
