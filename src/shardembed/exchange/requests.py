@@ -17,7 +17,9 @@ from shardembed.storage.arena import GrowingBuffer, Scope
 
 # The most bytes of a request in a message, apart from its rows: its own run, and its rounds.
 MAX_REQUEST_BYTES = 9
-NO_QUERIES = RowQueries(*(np.empty(0, dtype) for dtype in (np.int32, np.int64, np.int32, np.int64)))
+NO_QUERIES = RowQueries(
+    np.empty(0, np.int32), np.empty(0, np.int64), np.empty(0, np.int32), np.empty(0, np.int64)
+)
 
 
 @dataclass(frozen=True)

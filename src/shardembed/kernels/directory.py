@@ -10,7 +10,7 @@ An entry is the index of a row among the relocated rows of its home. A location 
 home); and the location of each entry that the host asked for.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -152,7 +152,7 @@ def decide_moves(
             count, return_count = count + (index == count), return_count - 1
     for index in range(count):
         entry, target = used_rows[index, ENTRY], used_rows[index, CANDIDATE]
-        location = np.int64(used_rows[index, OLD_LOCATION])
+        location: Any = np.int64(used_rows[index, OLD_LOCATION])
         delays_replies = used_rows[index, IS_LATE] and used_rows[index, IS_SHARED]
         if target == get_holder(location, home, slot_bits) or (
             delays_replies and not is_last_return

@@ -83,7 +83,9 @@ class TrainingLoop:
                 await self._mover.move_rows(prepared)
             replies = self._forward.start_replies(prepared)
             # Indexing would compete with the first replies, which all hosts are waiting for.
-            replies[0].add_done_callback(lambda _, step=step: self._prefetcher.prefetch_after(step))
+            replies[0].add_done_callback(
+                lambda _: self._prefetcher.prefetch_after(self._progress.step)
+            )
             await asyncio.sleep(0)  # Dispatch the first replies before setting up the other phases.
             result = await self._runner.run_step(prepared, replies, self._progress)
             self._progress = result.progress
