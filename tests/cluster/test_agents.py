@@ -98,6 +98,17 @@ def test_too_few_hosts_wait_and_say_why(harness, etcd, is_signaled):
     finish_job(harness, agents)
 
 
+def test_unreachable_commit_waits_for_an_agent_that_has_its_files(harness, etcd):
+    harness.write_job(8)
+    harness.start_agent("a", etcd, 1, "--set", "training.max_steps=4").wait_for_exit()
+    agents = {"b": harness.start_agent("b", etcd, 1)}
+    harness.wait_for_event("waiting", lambda event: "step 4" in event["reason"], host="b")
+    assert not harness.read_events("training_started", host="b")
+    agents["a"] = harness.start_agent("a", etcd, 1, "--workers", 0)
+    finish_job(harness, agents)
+    assert get_latest_start(harness)["step"] == 4
+
+
 def test_wait_for_hosts_has_a_timeout(harness, etcd):
     harness.write_job()
     command = harness.start_agent("a", etcd, 2, "--wait-timeout", 2).wait_for_exit(75)

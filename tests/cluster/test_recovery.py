@@ -150,7 +150,7 @@ def test_two_lost_disks_are_survived_and_three_are_reported(harness):
     for name in ("host-0", "host-1", "host-3"):
         (harness.state_directory / name).rename(harness.directory / name)
     command = harness.start_train(4).wait_for_exit(1)
-    assert "commit" in command.stderr.splitlines()[-1]
+    assert "cannot be restored" in command.stderr.splitlines()[-1]
     assert harness.read_events("training_started")[-1]["step"] == 6
     for name in ("host-0", "host-1", "host-3"):
         shutil.rmtree(harness.state_directory / name)

@@ -64,7 +64,7 @@ def run_agent(
     """Run one host of a cluster. Every machine runs the same command with its own --address.
 
     Example: shardembed agent job.toml --job-id nightly --etcd http://etcd:2379
-    --address node1:7700 --workers 8 --min-hosts 64 --state-dir /data/state --output s3://b/model
+    --address host1:7700 --workers 8 --min-hosts 64 --state-dir /data/state --output s3://b/model
     """
     os.environ.update(AGENT_ENVIRONMENT)
 

@@ -15,7 +15,7 @@ from shardembed.cluster.commit_interval import MIN_INTERVAL_SECONDS
 from shardembed.cluster.decisions import Observation, Policy, ProbeResult, decide_action
 from shardembed.cluster.failure_history import FailureHistory
 from shardembed.cluster.generation import GenerationDriver, GenerationRequest
-from shardembed.cluster.generation_monitor import GenerationMonitor
+from shardembed.cluster.generation_monitor import GenerationMonitor, is_recovery
 from shardembed.cluster.host import Host
 from shardembed.cluster.job_metadata import RETRY_SECONDS, FencedError, JobMetadata
 from shardembed.cluster.job_status import build_job_status, shorten_status
@@ -37,17 +37,6 @@ FREE_WORKER_FAULT_COUNT = 5
 PAUSE_SECONDS_PER_AGENT = 0.0002
 
 logger = logging.getLogger(__name__)
-
-
-def is_recovery(previous: GenerationDriver | None, connected: list[Heartbeat]) -> bool:
-    """Return whether a fault ended the last generation after it had begun to train."""
-    if previous:
-        return previous.has_unfinished_work
-    latest_number = max(beat.generation.number if beat.generation else 0 for beat in connected)
-    return any(
-        beat.has_unfinished_work and beat.generation and beat.generation.number == latest_number
-        for beat in connected
-    )
 
 
 class Coordinator:
@@ -76,7 +65,8 @@ class Coordinator:
         self._probe_result: ProbeResult | None = None
         self._refusals: dict[str, str] = {}
         self._required_ids: frozenset[str] | None = None
-        self._waiting_for = ""
+        self._available_ids: frozenset[str] = frozenset()
+        self._waiting_for = self._logged_wait_reason = ""
         self._pause_reason = "the coordinator was replaced"
         self._committed_step = -1
         self._outcome: Outcome | None = None
@@ -205,6 +195,7 @@ class Coordinator:
         if step is not None and step > driver.start_step:
             self._training_time = self._host.clock.get_time()
             self._history.record_training()
+            self._logged_wait_reason = ""
         if monitor.result.done() and not monitor.result.exception():
             self._monitor = None
             self._training_time = self._host.clock.get_time()
@@ -249,9 +240,9 @@ class Coordinator:
             case decisions.Continue():
                 return
             case decisions.Wait(reason):
-                if reason != self._waiting_for:
+                if reason != self._logged_wait_reason:
                     self._host.events.append("waiting", reason=reason)
-                self._waiting_for = reason
+                self._waiting_for = self._logged_wait_reason = reason
                 return
             case decisions.Probe(agent_ids):
                 if self._probe is None:
@@ -267,6 +258,7 @@ class Coordinator:
                 assert probe_result
                 for agent_id in agent_ids:
                     self._roster.record_offense(agent_id)
+                self._roster.unreachable_ids.update(agent_ids)
                 for agent_id in probe_result.failed_ids:
                     self._roster.mark_silent(agent_id, policy.timeouts.host / 2)
                 self._probe_result = ProbeResult(probe_result.agent_ids - set(agent_ids))
@@ -290,9 +282,15 @@ class Coordinator:
         previous = self._last_monitor.driver if self._last_monitor else None
         for agent_id in set(previous.agent_ids if previous else ()) - member_ids:
             self._roster.record_offense(agent_id, free_offense_count=1)
+        self._available_ids = frozenset(beat.member.agent_id for beat in connected)
+        self._roster.unreachable_ids -= member_ids
+        # Reads from an agent that some member cannot reach time out, so it is the last resort.
+        failure = self._history.last_failure
+        needs_all_files = failure is not None and failure.kind == "unavailable"
+        omitted_ids = member_ids if needs_all_files else member_ids | self._roster.unreachable_ids
         request = GenerationRequest(
             members=members,
-            spares=tuple(beat for beat in connected if beat.member.agent_id not in member_ids),
+            spares=tuple(beat for beat in connected if beat.member.agent_id not in omitted_ids),
             min_number=1
             + max(beat.generation.number if beat.generation else 0 for beat in members),
             is_restart=decision.is_restart,
@@ -317,11 +315,8 @@ class Coordinator:
         driver, failure = monitor.driver, decision.failure
         driver.abort()
         self._pause_reason = self._waiting_for = failure.message
-        agent_ids = frozenset(
-            b.member.agent_id for b in (*driver.request.members, *driver.request.spares)
-        )
         now = self._host.clock.get_time()
-        self._history.record_failure(failure, monitor.get_step(), agent_ids, now)
+        self._history.record_failure(failure, monitor.get_step(), self._available_ids, now)
         for agent_id in decision.offender_ids:
             self._roster.record_offense(agent_id, FREE_WORKER_FAULT_COUNT)
         if failure.kind == "stall":

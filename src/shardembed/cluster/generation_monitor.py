@@ -98,3 +98,14 @@ def add_host_name(failure: Failure, name: str) -> Failure:
     if failure.kind == "fatal":
         return failure
     return msgspec.structs.replace(failure, message=f"{name}: {failure.message}")
+
+
+def is_recovery(previous: GenerationDriver | None, connected: list[Heartbeat]) -> bool:
+    """Return whether a fault ended the last generation after it had begun to train."""
+    if previous:
+        return previous.has_unfinished_work
+    latest_number = max(beat.generation.number if beat.generation else 0 for beat in connected)
+    return any(
+        beat.has_unfinished_work and beat.generation and beat.generation.number == latest_number
+        for beat in connected
+    )

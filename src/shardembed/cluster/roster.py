@@ -45,6 +45,8 @@ class Roster:
         # By disk ID, which outlives an agent process.
         self._offenses: defaultdict[str, OffenseRecord] = defaultdict(OffenseRecord)
         self._suspected_addresses: defaultdict[str, set[str]] = defaultdict(set)
+        # Agents that failed a probe and have not been members since.
+        self.unreachable_ids: set[str] = set()
 
     def record_heartbeat(self, heartbeat: Heartbeat) -> bool:
         """Return whether the heartbeat changes more than counters."""

@@ -63,6 +63,7 @@ class Session:
         self._lock = threading.Lock()
         self._is_aborted = False
         self._abort_time = 0.0
+        self._is_replacing_workers = False
         self._owns_resources = False
         self._completed_work_count = 0
         self.generation = begin.generation
@@ -104,6 +105,11 @@ class Session:
         if self.command_name != "Train":
             counter += self._host.checkpointer.get_activity_counter()
         return counter
+
+    @property
+    def is_replacing_workers(self) -> bool:
+        previous = self._previous
+        return previous.is_replacing_workers if previous else self._is_replacing_workers
 
     def get_stuck_seconds(self) -> float:
         """Return how long this generation, or the one that it waits for, has ignored its abort."""
@@ -166,6 +172,7 @@ class Session:
             trainer, self.trainer, self.mesh = self.trainer, None, None
         self._host.checkpointer.fence()
         if trainer:
+            self._is_replacing_workers = True
             # The old workers are gone in either case. The next generation starts new ones.
             with contextlib.suppress(WorkerError):
                 self._prepared.workers.pool.fence()

@@ -185,11 +185,14 @@ class Supervisor:
 
     def _check_progress(self, now: float) -> None:
         session, coordinator = self._participant.session, self._coordinator
+        timeouts = self._host.timeouts
         stuck_seconds = session.get_stuck_seconds() if session else 0.0
         message = f"An aborted generation has not ended on this host after {stuck_seconds:.0f} s."
-        if stuck_seconds > self._host.timeouts.progress:
+        # New workers may have to import PyTorch, which is slow on a loaded machine.
+        is_starting = session is not None and session.is_replacing_workers
+        if stuck_seconds > (timeouts.wait if is_starting else timeouts.progress):
             self._set_outcome(Outcome(exit_status=75, message=message, is_job_ended=False))
-        elif session and stuck_seconds > self._host.timeouts.abort:
+        elif session and stuck_seconds > timeouts.abort:
             session.abort(message, Failure(kind="peer", message=message))
         elif self._watchdog and session and not session.is_aborted:
             self._watchdog.check_session(session)
