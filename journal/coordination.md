@@ -44,4 +44,8 @@ coordinator that cannot do even that loses its lease. Agents only fill a vacancy
   A host now joins after the repair.
 - **Every host listed the input.** That reads every Parquet footer, or all of a text file, once per
   host. Now the coordinator does, and the others compare only names and sizes.
+- **A coordinator that resigned could stay outside the job forever.** Agents read the store only after
+  a failed heartbeat. A late reply cleared that flag just as the agent stopped sending heartbeats.
+- **A NaN was taken for a network fault.** The host that found it closed its connections, a peer's
+  report arrived first, and the next generation replaced the error. A fatal error now carries over.
 - **Growth was counted as a recovery,** because the decision used a heartbeat from before the stop.

@@ -123,7 +123,7 @@ class Coordinator:
                 self._changed.clear()
                 self.tick_time = self._host.clock.get_time()
                 reach_fault_point("cluster.control_loop")
-                if snapshot := self._watcher.snapshot:
+                if (snapshot := self._watcher.snapshot) and not self.is_closed:
                     with contextlib.suppress(RecoverableError):  # The next pass tries again.
                         self._run_pass(snapshot)
             if self._outcome:

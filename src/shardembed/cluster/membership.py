@@ -127,7 +127,9 @@ class Membership:
         return lease
 
     def _follow_coordinator(self) -> None:
-        self._needs_coordinator.wait()
+        # Without a coordinator there are no heartbeats whose failure would set the event.
+        if self._coordinator is not None:
+            self._needs_coordinator.wait()
         lease = self._lease
         if lease is None or self._closed.is_set():
             self._closed.wait(RETRY_SECONDS / 10)

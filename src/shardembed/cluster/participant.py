@@ -75,6 +75,9 @@ class Participant:
             if session:
                 session.abort(command.pause_reason)
             self.session = Session(host, host.prepared, command, session, self.request_heartbeat)
+            # The coordinator may have reacted to a peer's lost connection before it saw the cause.
+            if session and session.failure and session.failure.kind == "fatal":
+                self.session.abort(None, session.failure)
 
     def _build_heartbeat(self) -> Heartbeat:
         host, session = self._host, self.session
