@@ -45,7 +45,7 @@ class KernelConstants(Struct, frozen=True):
     model_parameter_seconds: float = 37e-12  # Per dense parameter and sample.
     micro_batch_seconds: float = 150e-6
     pytorch_slowdown: float = 3.0  # Of the three above, for a model without compiled kernels.
-    socket_byte_seconds: float = 0.25e-9  # Per byte sent or received.
+    socket_byte_seconds: float = 0.29e-9  # Per byte sent or received.
     round_seconds: float = 300e-6  # In the step driver.
     step_seconds: float = 1e-3  # In the step driver.
 

@@ -13,6 +13,7 @@ from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import TablePlan
+from shardembed.transport.tuning import MeshTuning
 
 FloatArray = NDArray[np.float64]
 IntArray = NDArray[np.int64]
@@ -100,6 +101,13 @@ class Demand:
         return np.where(
             np.abs(np.log(speeds / median)) < np.log(SPEED_NOISE_FACTOR), median, speeds
         )
+
+    @cached_property
+    def link_rates(self) -> FloatArray:
+        """The bytes per second and direction that each host's link and I/O threads can carry."""
+        thread_counts = np.ceil(self.worker_counts / MeshTuning().workers_per_thread)
+        thread_rates = self.cpu_speeds / (2 * self.cluster.kernels.socket_byte_seconds)
+        return np.minimum(self.cluster.link.bytes_per_second, thread_counts * thread_rates)
 
     @cached_property
     def row_counts(self) -> IntArray:

@@ -101,7 +101,7 @@ class CostModel(TrafficModel):
             message_count += phase_message_count
             # One message is handled while another is on the link, so the larger cost dominates.
             link_seconds += math.hypot(
-                max(sent_bytes.max(), received_bytes.max()) / link.bytes_per_second,
+                float((np.maximum(sent_bytes, received_bytes) / demand.link_rates).max()),
                 phase_message_count * link.message_seconds,
             )
             if demand.host_count > 1 and phase.name not in ("samples", "ids"):

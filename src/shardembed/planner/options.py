@@ -223,7 +223,7 @@ class OptionCosts:
         """How far the link rather than the workers determines the step time, between 0 and 1."""
         demand, loads = self.demand, self.baseline_loads
         total_bytes = (self.link_bytes * self.shard_counts)[self.baseline].sum()
-        link_seconds = total_bytes / demand.host_count / demand.cluster.link.bytes_per_second
+        link_seconds = total_bytes / demand.host_count / demand.link_rates.mean()
         work_seconds = (loads.owner_seconds + loads.requester_seconds).sum()
         work_seconds += compute_dense_seconds(demand).sum()
         weight = 1 / (1 + (work_seconds / demand.worker_counts.sum() / (link_seconds + 1e-30)) ** 2)
@@ -232,7 +232,7 @@ class OptionCosts:
     def choose_options(self, strategy: Strategy, work_limits: FloatArray | None = None) -> IntArray:
         """Return each table's option. `work_limits` bounds the owner's time per shard, by table."""
         demand, loads, options = self.demand, self.loads, self.options
-        link_costs = self.link_weight * self.link_bytes / demand.cluster.link.bytes_per_second
+        link_costs = self.link_weight * self.link_bytes / demand.link_rates.mean()
         work_price = (1 - self.link_weight) / (demand.worker_counts * demand.cpu_speeds).mean()
         owner_costs = work_price * loads.owner_seconds
         shard_costs = link_costs + owner_costs + work_price * loads.requester_seconds

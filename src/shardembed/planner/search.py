@@ -1,6 +1,7 @@
 """The plan search: enumerate options, choose one per table, place the shards, and improve."""
 
 from collections.abc import Iterator, Sequence
+from typing import Literal
 
 import numpy as np
 
@@ -15,8 +16,14 @@ from shardembed.planner.feasibility import (
     create_placement_error,
     find_disk_error,
 )
-from shardembed.planner.migration import iterate_incremental_tables
-from shardembed.planner.options import UNASSIGNED, OptionCosts, Strategy, enumerate_options
+from shardembed.planner.migration import REBALANCE_TOLERANCE, iterate_incremental_tables
+from shardembed.planner.options import (
+    MIN_RESOURCE_WEIGHT,
+    UNASSIGNED,
+    OptionCosts,
+    Strategy,
+    enumerate_options,
+)
 from shardembed.planner.placement import Placement, bisect_shards, merge_row_blocks, place_shards
 from shardembed.planner.relocation import (
     choose_guest_row_count,
@@ -27,6 +34,8 @@ from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
 
 __all__ = ["InfeasiblePlanError", "PlanResult", "create_plan"]
+
+Movement = Literal["none", "minimal", "any"]
 
 STRATEGIES = (
     Strategy(max_shard_fraction=1.0),
@@ -93,21 +102,25 @@ def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:
     return result
 
 
-def add_relocation(demand: Demand, result: PlanResult, link_weight: float | None) -> PlanResult:
+def add_relocation(
+    demand: Demand, result: PlanResult, link_weight: float, movement: Movement = "any"
+) -> PlanResult:
     """Return `result` with relocation if that is forced or faster.
 
-    Relocated tables no longer balance the others, so shards move unless `link_weight` is None.
+    Relocated tables no longer balance the others, so shards move as far as `movement` allows.
     """
     if not is_relocation_promising(demand, result):
         return result
     tables = mark_relocated_tables(demand, result.plan.tables[:-1])
     if not (guest_row_count := choose_guest_row_count(demand, tables, result)):
         return result
-    placement = Placement(demand, tables, link_weight or 0.5, guest_row_count)
+    placement = Placement(demand, tables, link_weight, guest_row_count)
     if (placement.hosts == UNASSIGNED).any():
         return result
-    if link_weight is not None:
+    if movement == "any":
         placement.improve(BALANCE_TOLERANCE)
+    elif movement == "minimal":
+        placement.improve(REBALANCE_TOLERANCE, minimizes_movement=True)
     relocated = choose_exchange_settings(demand, placement.get_tables(), guest_row_count)
     speedup = result.estimate.step_seconds / relocated.estimate.step_seconds
     is_preferred = demand.job.plan.relocation is True or speedup > MIN_RELOCATION_SPEEDUP
@@ -154,7 +167,11 @@ def list_incremental_plans(
         )
     ]
     feasible = [result for result in results if find_disk_error(demand, result.estimate) is None]
-    return [add_relocation(demand, result, None) for result in feasible]
+    movements: tuple[Movement, ...] = ("none", "minimal")
+    return [
+        add_relocation(demand, result, 1 - MIN_RESOURCE_WEIGHT, movement)
+        for result, movement in zip(feasible, movements, strict=False)
+    ]
 
 
 def create_plan(
