@@ -89,6 +89,18 @@ def test_foreign_files_are_never_deleted(cluster):
     assert cluster.list_unreferenced_files() == names
 
 
+def test_files_that_an_inventory_missed_are_not_deleted(cluster, monkeypatch):
+    cluster.begin_generation(range(3))
+    cluster.train()
+    files, checkpointer = cluster.list_files(), cluster.members[1].checkpointer
+    inventory = replace(checkpointer.get_inventory(), files={})
+    monkeypatch.setattr(checkpointer, "get_inventory", lambda: inventory)
+    cluster.begin_generation(range(3))
+    assert cluster.list_files() == files
+    cluster.commit()
+    assert cluster.list_unreferenced_files() == []
+
+
 def test_new_generation_deletes_an_abandoned_commit(cluster):
     cluster.begin_generation(range(3))
     cluster.train()

@@ -218,6 +218,9 @@ class CommitCoordinator:
         referenced = group_pieces(files)
         self._damaged_files &= {piece.name for file in files for piece in file.pieces}
         degraded = {file.name for file in files if self._is_degraded(file)}
+        allows_deletion = not any(
+            piece.is_missing for file in files if file.name in degraded for piece in file.pieces
+        )
         host_indices = {address: index for index, address in enumerate(self._members)}
 
         def build_view(address: str) -> HostView:
@@ -227,13 +230,14 @@ class CommitCoordinator:
                 generation=self._generation,
                 head=self.head,
                 referenced_files=referenced.get(address, {}),
+                allows_deletion=allows_deletion,
                 segments=segments,
                 degraded_segments=frozenset(degraded.intersection(item.name for item in segments)),
                 is_manifest_degraded=bool(files) and files[0].name in degraded,
                 holder_addresses=() if index is None else list_candidates(self._members, index),
             )
 
-        if self._shared_store and self.head:
+        if self._shared_store and self.head and allows_deletion:
             maintainer = self._checkpointer.maintainer
             maintainer.schedule_deletion(self._shared_store, self.head, referenced[SHARED_ADDRESS])
         self._call_agents(VIEW_METHOD, build_view)

@@ -311,7 +311,8 @@ class HostCheckpointer:
             self._view = view
         self.maintainer.set_referenced_files(view.referenced_files, previous is not None)
         if view.head:
-            self.maintainer.schedule_deletion(self._directory, view.head, view.referenced_files)
+            if view.allows_deletion:
+                self.maintainer.schedule_deletion(self._directory, view.head, view.referenced_files)
             if view.head != self.confirmed_head:
                 self.confirmed_head = view.head
                 self._on_confirmed(view.head)

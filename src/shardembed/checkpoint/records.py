@@ -143,6 +143,8 @@ class HostView(Struct, frozen=True, kw_only=True):
     generation: int
     head: CommitHead | None
     referenced_files: dict[str, int]  # The size of each of the agent's own pieces.
+    # False while a referenced piece has not been found: a host may have it without listing it.
+    allows_deletion: bool
     # The other fields are empty for an agent that is not a member.
     segments: tuple[Segment, ...] = ()  # Those with rows of this host, oldest first.
     degraded_segments: frozenset[str] = frozenset()
