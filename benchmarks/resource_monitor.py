@@ -12,8 +12,8 @@ import psutil
 
 COUNTER_SECONDS = 0.1
 DISCOVERY_SECONDS = 2.0
-# Reading the page tables of a process takes time, which is limited to this fraction of a core.
-MAX_MEMORY_SAMPLING_FRACTION = 0.02
+MEMORY_SECONDS = 1.0
+RECALIBRATION_GROWTH = 1.1
 
 
 class Traffic(NamedTuple):
@@ -22,21 +22,48 @@ class Traffic(NamedTuple):
     busiest_link_bytes: float
 
 
-def measure_memory(pids: list[int]) -> int:
-    """Return the resident bytes. A shared page counts once; a memfd counts even if unmapped."""
-    private_bytes = 0
-    shared_file_bytes = {}
+def sum_memory_fields(pids: list[int], file_name: str, names: tuple[str, ...]) -> int:
+    byte_count = 0
     for pid in pids:
-        with contextlib.suppress(OSError, KeyError):  # The process has exited.
-            lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()[1:]
-            kibibytes = {name: int(value) for name, value, _ in map(str.split, lines)}
-            private_bytes += 1024 * (kibibytes["Pss_Anon:"] + kibibytes["Pss_File:"])
+        with contextlib.suppress(OSError):  # The process has exited.
+            lines = Path(f"/proc/{pid}/{file_name}").read_text().splitlines()
+            byte_count += sum(
+                1024 * int(line.split()[1]) for line in lines if line.startswith(names)
+            )
+    return byte_count
+
+
+def sum_shared_memory_files(pids: list[int]) -> int:
+    byte_counts = {}
+    for pid in pids:
+        with contextlib.suppress(OSError):
             for path in Path(f"/proc/{pid}/fd").iterdir():
                 with contextlib.suppress(OSError):
                     if os.readlink(path).startswith(("/memfd:", "/dev/shm/")):
                         status = path.stat()
-                        shared_file_bytes[status.st_dev, status.st_ino] = 512 * status.st_blocks
-    return private_bytes + sum(shared_file_bytes.values())
+                        byte_counts[status.st_dev, status.st_ino] = 512 * status.st_blocks
+    return sum(byte_counts.values())
+
+
+class MemoryMeter:
+    """Measures resident bytes. A shared page counts once; a memfd counts even if unmapped.
+
+    Proportional set sizes need a walk of the page tables, which takes 0.5 s of CPU for 15 GB and
+    would slow the measured system. They are read only after the resident set sizes have grown.
+    """
+
+    def __init__(self) -> None:
+        self._calibrated_bytes = 0
+        self._duplicate_bytes = 0
+
+    def measure_bytes(self, pids: list[int]) -> int:
+        resident_bytes = sum_memory_fields(pids, "status", ("RssAnon:", "RssFile:"))
+        if resident_bytes > RECALIBRATION_GROWTH * self._calibrated_bytes:
+            unique_bytes = sum_memory_fields(pids, "smaps_rollup", ("Pss_Anon:", "Pss_File:"))
+            resident_bytes = sum_memory_fields(pids, "status", ("RssAnon:", "RssFile:"))
+            self._calibrated_bytes = resident_bytes
+            self._duplicate_bytes = max(0, resident_bytes - unique_bytes)
+        return max(0, resident_bytes - self._duplicate_bytes) + sum_shared_memory_files(pids)
 
 
 def read_interface_counters(pid: int, interface: str) -> tuple[int, int]:
@@ -81,12 +108,10 @@ class ResourceMonitor:
         return Traffic(byte_counts[:, 0].sum(), byte_counts.max(initial=0))
 
     def _sample_memory(self) -> None:
-        wait_seconds = 0.0
-        while not self._stop_event.wait(wait_seconds):
-            start_time = time.monotonic()
+        meter = MemoryMeter()
+        while not self._stop_event.wait(MEMORY_SECONDS):
             pids = [process.pid for process in psutil.Process().children(recursive=True)]
-            self.peak_memory_bytes = max(self.peak_memory_bytes, measure_memory(pids))
-            wait_seconds = max(1, (time.monotonic() - start_time) / MAX_MEMORY_SAMPLING_FRACTION)
+            self.peak_memory_bytes = max(self.peak_memory_bytes, meter.measure_bytes(pids))
 
     def _discover_namespaces(self) -> None:
         self._pids_by_namespace = {}

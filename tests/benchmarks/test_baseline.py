@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import torch
 
-from benchmarks.resource_monitor import measure_memory
+from benchmarks.resource_monitor import MemoryMeter
 from benchmarks.torchrec_baseline.heads import Head
 from tests.support.etcd import reserve_addresses
 
@@ -54,7 +54,7 @@ def test_shared_memory_of_several_processes_counts_once():
     with open(os.memfd_create("test"), "wb", buffering=0) as file:
         file.write(bytes(byte_count))
         children = [subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file) for _ in range(3)]
-        measured_bytes = measure_memory([child.pid for child in children])
+        measured_bytes = MemoryMeter().measure_bytes([child.pid for child in children])
         for child in children:
             child.communicate()
     assert byte_count <= measured_bytes < 1.2 * byte_count
