@@ -92,6 +92,33 @@ On one core over loopback, without wake-ups, ms per 64 MiB, median of 25 alterna
   120 ms to 94 under heavy load but lengthened the step from 138 ms to 148. It also needs the exact
   link rate. Rejected.
 
+## The final defaults, and each option by itself
+
+The configurations alternate every 3 steps inside one run, with 4 busy processes at nice 19 per host.
+Other jobs kept the machine's other cores busy, which slows these cores too. Median ms per step, with
+CPU ms in parentheses; several values are separate runs.
+
+| | No limit | 5 Gbit/s | Urgent p50 at 5 Gbit/s |
+|---|---|---|---|
+| Plain sockets, one stream per step | 47 (40), 42 (36), 42 (33) | 118, 116, 118 | |
+| **Defaults** | 67 (47), 58 (57), 58 (55) | 122, 126, 125 | 6.3, 5.6, 6.8 |
+| 2 I/O threads | 61 (54), 48 (64) | 125, 125 | 4.7, 5.0 |
+| 3 I/O threads | 62 (54), 55 (72) | 125, 126 | 4.9, 5.2 |
+| BBR | 79 (62) | 135 | 4.5 |
+| No bound on the send buffer | 63 (48), 56 (45) | 128, 135 | 7.1, 11.9 |
+| No `SO_RCVLOWAT` | 65 (53), 55 (48) | 122, 128 | 4.8, 6.3 |
+| I/O thread at nice 0 | 55 (46) | 129 | 9.3 |
+| Frames of 256 KiB | 59 (44) | 128 | 4.6 |
+| `sendfile` | 64 (50) | | |
+
+Both goals are missed under this load: the link is 89% to 92% busy (plain sockets: 95% to 96%), and
+the unlimited rate is 1.05 to 1.2 GB/s. They were met only by earlier configurations on a nearly idle
+machine (97% and 1.65 GB/s); the final defaults were not measured on one. At 5 Gbit/s the thread is
+charged 70% to 95% of a core, so it has little slack. A second thread shortens the unlimited step by
+9% to 16% for 12% to 14% more CPU, which the workers would lose, and gains nothing at 5 Gbit/s.
+`workers_per_thread` therefore stays 4; it was not compared in a training run. `SO_RCVLOWAT` is
+within the noise.
+
 ## Many hosts
 
 CPU ms per exchange and host, under heavy load (about 3 runnable processes per core):

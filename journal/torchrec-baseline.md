@@ -1,0 +1,32 @@
+# The TorchRec baseline and the comparison command
+
+## Problem
+
+A ratio to TorchRec means something only if TorchRec is at its best. The target figures came from a
+separately tuned TorchRec program that is not part of this project, so the project's own baseline
+had to match it.
+
+## Result
+
+`benchmarks/compare.py --peer-launcher` ran both in turn on 4 hosts of 4 workers at 5 Gbit/s. Other
+jobs shared the machine; when idle, the tuned program reaches 11,700 and 45,000 samples/s. One run each:
+
+| | Samples/s: ours; tuned | kB per sample | Loss at step 25 | Peak GiB |
+|---|---|---|---|---|
+| `marketplace` | 10,671; 10,481 | 144.6; 144.7 | 0.6100; 0.6086 | 14.6 (a later run); 16.2 |
+| `multihot` | 36,024; 34,240 | 23.1; 23.2 | 0.6317; 0.6311 | 12.4; 14.0 |
+
+The initial weights differ, so the losses are close but not equal. The tuned program compiles its
+head with `torch.compile`. Ours sums groups with `embedding_bag` and needs no compiler. It gets its
+batches from the project's reader, so both systems see the same samples.
+
+## Measuring memory
+
+Summed resident sizes count shared pages many times, so memory is the proportional set size plus the
+allocated blocks of each memfd.
+
+| Sampling | Outcome |
+|---|---|
+| Read `smaps_rollup` at most 2% of the time | Missed the peak: 7.7 GiB reported for 14.6 |
+| Read it every 2 s | Right, but 0.4 to 0.8 s of CPU per sample on the measured cores |
+| **Read `status` every second, and `smaps_rollup` only after 10% growth** | Within 1% of the former: 15.05 against 14.94 GiB for shardembed, 14.59 against 14.55 for TorchRec |
