@@ -14,7 +14,7 @@ from shardembed.transport.mesh import Mesh
 from shardembed.transport.transfers import Allocator
 
 # The time per row of `measure_row_seconds` on the core for which KernelConstants are stated.
-REFERENCE_ROW_SECONDS = 50e-9
+REFERENCE_ROW_SECONDS = 70e-9
 # The probe is short and stays in the cache, so that other work on the host barely affects it.
 PROBE_ROW_COUNT = 2**9
 PROBE_REPEAT_COUNT = 400

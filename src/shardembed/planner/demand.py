@@ -25,8 +25,9 @@ REQUESTS = 1  # Distinct pairs of a row and a requester.
 REPEATED_REQUESTS = 2  # Those with more than one lookup, whose gradient is a partial sum.
 UPDATES = 3  # Distinct rows.
 
-# Measured CPU speeds within this factor of the median count as equal to it.
-SPEED_NOISE_FACTOR = 2.0
+# The measured speed of one core varies by up to this factor with the load on its neighbors, so a
+# smaller difference between hosts, or from the reference core, is ignored.
+SPEED_NOISE_FACTOR = 1.7
 
 
 def get_plan_setting(job: Job, table: TableConfig, name: str) -> Any:
@@ -97,10 +98,9 @@ class Demand:
     @cached_property
     def cpu_speeds(self) -> FloatArray:
         speeds = np.array([host.cpu_speed for host in self.cluster.hosts])
-        median = np.median(speeds)
-        return np.where(
-            np.abs(np.log(speeds / median)) < np.log(SPEED_NOISE_FACTOR), median, speeds
-        )
+        median, noise = np.median(speeds), np.log(SPEED_NOISE_FACTOR)
+        typical_speed = 1.0 if abs(np.log(median)) < noise else median
+        return np.where(np.abs(np.log(speeds / median)) < noise, typical_speed, speeds)
 
     @cached_property
     def link_rates(self) -> FloatArray:
