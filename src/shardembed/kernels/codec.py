@@ -20,6 +20,9 @@ from shardembed.kernels.simd import CACHE_LINE_BYTES, LANE_COUNT
 # Kernels inline their work a second time for this width, so that its loops are fully unrolled.
 UNROLLED_WIDTH = 128
 
+# How far ahead a pass over consecutive vectors prefetches. The hardware stops at each 4 KiB page.
+STREAM_PREFETCH_BYTES = 4096
+
 FLOAT32_HEADER = 0
 FLOAT64_HEADER = 1
 BIT_COUNT_MASK = 63

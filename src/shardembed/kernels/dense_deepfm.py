@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.kernels import simd
+from shardembed.kernels.codec import STREAM_PREFETCH_BYTES, prefetch_range
 from shardembed.kernels.compilation import kernel
 from shardembed.kernels.simd import LANE_COUNT
 
@@ -31,6 +32,7 @@ def sum_feature_groups(
         for feature in range(group, feature_count, group_count):
             for index in range(vector_starts[feature], vector_starts[feature + 1]):
                 source = simd.get_address(values) + index * row_bytes
+                prefetch_range(source + STREAM_PREFETCH_BYTES, row_bytes)
                 target = group_address + sample_indices[index] * row_bytes
                 square_address = simd.get_address(squares) + sample_indices[index] * 4 * LANE_COUNT
                 square = simd.load(square_address, np.float32)
@@ -72,6 +74,7 @@ def compute_vector_gradients(
         for index in range(vector_starts[feature], vector_starts[feature + 1]):
             sample = sample_indices[index]
             source = simd.get_address(values) + index * row_bytes
+            prefetch_range(source + STREAM_PREFETCH_BYTES, row_bytes)
             target = simd.get_address(gradients) + index * row_bytes
             shared = simd.get_address(group_gradients) + group_offset + sample * row_bytes
             total = simd.get_address(totals) + sample * row_bytes

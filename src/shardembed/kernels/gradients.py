@@ -8,7 +8,13 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.tables import FLOAT32_PRECISION
 from shardembed.kernels import simd
-from shardembed.kernels.codec import UNROLLED_WIDTH, find_largest_bits, get_power_of_two
+from shardembed.kernels.codec import (
+    STREAM_PREFETCH_BYTES,
+    UNROLLED_WIDTH,
+    find_largest_bits,
+    get_power_of_two,
+    prefetch_range,
+)
 from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.simd import LANE_COUNT
 
@@ -36,6 +42,7 @@ def build_feature_arrays(job: Job) -> FeatureArrays:
 @inline_kernel
 def round_vector(address: int, width: int, exponent: int) -> float:
     """Round one vector in place and return its largest magnitude before rounding."""
+    prefetch_range(address + STREAM_PREFETCH_BYTES, 4 * width)
     largest_bits = find_largest_bits(address, width)
     top_exponent = (largest_bits >> 23) - 126
     exponent = max(exponent, top_exponent + 1 - FLOAT32_PRECISION, MIN_GRID_EXPONENT)
