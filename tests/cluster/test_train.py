@@ -149,6 +149,17 @@ def test_stop_commits_first_and_resumes(harness, method):
     assert harness.read_events("training_started")[-1]["step"] == summary["committed_step"]
 
 
+def test_second_ctrl_c_exits_without_a_commit(harness):
+    harness.write_job()
+    harness.add_step_barrier(6)
+    command = harness.start_train(2)
+    harness.wait_for_fault("barrier")
+    command.process.send_signal(signal.SIGINT)
+    harness.wait_for_event("stop_requested")
+    command.process.send_signal(signal.SIGINT)
+    assert "without a final commit" in command.wait_for_exit(75).stderr
+
+
 def test_deadline_exports_a_partial_model(harness):
     deadline = datetime.datetime.now(datetime.UTC).isoformat()
     harness.write_job(200, training={"deadline": deadline, "stop_at_deadline": True})

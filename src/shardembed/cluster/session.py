@@ -5,6 +5,7 @@ import gc
 import queue
 import sys
 import threading
+import time
 from collections.abc import Callable
 
 import msgspec
@@ -226,11 +227,14 @@ class Session:
         host, prepared, plan = self._host, self._prepared, command.plan
         if self.mesh:  # All hosts have finished the link measurement.
             self.mesh.close()
+        start_time = time.monotonic()
         mesh = self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
+        connect_time = time.monotonic()
         digest = host.checkpointer.restore(
             self.generation.number, prepared.store, plan, self.host_index, command.is_full
         )
         result = RestoreResult(digest) if command.has_head else self._load_initial_values(digest)
+        load_time = time.monotonic()
         trainer = HostTrainer(
             host.job,
             plan,
@@ -244,6 +248,12 @@ class Session:
         with self._lock:
             self.trainer = trainer
             self._check_aborted()
+        host.events.append(
+            "shards_restored",
+            connect_seconds=connect_time - start_time,
+            load_seconds=load_time - connect_time,
+            setup_seconds=time.monotonic() - load_time,
+        )
         return result
 
     def _load_initial_values(self, digest: int) -> RestoreResult:

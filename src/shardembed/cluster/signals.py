@@ -5,10 +5,12 @@ import signal
 import threading
 from collections.abc import Iterator
 
+from shardembed.errors import RecoverableError
+
 
 @contextlib.contextmanager
 def catch_stop_signals() -> Iterator[threading.Event]:
-    """Yield an event that the first signal sets. A second SIGINT raises KeyboardInterrupt."""
+    """Yield an event that the first signal sets. A second SIGINT ends the block at once."""
     received = threading.Event()
     if threading.current_thread() is not threading.main_thread():
         yield received
@@ -24,6 +26,8 @@ def catch_stop_signals() -> Iterator[threading.Event]:
     handlers = {n: signal.signal(n, handle_signal) for n in (signal.SIGINT, signal.SIGTERM)}
     try:
         yield received
+    except KeyboardInterrupt:
+        raise RecoverableError("Interrupted without a final commit.") from None
     finally:
         for number, handler in handlers.items():
             signal.signal(number, handler)

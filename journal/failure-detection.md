@@ -1,0 +1,50 @@
+# Failure detection
+
+**Problem.** Resume within 3 s of a worker crash and 10 s of a host's death, hang or partition, but
+never recover because a host is 10 times slower or the machine is overloaded. A timeout on the step
+cannot do both: a healthy step takes from 10 ms to minutes, and the first one compiles kernels.
+
+So waiting is never a fault by itself. Each kind of fault has its own positive evidence.
+
+| Evidence | Time | Alternative that was rejected on paper |
+|---|---|---|
+| A process exit or a reset connection | At once | |
+| No heartbeat at the coordinator | 4 s | Lease expiry alone. It misses a partition between hosts that all reach etcd, and evicts a host that is only cut off from etcd, which a member does not need |
+| A stalled host pings the peers that it waits for, and one does not answer | 1 s + 3 s | Periodic probes of all pairs: a million per round at 1,000 hosts |
+| A worker's task is running, but the workers use under 1% of a core | 3 s, or 4 steps | A task timeout. A cold compile on a loaded machine takes minutes |
+| No counter changes on any host | 120 s, doubling | This is the fallback, for example for a worker in an endless loop |
+
+Timeouts use a clock that advances by at most 0.5 s between two of its ticks. After Ctrl-Z or a
+frozen virtual machine, the peers therefore do not appear to have been silent.
+
+A lost connection blames nobody, because one failed host makes all its peers close their meshes.
+Probes decide: each candidate pings the others (a sample and the reported pairs above 32 hosts), and a
+greedy vertex cover of the broken pairs is left out.
+
+## Measurements
+
+`marketplace` on 4 hosts of 4 workers at 5 Gbit/s, with `train`, once each. The 16 cores had a load
+average of 42 to 54 from other work, so the second column is a poor upper bound.
+
+| Fault | Until `training_paused` | Until `training_started` |
+|---|---|---|
+| Worker killed | 0.08 s | 2.6 s |
+| Agent killed; the coordinator | 0.33 s; 0.23 s | 6.5 s; 10.0 s |
+| Agent stopped; the coordinator | 3.2 s; 4.0 s | 16.3 s; 13.3 s |
+| Host cut off; the coordinator | 4.2 s; 4.0 s | 14.9 s; 15.9 s |
+
+Detection met its share of the budget under that load, and no recovery was false. In a later run
+([fault-campaign.md](fault-campaign.md)), election, probes, fencing and planning together took 0.1 to
+0.3 s. The rest is the restore. A shorter host timeout would gain at most 2 s, etcd's minimum lease,
+and leave no margin for an etcd election.
+
+## Wrong guesses
+
+- The slow host was first taken to be the one with the longest wait for samples. That named a healthy
+  host, because every host waits for the slow one's samples. Read time now counts only a host's own
+  decoding.
+- A host that failed a probe stayed available as a file server. The member that could not reach it
+  then waited 20 s for its files. It is now used only after a restore without it has failed.
+- A thread that ignores its abort ends the agent after the progress timeout. That also ended healthy
+  agents whose new workers took over 20 s to import PyTorch at a load average of 100, so starting
+  workers no longer count.
