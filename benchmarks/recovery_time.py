@@ -37,6 +37,14 @@ def inject_fault(scenarios, kind, host):
     return fault_time
 
 
+def wait_for_all_hosts(testbed, after):
+    def has_all_hosts():
+        generations = testbed.record.list_generations(after)
+        return generations and len(generations[-1]) == len(testbed.hosts)
+
+    testbed.wait_until(has_all_hosts, "a generation with all hosts")
+
+
 def measure_recovery(scenarios, kind):
     testbed = scenarios.testbed
     coordinator = testbed.get_coordinator()
@@ -58,12 +66,12 @@ def measure_recovery(scenarios, kind):
         "replayed_step_count": max(pause["step"] for pause in pauses) - start["step"],
         "load_average": round(os.getloadavg()[0]),
     }
-    testbed.sleep(5)
+    testbed.sleep(2)
     scenarios.set_partition([])
     victim.send_signal(signal.SIGCONT)
     if not victim.process:
         testbed.start_agents([victim])
-    testbed.wait_for_members(testbed.hosts, fault_time)
+    wait_for_all_hosts(testbed, fault_time)
     return result
 
 
@@ -74,6 +82,7 @@ def measure_recovery_times(
     worker_count: int = 4,
     link_bandwidth: str = "5gbit",
     interval_seconds: float = 60,
+    training_seconds: Annotated[float, typer.Option(help="Before each fault.")] = 10,
     repeat_count: int = 1,
     fault: Annotated[list[str] | None, typer.Option(help=", ".join(FAULT_KINDS))] = None,
     slow_host_seconds: Annotated[float, typer.Option(help="With one host 10x slower.")] = 60,
@@ -95,13 +104,17 @@ def measure_recovery_times(
             host_cores = cores[index * core_count % len(cores) :][:core_count]
             host.command_prefix = ["taskset", "-c", ",".join(map(str, host_cores))]
         scenarios = Scenarios(testbed, random.Random(seed))
-        testbed.start_agents(testbed.hosts)
-        testbed.wait_for_members(testbed.hosts)
+        # The last host joins late, which commits trained rows without waiting for the interval.
+        testbed.start_agents(testbed.hosts[:-1])
+        testbed.wait_until(testbed.record.list_generations, "the first generation")
+        testbed.sleep(training_seconds)
+        testbed.start_agents(testbed.hosts[-1:])
+        wait_for_all_hosts(testbed, 0)
         for kind in list(fault or FAULT_KINDS) * repeat_count:
-            testbed.sleep(scenarios.rng.uniform(0, interval_seconds / 2))
+            testbed.sleep(training_seconds)
             print(json.dumps(measure_recovery(scenarios, kind)), flush=True)
         if slow_host_seconds:
-            scenarios.slow_down_host(slow_host_seconds)
+            scenarios.run_slow_host(testbed.hosts[0], slow_host_seconds)
             print(f"No recovery in {slow_host_seconds} s with one host 10 times slower.")
     violations = [*check_restored_steps(testbed.record), *check_generations(testbed.record)]
     assert not violations, violations

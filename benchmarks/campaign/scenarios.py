@@ -11,7 +11,7 @@ import time
 
 from benchmarks.campaign.injector import FaultInjector
 from benchmarks.campaign.record import Violation
-from benchmarks.campaign.testbed import ViolationError, is_running, send_signal
+from benchmarks.campaign.testbed import ViolationError, is_running, is_stopped, send_signal
 
 SLOW_HOST_SECONDS = 15
 SLOW_HOST_SLICE_SECONDS = 0.02
@@ -61,7 +61,12 @@ class Scenarios(FaultInjector):
         (host,) = self.choose_members(1)
         host.arm_trigger(point := self.rng.choice(points), "pause")
         if self.wait_for_trigger(host):
+            workers = self.testbed.list_workers(host)
             self.testbed.wait_for_recovery(self.record_fault("hang_worker", host, point=point))
+            # Whether a surviving worker's write changes a digest depends on the memory layout.
+            if host in self.testbed.get_members() and any(map(is_stopped, workers)):
+                message = f"a worker of {host.name} that hangs in a task survived the rollback"
+                raise ViolationError(Violation("fencing", message))
         host.disarm_trigger()
         host.send_signal(signal.SIGCONT)
         self.testbed.wait_for_commit()
@@ -371,10 +376,12 @@ class Scenarios(FaultInjector):
             self.testbed.wait_for_commit()
 
     @register_scenario(1)
-    def slow_down_host(self, seconds=SLOW_HOST_SECONDS):
-        """Let one host run for a tenth of the time. That is not a failure."""
+    def slow_down_host(self):
         self.testbed.wait_for_members(self.testbed.hosts)
-        host = self.rng.choice(self.testbed.hosts)
+        self.run_slow_host(self.rng.choice(self.testbed.hosts), SLOW_HOST_SECONDS)
+
+    def run_slow_host(self, host, seconds):
+        """Let `host` run for a tenth of the time. That is not a failure."""
         processes, start_time = host.list_processes(), self.record_fault("slow_host", host)
         while time.time() < start_time + seconds:
             send_signal(processes, signal.SIGSTOP)

@@ -36,6 +36,13 @@ def is_running(process):
         return False
 
 
+def is_stopped(process):
+    try:
+        return process.status() == psutil.STATUS_STOPPED
+    except psutil.NoSuchProcess:
+        return False
+
+
 def send_signal(processes, signal_number):
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):

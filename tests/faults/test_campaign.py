@@ -49,8 +49,7 @@ def test_short_campaign_has_no_violation(tmp_path):
     ("planted_bug", "scenario_name", "expected_promises"),
     [
         ("no_fsync", "lose_power_and_etcd", {"P1"}),
-        # The stale task writes to rows, or to buffers of the next generation.
-        ("no_fence", "hang_worker_in_update", {"P4", "P5"}),
+        ("no_fence", "hang_worker_in_update", {"fencing"}),
         ("doubled_gradient", "kill_worker", {"P4"}),
         ("prefetch_position", "kill_worker", {"P4"}),
     ],

@@ -1,0 +1,74 @@
+# The fault campaign
+
+## Problem
+
+The tests of each package use faults that their author thought of, at points that the author chose.
+P1 to P5 needed a check by a model that had not written the code, from the user's side: run agents,
+break things, and compare only what the agents report with the reference.
+
+## Design choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Oracle | Final digest only; digest of every reported commit | Every commit. The reference runs afterwards and hashes only the reported steps, so a job needs no known length |
+| Power loss | Kill only; log `fsync` calls and delete the rest; ext4 on a loop device with `EXT4_IOC_SHUTDOWN` | ext4. A kill keeps the page cache, so it cannot show a missing `fsync`, and a log of calls would test my model of a file system. The same device gives real ENOSPC and disk images for "old disk" |
+| The record | Tail `events.jsonl` on the faulty disk; link it to a file outside | The link. A report that a power loss erases is exactly the one that P1 is about. The cost: writing events to a full disk is not covered |
+| Liveness | Repair, then require progress; require progress while the fault lasts | The second, when three connected hosts remain. The first passes a system that only waits |
+| Planted bugs | Switches in the product; patches loaded through the fault handler | Patches |
+
+The limit of 150 s on every wait was fixed before the first run and never changed. The runs shared
+16 cores with other work, at load averages of 40 to 120, with the default host timeout of 4 s.
+
+## Findings
+
+| | Finding | How it showed | State |
+|---|---|---|---|
+| 1 | An agent that was elected before its own start-up had finished ended the job on all hosts with an `AssertionError` | A coordinator that was killed and restarted at once; then 2 of 5 first starts | Fixed; 0 in the 14 later jobs, with 17 killed coordinators |
+| 2 | **A wrong model was committed.** A bit flipped in a replica of a dense or hot row was read by the model and then overwritten by the owner's next update, so the checksums at the commit were equal | 2 of 2 jobs, 16 flips, none detected | Fixed by a running checksum; 16 of 16 flips detected |
+| 3 | One hung agent thread paused training for three progress timeouts, because its host was chosen again | 63 s with a timeout of 20 s | Fixed; 27 s |
+| 4 | A slow restart of the worker template counted as a stuck generation, and the agent exited with status 75 | Once in 524 faults, at load 110 | Fixed; the slow restart was not reproduced afterwards |
+| 5 | In a single-pair partition, a member read pieces from the excluded host and waited for the 20 s read timeout | A pause of 31 s, once in 20 | Fixed; 5 pair partitions then took 4.7 to 7.0 s, on one core |
+| 6 | With three disks lost, `status` gave the reason but the event log did not | On separate machines | Fixed and checked |
+| 7 | An abort could print "Event loop is closed" with a traceback | Twice in 524 faults | Fixed; not seen in 7 later faults, which is too few to tell |
+
+Seed 6 of the long run ended at finding 4 after 3 faults. The 524 faults ran on the code before the
+fixes of findings 2 and 4 to 7.
+
+## Mistakes in the campaign itself
+
+- **The check missed the planted "no fsync" as a P1 violation.** The job lost everything and started
+  again as generation 1 at step 0. The check grouped `training_started` events by generation, to
+  forgive a paused host's late report, and so merged the restart with the first start. It only
+  noticed a timeout. A host that reports the same generation twice now begins a new group.
+- **The digest caught the planted "no fence" in only one of two runs.** The woken worker's stale task
+  reads freed buffers, so its effect depends on what they hold by then. The scenario now also requires
+  that the hung worker is gone when its host trains again. The 524 faults ran without that check.
+- **The first replica flip proved nothing.** It flipped a bit at `step.applied`, where the step's own
+  update overwrote it before any read: 4 flips, no recovery and no wrong digest. Only a fully
+  replicated table, with rows that were not updated, showed a detection. Flipping 10 ms later found
+  finding 2.
+- **`ip netns exec` copies the mount table.** Every other agent then kept a "powered off" file system
+  alive, and mounting it again returned the dead superblock with EIO. Agents now start with
+  `nsenter --net`, in a mount namespace that belongs to the job.
+- **A trigger at `export.write` fired at start-up,** when the agent checks the output directory. It is
+  now armed after training has started.
+- **The first power loss on separate machines came 85 s after a commit,** because the automatic
+  interval had grown past the 70 s that the script waited. It was repeated on a new job on the five
+  remaining hosts, whose agents were stopped within 12 ms of their report.
+
+## Recovery time
+
+The targets were 3 s for a worker crash and 10 s for a lost host, at 2 GB per host. Measured to
+`training_started`, once each, at load averages of 29 to 79 on the machine's 32 cores: 3.1 s, and 7.3,
+11.5, 8.9 and 12.8 s for death, hang, partition and the coordinator's death. So three of five miss,
+and to the end of the first step four do. Detection takes 3.1 to 3.8 s and planning 0.3 s at most.
+The rest is restore: 3.2, 7.4, 5.3 and 9.4 s, for commits of steps 53, 87, 145 and 159. The four hosts
+share one disk, and I did not separate its effect from that of the load.
+
+After two of these recoveries, the commit that restores full redundancy took 22 and 26 s. The job
+tolerates only one more lost disk in that time.
+
+## Not covered
+
+Clock skew, packet loss and reordering, spares, TLS, S3 as `commit.url`, warm starts, and a planted
+bug in the metadata store's comparisons.
