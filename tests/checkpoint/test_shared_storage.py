@@ -60,6 +60,18 @@ def test_deleted_object_is_rewritten(tmp_path, url):
         cluster.begin_generation([2])
 
 
+def test_state_directory_is_verified_against_its_url(tmp_path):
+    with CheckpointCluster(tmp_path, build_job(url=str(tmp_path / "shared"))) as cluster:
+        cluster.begin_generation(range(2))
+        cluster.train()
+    with open_commit([str(tmp_path / "host-0")]) as commit:
+        assert verify_commit(commit)["problems"] == []
+    (path,) = (tmp_path / "shared").glob("*-h0-*")
+    path.unlink()
+    with open_commit([str(tmp_path)]) as commit:
+        assert verify_commit(commit)["problems"] == [f"{path.name} is missing"]
+
+
 def test_full_shared_directory_fails_the_commit(tmp_path):
     def fail_write(name, path=None, **context):
         if name == "commit.write" and "shared" in path.parts:

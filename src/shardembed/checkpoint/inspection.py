@@ -43,9 +43,7 @@ def open_stored_commit(locations: list[str], job_id: str | None) -> Iterator[Sto
 
 def list_required_pieces(commit: StoredCommit, file: StoredFile) -> range:
     """With `commit.url`, the full copy on the writing host is only a cache."""
-    if commit.manifest.job.commit.url is None:
-        return range(len(file.pieces))
-    return range(1) if file.pieces[-1].is_missing else range(1, len(file.pieces))
+    return range(1 if commit.manifest.job.commit.url else 0, len(file.pieces))
 
 
 def describe_commit(commit: StoredCommit) -> dict[str, Any]:

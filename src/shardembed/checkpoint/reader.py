@@ -160,7 +160,7 @@ def find_latest_commit(stores: Sequence[ManagedFileStore], job_id: str | None) -
 
 @contextlib.contextmanager
 def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator[StoredCommit]:
-    """Open the latest commit in `locations`, and pin its files."""
+    """Open the latest commit in `locations` and at its `commit.url`, and pin its files."""
     stores = [store for location in locations for store in find_stores(location)]
     with contextlib.ExitStack() as stack:
         with contextlib.closing(CommitPin(stores, ALL_SEQUENCES)):
@@ -170,4 +170,9 @@ def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator
                     "directory, the job's commit.url, or the output directory of an export"
                 )
             stack.enter_context(contextlib.closing(CommitPin(stores, head.sequence)))
-        yield StoredCommit(stores, head)
+        commit = StoredCommit(stores, head)
+        url = commit.manifest.job.commit.url
+        is_incomplete = any(file.pieces[-1].is_missing for file in commit.files)
+        if url and is_incomplete and url not in locations:
+            commit = stack.enter_context(open_commit([*locations, url], head.job_id))
+        yield commit
