@@ -190,18 +190,21 @@ def test_four_billion_rows_fit_on_1000_small_hosts():
     assert result.estimate.reply_imbalance < 1.15
 
 
-def list_relocated_tables(job, gigabits=1, memory_bytes=64 * GIB):
-    plan = plan_small_job(job, gigabits=gigabits, memory_bytes=memory_bytes).plan
+def list_relocated_tables(job, tables=SMALL_TABLES, gigabits=1):
+    cluster = build_cluster(4, gigabits=gigabits)
+    plan = create_checked_plan(job, draw_statistics(tables), cluster).plan
     indices = [index for index, table in enumerate(plan.tables) if table.is_relocated]
     assert bool(indices) == bool(plan.guest_row_count)
     return indices
 
 
 def test_rows_are_relocated_only_where_the_link_is_the_limit_and_commits_are_rare():
-    assert list_relocated_tables(JOB) == [1, 2]
-    assert list_relocated_tables(JOB, gigabits=400) == []
-    assert list_relocated_tables(replace(JOB, commit=CommitConfig(interval_steps=2))) == []
-    assert list_relocated_tables(force_settings(JOB, relocation=False)) == []
+    tables = (*(SyntheticTable(f"item_{index}", 200_000) for index in range(24)), SMALL_TABLES[3])
+    job = build_job(tables)
+    assert list_relocated_tables(job, tables) == list(range(24))
+    assert list_relocated_tables(job, tables, gigabits=400) == []
+    assert list_relocated_tables(replace(job, commit=CommitConfig(interval_steps=2)), tables) == []
+    assert list_relocated_tables(force_settings(job, relocation=False), tables) == []
 
 
 def test_forced_relocation_skips_the_tables_that_do_not_support_it():

@@ -29,24 +29,24 @@ class LinkDescription(Struct, frozen=True):
 
 
 class KernelConstants(Struct, frozen=True):
-    """Seconds on one core. Costs per row or vector are for 128 columns."""
+    """Seconds on one core of a busy host. Costs per row or vector are for 128 columns."""
 
     # The part of a cost per row or vector that does not shrink with its width.
     width_independent_fraction: float = 0.2
-    read_seconds: float = 45e-9  # Add a row of a shard to a sum.
-    add_seconds: float = 35e-9  # Decode a reply or a gradient and add it to a sum.
-    encode_seconds: float = 35e-9
-    update_seconds: float = 90e-9
-    requester_index_seconds: float = 15e-9  # Per lookup.
-    owner_index_seconds: float = 15e-9  # Per requested row.
-    relocation_seconds: float = 130e-9  # Per request for a row of a relocated table.
-    input_seconds: float = 35e-9  # Decode and forward one ID.
-    model_vector_seconds: float = 70e-9  # Per vector that the dense model receives.
-    model_parameter_seconds: float = 37e-12  # Per dense parameter and sample.
+    read_seconds: float = 80e-9  # Add a row of a shard to a sum.
+    add_seconds: float = 65e-9  # Decode a reply or a gradient and add it to a sum.
+    encode_seconds: float = 65e-9
+    update_seconds: float = 220e-9
+    requester_index_seconds: float = 50e-9  # Per lookup.
+    owner_index_seconds: float = 50e-9  # Per requested row.
+    relocation_seconds: float = 280e-9  # Per request for a row of a relocated table.
+    input_seconds: float = 55e-9  # Decode and forward one ID.
+    model_vector_seconds: float = 140e-9  # Per vector that the dense model receives.
+    model_parameter_seconds: float = 60e-12  # Per dense parameter and sample.
     micro_batch_seconds: float = 150e-6
     pytorch_slowdown: float = 3.0  # Of the three above, for a model without compiled kernels.
     socket_byte_seconds: float = 0.29e-9  # Per byte sent or received.
-    round_seconds: float = 300e-6  # In the step driver.
+    round_seconds: float = 600e-6  # In the step driver.
     step_seconds: float = 1e-3  # In the step driver.
 
 

@@ -20,6 +20,8 @@ from shardembed.storage.plan import Plan, Shard, TablePlan
 
 # Shards of surviving hosts stop moving once every host is within this fraction of its share.
 REBALANCE_TOLERANCE = 0.02
+# The host that receives the most bytes determines the pause, so the lost bytes are spread evenly.
+RESTORE_MEMORY_WEIGHT = 0.5
 
 
 def find_retained_tables(
@@ -71,13 +73,14 @@ def iterate_incremental_tables(
         for old, new in zip(retained, chosen, strict=True)
     ]
     tables = split_lost_shards(demand, tables, costs.link_weight)
-    placement = place_shards(demand, tables, costs.link_weight)
+    placement = place_shards(demand, tables, costs.link_weight, RESTORE_MEMORY_WEIGHT)
     if (placement.hosts == UNASSIGNED).any():
         return
     if placement.tables is tables:
         is_lost = get_shard_hosts(tables) == UNASSIGNED
         placement.improve(0.0, is_movable=is_lost)
     yield placement.get_tables()
+    placement = Placement(demand, placement.get_tables(), costs.link_weight)
     placement.improve(REBALANCE_TOLERANCE, minimizes_movement=True)
     yield placement.get_tables()
 

@@ -43,6 +43,7 @@ class Placement:
         tables: Sequence[TablePlan],
         link_weight: float,
         guest_row_count: int = 0,
+        memory_weight: float = MEMORY_WEIGHT,
     ) -> None:
         shapes = build_shard_shapes(demand, tables, guest_row_count)
         loads = compute_shard_loads(demand, shapes, demand.job.plan.packing is not False)
@@ -81,7 +82,7 @@ class Placement:
         capacities[:, 2] = demand.worker_counts * demand.cpu_speeds
         capacities[:, 3] = np.maximum(self.free_bytes, 1)
         self.resource_weights = np.array(
-            [link_weight, link_weight, 1 - link_weight, MEMORY_WEIGHT, *[RELOCATION_WEIGHT] * 2]
+            [link_weight, link_weight, 1 - link_weight, memory_weight, *[RELOCATION_WEIGHT] * 2]
         )
         self.weights = self.resource_weights * capacities.mean(axis=0) / capacities
 
@@ -252,10 +253,15 @@ def merge_row_blocks(demand: Demand, tables: Sequence[TablePlan]) -> list[TableP
     return result
 
 
-def place_shards(demand: Demand, tables: Sequence[TablePlan], link_weight: float) -> Placement:
+def place_shards(
+    demand: Demand,
+    tables: Sequence[TablePlan],
+    link_weight: float,
+    memory_weight: float = MEMORY_WEIGHT,
+) -> Placement:
     """Assign the unassigned shards, and halve those that fit nowhere. Some may stay unassigned."""
     for by_memory in (False, True):
-        placement = Placement(demand, tables, link_weight)
+        placement = Placement(demand, tables, link_weight, memory_weight=memory_weight)
         while True:
             placement.assign_shards(by_memory)
             is_unassigned = placement.hosts == UNASSIGNED
@@ -267,5 +273,5 @@ def place_shards(demand: Demand, tables: Sequence[TablePlan], link_weight: float
             split_tables = bisect_shards(demand, assigned_tables, is_unassigned)
             if split_tables == assigned_tables or is_unassigned.sum() > 8 * demand.host_count:
                 break
-            placement = Placement(demand, split_tables, link_weight)
+            placement = Placement(demand, split_tables, link_weight, memory_weight=memory_weight)
     return placement

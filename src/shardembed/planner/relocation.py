@@ -18,6 +18,8 @@ from shardembed.storage.plan import TablePlan
 MAX_RELOCATION_HOST_COUNT = 128
 # Guests return to their owners before each commit, which costs more than it saves if that is often.
 MIN_COMMIT_INTERVAL_SECONDS = 20.0
+# With less idle CPU time, relocation was measured to be slower. See journal/exchange-choices.md.
+MIN_LINK_TO_COMPUTE_RATIO = 2.2
 # The share of a table's traffic that relocation must save.
 MIN_TABLE_GAIN = 0.02
 GUEST_MEMORY_FRACTION = 0.8
@@ -50,7 +52,7 @@ def is_relocation_promising(demand: Demand, result: PlanResult) -> bool:
     if commit.interval_steps is not None or commit.interval_seconds != "auto":
         interval_seconds = min(interval_seconds, estimate.commit_interval_seconds)
     return (
-        estimate.link_seconds > estimate.compute_seconds
+        estimate.link_seconds > MIN_LINK_TO_COMPUTE_RATIO * estimate.compute_seconds
         and interval_seconds >= MIN_COMMIT_INTERVAL_SECONDS
     )
 

@@ -58,9 +58,10 @@ MAX_IMBALANCE_PENALTY = 0.04
 # Of two plans with nearly the same step time, the one with less traffic disturbs commits less.
 TRAFFIC_EXPONENT = 0.1
 # Relocation must pay for its memory and for the error of its prediction.
-MIN_RELOCATION_SPEEDUP = 1.04
-# A plan that moves fewer shards is preferred unless it is slower than the best by this factor.
-MAX_INCREMENTAL_SLOWDOWN = 1.05
+MIN_RELOCATION_SPEEDUP = 1.12
+# Survivors move a few shards only for the first gain, and almost all of them only for the second.
+MAX_UNMOVED_SLOWDOWN = 1.05
+MAX_INCREMENTAL_SLOWDOWN = 1.2
 
 
 def compute_score(result: PlanResult) -> float:
@@ -192,9 +193,13 @@ def create_plan(
     results = list_incremental_plans(demand, previous, previous_host_indices)
     try:
         # Training is paused during this search, whose result is mostly needed for comparison.
-        results.append(search_best_plan(demand, is_quick=bool(results)))
+        fresh = search_best_plan(demand, is_quick=bool(results))
     except InfeasiblePlanError:
         if not results:
             raise
-    limit = MAX_INCREMENTAL_SLOWDOWN * min(result.estimate.step_seconds for result in results)
+        return results[0]
+    best_seconds = min((result.estimate.step_seconds for result in results), default=np.inf)
+    if best_seconds > MAX_INCREMENTAL_SLOWDOWN * fresh.estimate.step_seconds:
+        return fresh
+    limit = MAX_UNMOVED_SLOWDOWN * best_seconds
     return next(result for result in results if result.estimate.step_seconds <= limit)
