@@ -1,0 +1,76 @@
+# Plan search
+
+## Problem
+
+A link-bound step lasts as long as the busiest host's replies plus the busiest host's gradients, so
+each percent of imbalance is a percent of throughput. Work and memory must balance too, although a
+pooled table has about eight lookups per vector and a deduplicated one has one. The search must take
+well under a second for 4 hosts and under 10 s for 1,000.
+
+Step times below are predictions, with the constants of the time. Search times are measured, on one
+core of an AMD EPYC (family 26) shared with other work.
+
+## Statistics
+
+Deduplication depends on the samples per host, which changes with every failure. Counting distinct
+rows for one batch size would need a new sample each time, and a formula from row frequencies assumes
+independent samples, which click logs with sessions are not. Sorting each table's lookups by (row,
+sample) gives all window sizes at once: two neighbors share an aligned window of 2^k samples if their
+sample indices differ only in the low k bits. It needs only NumPy, so there is nothing to compile.
+On `marketplace` it takes 0.4 s after 0.5 to 0.9 s of reading.
+
+Commits need distinct rows for millions of samples. The first extrapolation, a power law that
+saturates, was 5.2% low for uniform IDs at 8 times the sample. A power law in the hazard, the
+negative logarithm of the unseen fraction, is exact for uniform IDs and within 10% for Zipf 0.8.
+
+## Placement
+
+The objective is a weighted sum of squares of each host's loads instead of their maximum. The change
+under every move and swap between one host and 24 partners is then two small matrix products, and it
+has no plateau when two hosts tie. With 600 tables on 4 hosts the busiest host is within 0.1% of the
+mean in replies, gradients and work.
+
+What did not balance at first:
+
+| Case | First result, busiest / mean | Change | After |
+|---|---|---|---|
+| 20 pooled tables on 16 hosts | work 1.115 | Split only the four tables beyond a multiple of the host count, into four column blocks | 1.006, for 1% more bytes |
+| The same on 64 hosts | work 1.60 whole, 1.23 in 80 column shards | The same rule, which adds a row split to five tables | 1.106, for 7% more bytes than whole |
+| `multihot`, 26 tables on 4 hosts | replies 1.032 | Halve deduplicated shards of the busiest hosts, which adds no traffic | 1.003 to 1.017, depending on the cut |
+
+A single size limit for all shards split every pooled table or none, and lost either on bytes or on
+work. Halving after each of up to 15 candidates made the search for 16 hosts take 2 s, so only the
+winner is refined.
+
+We expected column splits to win for every pooled table. They do for bags of 8, but not for the bag
+of 100 in `multihot`: block sums cost 16 bytes per updated row and extra shard, about 1.1 kB per
+sample, and a second row shard only 0.64 kB.
+
+Counting the block sums as a full all-to-all pushed column splits on 64 hosts over the message limit,
+and a plan with 1.65 times the mean work won. They cross only between the owners of a row.
+
+The limit of 32,000 messages per step on 64 hosts has a price: it allows two rounds, and excludes
+relocation, whose four extra all-to-alls would have to use the grid.
+
+## After a failure
+
+| Change | Moved, relative to the lost host's shards | Search |
+|---|---|---|
+| 4 to 3 hosts | 0.97 (the rest is bookkeeping) | 0.3 s |
+| 16 to 15, with relocation, first version | 10.3 | 0.4 s |
+| 16 to 15, with a few moves after choosing the relocated tables | 1.26 | 0.6 s |
+| 64 to 63, 4 billion rows | 0.90 to 0.99 | 0.4 to 0.8 s |
+| 1,000 to 999 | 0.97 | 2 s |
+
+Swaps moved 35% of all bytes when a fifth host joined, and 31% once memory balance no longer counted.
+With moves only, it is under 25%. A lost pooled shard goes to one host whole (up to 31 GiB at full
+size), since cutting it would add a vector per bag to every later step.
+
+## Search time
+
+| Hosts | Tables | Search |
+|---|---|---|
+| 4 | `marketplace` | 0.1 to 0.2 s |
+| 16 | `marketplace` | 2 to 2.6 s |
+| 64 | 4 billion rows | 1.9 to 2.8 s; the whole `plan` command with its alternatives 8 s and 0.84 GB |
+| 1,000 of 4 GiB | 4 billion rows | 2.7 to 6.2 s |
