@@ -63,7 +63,7 @@ def test_rows_updated_before_the_sweep_are_saved_as_of_the_snapshot(cluster, gat
 
 @pytest.mark.parametrize("buffer_bytes", [1, 2**18])
 def test_every_step_changes_every_row_during_a_commit(tmp_path, monkeypatch, buffer_bytes):
-    monkeypatch.setattr(host, "get_snapshot_budget", lambda shard_bytes: buffer_bytes)
+    monkeypatch.setattr(host, "get_snapshot_budget", lambda *_: buffer_bytes)
     with CheckpointCluster(tmp_path, build_job(((9000, 64), (500, 5)), "adam")) as cluster:
         cluster.begin_generation(range(2))
         for _ in range(3):
@@ -79,7 +79,7 @@ def test_every_step_changes_every_row_during_a_commit(tmp_path, monkeypatch, buf
 def test_update_waits_for_a_full_buffer_until_aborted(
     cluster, monkeypatch, executor, gate, has_waited
 ):
-    monkeypatch.setattr(host, "get_snapshot_budget", lambda shard_bytes: 4096)
+    monkeypatch.setattr(host, "get_snapshot_budget", lambda *_: 4096)
     cluster.begin_generation([0])
     cluster.update_rows(1.0)
     cluster.take_snapshot()

@@ -4,6 +4,7 @@ import psutil
 import pytest
 
 from shardembed.errors import InvalidJobError
+from shardembed.planner import calibration
 from shardembed.planner.calibration import describe_host, measure_link, read_memory_limit
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
 from tests.support.mesh import CountingArena, connect_meshes
@@ -36,9 +37,17 @@ def test_the_memory_limit_is_the_lowest_of_the_cgroups(tmp_path, membership, lim
     assert read_memory_limit(tmp_path / "membership", tmp_path) == expected
 
 
-def test_agents_on_one_machine_share_its_memory(tmp_path):
+@pytest.mark.parametrize(
+    ("physical_gib", "limit_gib", "expected_gib"), [(4, 4, 3.5), (64, 64, 62), (64, 8, 8)]
+)
+def test_agents_share_the_memory_that_the_system_leaves(
+    tmp_path, monkeypatch, physical_gib, limit_gib, expected_gib
+):
+    memory = psutil.virtual_memory()._replace(total=physical_gib * 2**30)
+    monkeypatch.setattr(psutil, "virtual_memory", lambda: memory)
+    monkeypatch.setattr(calibration, "read_memory_limit", lambda: limit_gib * 2**30)
     host = describe_host(3, tmp_path, local_host_count=4)
-    assert (host.worker_count, host.memory_bytes) == (3, read_memory_limit() // 4)
+    assert (host.worker_count, host.memory_bytes) == (3, expected_gib * 2**30 / 4)
     assert host.disk_bytes > 0 and host.cpu_speed > 0
 
 

@@ -42,6 +42,13 @@ def test_adding_the_shortfall_to_the_hosts_makes_the_job_fit():
     create_checked_plan(JOB, draw_statistics(TABLES), cluster)
 
 
+def test_a_smaller_snapshot_buffer_leaves_memory_for_tables():
+    cluster = build_cluster(8, memory_bytes=16 * GIB)
+    assert "commit.buffer_fraction" in str(get_refusal(JOB, cluster))
+    job = replace(JOB, commit=CommitConfig(buffer_fraction=0.02))
+    create_checked_plan(job, draw_statistics(TABLES), cluster)
+
+
 @pytest.mark.parametrize(
     ("sharding", "memory_bytes", "expected"),
     [

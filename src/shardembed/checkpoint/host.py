@@ -81,6 +81,7 @@ class HostCheckpointer:
         shared_store = open_store(config.url) if config.url else None
         self.locations = Locations(server.address, self._directory, shared_store, client)
         self.maintainer = FileMaintainer(self._directory)
+        self._buffer_fraction = config.buffer_fraction
         self._max_stripe_count = 1 if config.redundancy == "copies" else MAX_DATA_STRIPE_COUNT
         self._on_confirmed = on_confirmed
         self._instance_id = secrets.token_hex(8)
@@ -175,7 +176,7 @@ class HostCheckpointer:
         )
         loader.load_segments(view.segments)
         shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
-        budget = get_snapshot_budget(shard_bytes)
+        budget = get_snapshot_budget(shard_bytes, self._buffer_fraction)
         tracker.allocate_buffer(budget, previous.tracker.buffer if previous else None)
         start_thread(tracker.populate_pages, "commit-prepare")
         self._committer = HostCommitter(

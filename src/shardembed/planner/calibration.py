@@ -25,6 +25,9 @@ MIN_TRANSFER_SECONDS = 0.02
 TRANSFER_REPEAT_COUNT = 3
 EXCHANGE_TIMEOUT_SECONDS = 120
 MIN_MESSAGE_SECONDS = 10e-6
+# Left to the kernel and other processes, which took 450 to 610 MiB on machines of 4 GiB.
+SYSTEM_MEMORY_DIVISOR = 8
+MAX_SYSTEM_BYTES = 2**31
 
 
 def measure_row_seconds() -> float:
@@ -65,9 +68,12 @@ def describe_host(
 ) -> HostDescription:
     """Measure this host. `local_host_count` agents share the machine's memory and disk equally."""
     used_bytes = sum(path.stat().st_size for path in state_directory.glob("commits/*"))
+    physical_bytes = psutil.virtual_memory().total
+    system_bytes = min(physical_bytes // SYSTEM_MEMORY_DIVISOR, MAX_SYSTEM_BYTES)
+    job_bytes = min(read_memory_limit(), physical_bytes - system_bytes)
     return HostDescription(
         worker_count=worker_count,
-        memory_bytes=memory_bytes or read_memory_limit() // local_host_count,
+        memory_bytes=memory_bytes or job_bytes // local_host_count,
         disk_bytes=shutil.disk_usage(state_directory).free // local_host_count + used_bytes,
         cpu_speed=REFERENCE_ROW_SECONDS / measure_row_seconds(),
     )

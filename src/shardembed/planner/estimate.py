@@ -121,15 +121,11 @@ class CostModel(TrafficModel):
                 + dense_seconds / busy_counts
             ).max()
         )
-        # The link idles at the step boundary, and the workers wait for the first round of replies
-        # and the last round of gradients.
-        boundary_seconds = float((self.embedding_seconds / worker_counts).max())
-        micro_batch_seconds = float((dense_seconds / np.maximum(micro_batch_counts, 1)).max())
-        pipeline_seconds = max(
-            link_seconds + boundary_seconds / round_count,
-            compute_seconds + link_seconds / round_count,
-            (link_seconds + boundary_seconds) / round_count + micro_batch_seconds,
-        )
+        # One round runs the link and the workers in turn. Many rounds overlap them, but imperfectly
+        # when both are busy, since the I/O threads and the workers share the cores.
+        overlapped_seconds = math.hypot(link_seconds, compute_seconds)
+        exposed_seconds = (link_seconds + compute_seconds - overlapped_seconds) / round_count
+        pipeline_seconds = overlapped_seconds + exposed_seconds
         return StepTime(
             pipeline_seconds + overhead_seconds,
             link_seconds,
@@ -179,7 +175,12 @@ class CostModel(TrafficModel):
             "replica_bytes": np.full(demand.host_count, float(replica_bytes)),
             "buffer_bytes": self.sum_by_host(memory.compute_owner_buffer_bytes(demand, loads))
             + memory.compute_requester_buffer_bytes(demand, loads),
-            "snapshot_bytes": np.array([memory.get_snapshot_budget(size) for size in shard_bytes]),
+            "snapshot_bytes": np.array(
+                [
+                    memory.get_snapshot_budget(size, demand.job.commit.buffer_fraction)
+                    for size in shard_bytes
+                ]
+            ),
             "process_bytes": memory.compute_process_bytes(demand),
         }
 

@@ -54,7 +54,7 @@ def compute_memory_shortfall(
     shortfall = required_bytes - fill_fraction * capacities.sum()
     if capacities.min() < 0:
         shortfall = max(shortfall, -capacities.clip(max=0).sum())
-    return float(shortfall * (1 + memory.SNAPSHOT_FRACTION))
+    return float(shortfall * (1 + demand.job.commit.buffer_fraction))
 
 
 def create_memory_error(costs: OptionCosts, shortfall: float) -> InfeasiblePlanError:
@@ -82,7 +82,8 @@ def create_memory_error(costs: OptionCosts, shortfall: float) -> InfeasiblePlanE
         f"{demand.host_count} host(s): the shortfall is {int(shortfall)} bytes "
         f"({format_byte_count(shortfall)}). The tables need "
         f"{format_byte_count(loads.stored_bytes.sum())} with optimizer state, commit snapshots "
-        f"{memory.SNAPSHOT_FRACTION:.0%} more, and each host up to "
+        f"{demand.job.commit.buffer_fraction:.0%} more (commit.buffer_fraction), and each host "
+        "up to "
         f"{format_byte_count(reserved_bytes)} for processes, buffers and replicas. {remedy}",
         "memory",
         int(shortfall),
@@ -104,13 +105,13 @@ def create_placement_error(costs: OptionCosts, placement: Placement) -> Infeasib
     job = costs.demand.job
     table = job.tables[placement.table_indices[shard]]
     sharding = get_plan_setting(job, table, "sharding")
-    excess = (unassigned_bytes[shard] - placement.max_capacity) * (1 + memory.SNAPSHOT_FRACTION)
+    excess = (unassigned_bytes[shard] - placement.max_capacity) * (1 + job.commit.buffer_fraction)
     if excess <= 0 or sharding not in ("table_wise", "column_wise"):
         free_bytes = placement.free_bytes.clip(0)
         shortfall = max(
             unassigned_bytes.sum() - free_bytes.sum(), unassigned_bytes[shard] - free_bytes.max()
         )
-        return create_memory_error(costs, shortfall * (1 + memory.SNAPSHOT_FRACTION))
+        return create_memory_error(costs, shortfall * (1 + job.commit.buffer_fraction))
     return InfeasiblePlanError(
         f"With sharding = {sharding!r}, table {table.name!r} has a shard of "
         f"{format_byte_count(unassigned_bytes[shard])}, which fits on no host: the shortfall is "

@@ -11,7 +11,6 @@ from shardembed.storage.plan import TablePlan
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
 # The agent, the libraries, and the pages that all workers share with the process they fork from.
 HOST_BYTES = 750 * 2**20
-PARITY_BUFFER_BYTES = 140 * 2**20  # With three or more hosts.
 WORKER_BYTES = 16 * 2**20
 # A worker that runs the model in PyTorch holds this many copies of a padded micro-batch.
 ACTIVATION_COPY_COUNT = 8
@@ -22,13 +21,11 @@ WORKER_PARAMETER_BYTES = 16
 HOST_PARAMETER_BYTES = 48
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
 LINK_BUFFER_FACTOR = 1.55
-RELOCATION_BUFFER_FACTOR = 5.0
+RELOCATION_BUFFER_FACTOR = 7.5
 VECTOR_BUFFER_FACTOR = 2.3
 # The input and the indices that are prepared ahead, per lookup and per served row of one step.
 REQUESTER_INDEX_BYTES = 470
 OWNER_INDEX_BYTES = 130
-# About a fifth of the rows are updated before a commit has read them.
-SNAPSHOT_FRACTION = 1 / 4
 # For the rows of the steps that run before the commit has read anything.
 SNAPSHOT_STEP_BYTES = 2**27
 MIN_SNAPSHOT_BYTES = 2**24
@@ -39,9 +36,9 @@ COMMIT_PACKING_FACTOR = 0.85
 MAX_DATA_STRIPE_COUNT = 8
 
 
-def get_snapshot_budget(shard_bytes: float) -> int:
+def get_snapshot_budget(shard_bytes: float, buffer_fraction: float) -> int:
     """Return the size of a host's copy-on-write buffer."""
-    budget = min(shard_bytes, shard_bytes * SNAPSHOT_FRACTION + SNAPSHOT_STEP_BYTES)
+    budget = min(shard_bytes, shard_bytes * buffer_fraction + SNAPSHOT_STEP_BYTES)
     return max(int(budget), MIN_SNAPSHOT_BYTES)
 
 
@@ -56,7 +53,6 @@ def compute_process_bytes(demand: Demand) -> FloatArray:
     return (
         HOST_BYTES
         + HOST_PARAMETER_BYTES * parameter_count
-        + PARITY_BUFFER_BYTES * (demand.host_count > 2)
         + demand.worker_counts.astype(np.float64) * worker_bytes
     )
 
@@ -104,8 +100,8 @@ def compute_shard_capacities(demand: Demand, loads: ShardLoads, replica_bytes: i
         - compute_requester_buffer_bytes(demand, loads)
         - replica_bytes
     )
-    # The inverse of `shard_bytes + get_snapshot_budget(shard_bytes)`.
-    large_capacities = (free_bytes - SNAPSHOT_STEP_BYTES) / (1 + SNAPSHOT_FRACTION)
+    # The inverse of `shard_bytes + get_snapshot_budget(shard_bytes, ...)`.
+    large_capacities = (free_bytes - SNAPSHOT_STEP_BYTES) / (1 + demand.job.commit.buffer_fraction)
     return np.minimum(np.maximum(large_capacities, free_bytes / 2), free_bytes - MIN_SNAPSHOT_BYTES)
 
 
