@@ -32,6 +32,7 @@ def test_random_plans_equal_the_reference(tmp_path, seed):
         tables=[draw_table(rng, index) for index in range(6)],
         sample_counts=rng.integers(0, 120, 3).tolist(),
         max_bag_length=int(rng.choice([2, 12])),
+        plan={"early_replies": seed >= 2},
         data={"shuffle": bool(seed % 2)},
         training={
             "batch_size": int(rng.integers(20, 70)),

@@ -25,6 +25,7 @@ def cluster(tmp_path_factory):
         max_bag_length=8,
         training={"batch_size": 48},
         model={"hidden_sizes": [1]},
+        plan={"early_replies": True},
         optimizer={"sparse": {"name": "rowwise_adagrad", "lr": 0.001}},
     )
     with ThreadCluster(job, [2] * HOST_COUNT) as cluster:
@@ -83,6 +84,13 @@ def test_scheduled_snapshots_are_on_time(cluster, reference_digests, interval_st
     cluster.train(build_relocating_plan(cluster, 4000))
     expected_steps = [*range(interval_steps, STEP_COUNT, interval_steps), STEP_COUNT]
     assert get_checked_snapshot_steps(cluster, reference_digests) == expected_steps
+
+
+def test_stop_with_early_replies_in_flight(cluster, reference_digests):
+    plan = build_relocating_plan(cluster, 0)
+    _, progress, evaluation = cluster.train(plan, lambda step, _: Vote(requires_stop=step >= 30))
+    assert get_checked_snapshot_steps(cluster, reference_digests) == [progress.step] == [31]
+    assert evaluation.sample_count == 50
 
 
 def test_stop_returns_all_guests_at_once(cluster, reference_digests):

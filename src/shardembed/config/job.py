@@ -109,6 +109,10 @@ class PlanConfig(Section, frozen=True, kw_only=True):
     round_count: Auto | PositiveInt = "auto"
     packing: Auto | bool = "auto"
     relocation: Auto | bool = "auto"
+    # Sends rows that the previous step does not update while that step finishes. It is off because
+    # it gained nothing on hosts short of CPU, and relocation fills the link on the others. Try it
+    # on a link-bound job that cannot relocate rows. See journal/step-pipeline.md.
+    early_replies: bool = False
 
 
 class WarmStartConfig(Section, frozen=True, kw_only=True):

@@ -28,15 +28,16 @@ class Phase(enum.IntEnum):
     REPLICAS = 0
     CHECKSUMS = 1
     MOVES = 2
-    REQUESTS = 3
-    LOCATIONS = 4
-    QUERIES = 5
-    REPLIES = 6
-    DENSE_GRADIENTS = 7
-    GRADIENTS = 8
-    BLOCK_SUMS = 9
-    SAMPLES = 10
-    METRICS = 11
+    EARLY_REPLIES = 3
+    REQUESTS = 4
+    LOCATIONS = 5
+    QUERIES = 6
+    REPLIES = 7
+    DENSE_GRADIENTS = 8
+    GRADIENTS = 9
+    BLOCK_SUMS = 10
+    SAMPLES = 11
+    METRICS = 12
 
 
 # These phases get the priority of the step that precedes their own by this many steps. Indexing is

@@ -9,8 +9,12 @@ from shardembed.errors import PeerError
 from shardembed.exchange.requests import create_hash_slots, create_incoming, create_outgoing
 from shardembed.exchange.routing import Routing
 from shardembed.kernels import serving
+from shardembed.kernels.early_replies import split_replies
 from shardembed.kernels.request_messages import Incoming, Outgoing
 from shardembed.storage.arena import Scope
+
+# At most 3% of the rows are false positives.
+FILTER_BYTES_PER_ROW = 4
 
 
 @dataclass(frozen=True)
@@ -72,3 +76,21 @@ def build_owner_index(
             shards, entries, hash_slots, distinct_rows, updates, shard_row_counts
         )
     return OwnerIndex(replies, gradients, updates, shard_row_counts, row_count)
+
+
+def take_early_replies(
+    routing: Routing, owner: OwnerIndex, updated_keys: NDArray[np.int64], scope: Scope
+) -> Outgoing:
+    """Remove from `owner.replies` and return those that read no row in `updated_keys`."""
+    sums, group_starts = owner.replies
+    reply_count = int(group_starts[-1])
+    early = sums._replace(
+        starts=scope.create_array(np.int32, reply_count + 1),
+        sources=scope.create_array(np.int64, sums.starts[reply_count]),
+    )
+    row_filter = scope.create_array(
+        np.uint8, FILTER_BYTES_PER_ROW << len(updated_keys).bit_length()
+    )
+    row_filter.fill(0)
+    split_replies(routing.owned_shards, updated_keys, row_filter, sums, reply_count, early)
+    return Outgoing(early, group_starts)

@@ -25,6 +25,7 @@ STREAM_PREFETCH_BYTES = 4096
 
 FLOAT32_HEADER = 0
 FLOAT64_HEADER = 1
+ABSENT_HEADER = 2  # The vector is in another message.
 BIT_COUNT_MASK = 63
 EXPONENT_SHIFT = 6
 EXPONENT_BIAS = 512
@@ -53,7 +54,7 @@ def get_encoded_size(header: int, width: int) -> int:
     bit_count = header & BIT_COUNT_MASK
     if bit_count <= FLOAT64_HEADER:
         return width * 4 << bit_count
-    return ((width + LANE_COUNT - 1) >> 4) * 2 * bit_count
+    return ((width + LANE_COUNT - 1) >> 4) * 2 * bit_count * (bit_count != ABSENT_HEADER)
 
 
 @inline_kernel

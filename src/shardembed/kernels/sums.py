@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, ROW_KEY_BITS
 from shardembed.kernels import simd
 from shardembed.kernels.codec import (
+    ABSENT_HEADER,
     FLOAT32_HEADER,
     UNROLLED_WIDTH,
     add_vector,
@@ -209,7 +210,9 @@ def encode_sums(
     for index in range(task_start, task_stop):
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
         width, rest = np.int64(abs(widths[index])), (scratch, target, widths[index] < 0, is_packed)
-        if width == UNROLLED_WIDTH:
+        if first == last:
+            header = ABSENT_HEADER
+        elif width == UNROLLED_WIDTH:
             header = encode_sum(sources, first, last, UNROLLED_WIDTH, *rest)
         else:
             header = encode_sum(sources, first, last, width, *rest)
@@ -262,7 +265,8 @@ def locate_vectors(
         position = offsets[peer] + 2 * count
         for index in range(count):
             header = np.int64(simd.load_scalar(base + offsets[peer] + 2 * index, np.uint16))
-            references[start + index] = position << HEADER_BITS | header
+            if header != ABSENT_HEADER:
+                references[start + index] = position << HEADER_BITS | header
             position += get_encoded_size(header, np.int64(widths[start + index]))
         if position != offsets[peer] + lengths[peer]:
             return peer

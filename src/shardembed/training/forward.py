@@ -34,6 +34,7 @@ class Priority(enum.IntEnum):
     ENCODE_GRADIENTS = 3 * NO_ROUND
     EARLY_MOVES = 4 * NO_ROUND
     MODEL = 5 * NO_ROUND
+    EARLY_REPLIES = 6 * NO_ROUND - 1
     UPDATE_DENSE = 6 * NO_ROUND
     CLEAR = UPDATE_DENSE + 1
     UPDATE = 7 * NO_ROUND
@@ -46,7 +47,8 @@ class StepBuffers:
         self.vectors = GrowingBuffer(scope)  # The model's inputs, and then their gradients.
         self.replies, self.gradients = GrowingBuffer(scope), GrowingBuffer(scope)  # To send.
         self.late_moves = GrowingBuffer(scope)
-        self.early_moves = [GrowingBuffer(scope), GrowingBuffer(scope)]  # Two steps overlap.
+        # Early moves or early replies. Those of two steps overlap.
+        self.early = [GrowingBuffer(scope), GrowingBuffer(scope)]
 
 
 def count_round_workers(worker_count: int, round_index: int, round_count: int) -> int:
@@ -62,7 +64,7 @@ def share_sums(
     outgoing: Outgoing, references: NDArray[np.int64], start: int, stop: int, worker_count: int
 ) -> tasks.SumRange:
     source_count = int(outgoing.sums.starts[stop] - outgoing.sums.starts[start])
-    task_count = min(worker_count, -(-source_count // MIN_SOURCES_PER_TASK))
+    task_count = min(worker_count, source_count // MIN_SOURCES_PER_TASK + int(stop > start))
     return tasks.SumRange(outgoing.sums, references, int(start), int(stop), task_count)
 
 
@@ -140,7 +142,9 @@ class ForwardPass:
     ) -> None:
         self.runtime, self.links, self.routing, self.buffers = runtime, links, routing, buffers
         self.replicas_ready: Awaitable[None]
-        self.late_moves: list[asyncio.Task[None]] = []  # Of the current step.
+        self.model_rounds: list[asyncio.Task[list[Any]]] = []  # Of the current step.
+        # The moves or early replies of the current step, which the model needs besides replies.
+        self.other_inputs: list[asyncio.Task[None]] = []
 
     def publish_replicas(self, step: int, copy_list: CopyList, scope: Scope) -> None:
         """Begin to bring every host's replicas up to date for `step`, then free `scope`.
@@ -190,11 +194,12 @@ class ForwardPass:
     ) -> list[asyncio.Task[list[Any]]]:
         """Run `task` on each round's micro-batches once their vectors have arrived."""
         requester, replicas_ready = prepared.requester, self.replicas_ready
+        other_inputs = self.other_inputs
         rounds = [micro_batch.round_index for micro_batch in requester.micro_batches]
         starts = np.searchsorted(rounds, range(len(replies) + 1)).tolist()
 
         async def run_round(index: int) -> list[Any]:
-            await wait_for_all(replicas_ready, *self.late_moves, *replies[: index + 1])
+            await wait_for_all(replicas_ready, *other_inputs, *replies[: index + 1])
             source = tasks.ModelInput(
                 prepared.batch,
                 starts[index],
@@ -209,7 +214,9 @@ class ForwardPass:
                 task, count, priority, prepared.scope, source, output
             )
 
-        return [self.runtime.start_coroutine(run_round(index)) for index in range(len(replies))]
+        start = self.runtime.start_coroutine
+        self.model_rounds = [start(run_round(index)) for index in range(len(replies))]
+        return self.model_rounds
 
 
 async def wait_for_all(*awaitables: Awaitable[Any]) -> None:

@@ -12,7 +12,7 @@ from shardembed.exchange.directory import RowDirectory
 from shardembed.exchange.moves import list_queries, read_locations
 from shardembed.exchange.requests import RequestBuilder
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.serving import build_owner_index
+from shardembed.exchange.serving import build_owner_index, take_early_replies
 from shardembed.kernels import optimizers, sums
 from shardembed.kernels.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.kernels.replicas import install_replica_messages
@@ -65,7 +65,8 @@ def load_index_kernels(arena: Arena) -> None:
         read_locations(routing, queries, offsets, 4 * np.diff(bounds), scope)
         requester = builder.build_index(batch, True, queries, scope)
         starts, stops = requester.message_ranges.T.copy()
-        build_owner_index(routing, starts, stops - starts, requester.local_gradients, scope)
+        owner = build_owner_index(routing, starts, stops - starts, requester.local_gradients, scope)
+        take_early_replies(routing, owner, owner.row_keys, scope)
         copy_list = replicas.list_all_copies(routing, scope)
         replicas.write_replica_message(copy_list, scope)
         replicas.compute_checksums(routing, copy_list)

@@ -16,7 +16,8 @@ from shardembed.exchange.requests import RequestBuilder
 from shardembed.faults import reach_fault_point
 from shardembed.models.layout import DenseLayout
 from shardembed.storage.arena import Scope
-from shardembed.training.forward import ForwardPass
+from shardembed.training.early_replies import EarlyReplySender
+from shardembed.training.forward import ForwardPass, wait_for_all
 from shardembed.training.hooks import StepHooks, StepReport
 from shardembed.training.moves import RowMover, WriteGate
 from shardembed.training.prefetch import Prefetcher, PreparedStep
@@ -65,6 +66,10 @@ class TrainingLoop:
             commit_interval_steps=self._interval_steps,
         )
         self._mover = RowMover(forward, self._prefetcher, gate)
+        self._has_early_replies = (
+            job.plan.early_replies and self._routing.host_count > 1 and self._directory is None
+        )
+        self._early_reply_sender = EarlyReplySender(forward, self._prefetcher)
         shards = self._routing.owned_shards
         self._is_counted = (shards["column_start"] == 0) & (shards["table_index"] < len(job.tables))
         self._step_start_time, self._busy_seconds = time.perf_counter(), 0.0
@@ -86,9 +91,15 @@ class TrainingLoop:
             replies[0].add_done_callback(
                 lambda _: self._prefetcher.prefetch_after(self._progress.step)
             )
+            early_replies = None
+            if self._has_early_replies:
+                sender = self._early_reply_sender.start_next_replies(prepared, replies)
+                early_replies = runtime.start_coroutine(sender)
             await asyncio.sleep(0)  # Dispatch the first replies before setting up the other phases.
             result = await self._runner.run_step(prepared, replies, self._progress)
             self._progress = result.progress
+            if early_replies:
+                self._forward.other_inputs = await early_replies
             reach_fault_point("step.applied", step=step, replicas=self._routing.replicas)
             commit_start_time = time.perf_counter()
             if is_snapshot_due := self._decide_snapshot(result):
@@ -100,8 +111,8 @@ class TrainingLoop:
             prepared.scope.free()
             if is_snapshot_due and result.vote.requires_stop:
                 break
-        if self._mover.early_moves:  # After a stop, no worker task may outlast this loop.
-            await self._mover.early_moves
+        # After a stop, no worker task for the next step may outlast this loop.
+        await wait_for_all(*self._forward.other_inputs, *filter(None, [self._mover.early_moves]))
         return self._progress
 
     def _decide_snapshot(self, result: StepResult) -> bool:

@@ -57,7 +57,7 @@ class RowMover:
         early_moves = self.early_moves or start(self._move(prepared, EARLY, []))
         moves = [early_moves, start(self._move(prepared, LATE, []))]
         self.early_moves = start(self._move_next_rows(prepared.step + 1, moves))
-        self._forward.late_moves = moves[1:]
+        self._forward.other_inputs = moves[1:]
         await wait_for_all(*moves[: 1 + prepared.serves_late_moves])
 
     async def _move_next_rows(self, step: int, earlier_moves: list[asyncio.Task[None]]) -> None:
@@ -69,7 +69,7 @@ class RowMover:
     ) -> None:
         """Write no row before `earlier_moves` have finished: they may still read its slot."""
         moves, buffers = prepared.moves[timing], self._forward.buffers
-        buffer = buffers.late_moves if timing == LATE else buffers.early_moves[prepared.step % 2]
+        buffer = buffers.late_moves if timing == LATE else buffers.early[prepared.step % 2]
         exchange = VectorExchange(self._forward, prepared, moves.sent, moves.received, buffer)
         priority = Priority.LATE_MOVES if timing == LATE else Priority.EARLY_MOVES
         rows_prepared = self._runtime.start_coroutine(self._gate.prepare_rows(moves.received_keys))
