@@ -1,0 +1,53 @@
+# The step pipeline
+
+## Problem
+
+The first complete version took 157 ms per `marketplace` step on 4 hosts at 5 Gbit/s. Its 67.5 kB per
+sample need 112 ms of link. The rest had to be found in per-step traces.
+
+All figures are median step times of single runs of 36 to 200 steps. The machine was a virtual one
+whose other tenants, and our own tests, slowed its cores by up to 2 times. TorchRec, run in the same
+periods, fell from its quiet 24,000 samples/s without a link limit to 12,600. So differences under
+about 5% mean nothing, and we give the workers' model time per step as a gauge where it matters.
+
+## What we tried
+
+| Change | Result | Kept |
+|---|---|---|
+| 4, 8 and 14 rounds | 154, 150 and 157 ms | The planner chooses, up to 8 |
+| Dense gradients overtake embedding gradients, so updates start early | Designed in; never measured alone | Yes |
+| Workers at nice 10 (no link limit) | 145 to 129 ms | Yes |
+| Workers under `SCHED_BATCH` or `SCHED_IDLE` | 154 and 144 ms, against 145 | No |
+| One core pinned per worker | 134 ms at first, but a worker whose core also runs the socket thread starves | No |
+| Step driver at nice -20 where permitted | 173 to 163 ms, with relocation | Yes |
+| Index threads at nice 10 | p99 rose from 310 to 370 ms. We suspect that they are preempted while they hold the GIL | No |
+| First replies before any other set-up, prefetching after them | The first reply leaves 3 to 7 ms into the step, instead of 8 to 17 | Yes |
+| No task queued beyond one per worker | 161 ms, against 166 | No: within the noise |
+| Socket buffers of 4 MiB, or automatic | 180 and 179 ms, against 161: urgent messages wait behind them | No |
+| Socket buffers of 384 KiB | 162 ms, against 166 | No: within the noise |
+| Three socket threads | 177 ms, against 161 | No |
+| GIL switch interval of 50 us instead of 500 | 157 ms, against 163 | No: within the noise |
+| Early replies, as soon as the step's own replies have arrived | 166 and 165 ms, against 162 and 167 without | No |
+| Early replies, after the last micro-batch | 163, 157 and 162 ms, against 158 without | Behind `plan.early_replies` |
+
+Late gradients (delaying those of rows that the next step does not read) were not built, because
+early replies, which fill the same gap, gained nothing.
+
+## Wrong guesses
+
+- We expected 170 us of CPU per sample, and so idle cores. Under contention a host spent about 460 ms
+  of CPU on a step of 1,024 samples: model tasks 110 to 160, updates 55, encoding 50, indexing 35,
+  sockets about 100, and the driver and reader about 50. Cores were 68% busy at 5 Gbit/s.
+- We blamed our own background tests, and stopped them. The idle machine was as slow: a random row
+  took 77 to 89 ns, against 33 an hour earlier, and all 16 cores together read 65 to 73 GB/s.
+- We thought that the idle time at the step boundary (20 to 25 ms) was the loss, and that filling it
+  would give about 128 ms. Early replies do fill it, as the traces show, but the step is no shorter.
+  While the workers are busy, the links deliver only 400 to 480 MB/s of 625.
+
+## The bottleneck
+
+At 1 Gbit/s the same code keeps the links 97% busy, so the schedule is sound. At 5 Gbit/s the socket
+thread is the limit. Alone, it needed 117 ms of CPU for a step's 70 MB on the contended machine, and
+in training it shares the GIL, which other threads hold about 45% of the time, and 4 cores with the
+workers. We did not separate those two causes. The next step is to move the socket loop out of the
+agent's interpreter, into its own process or a kernel without the GIL.
