@@ -56,6 +56,22 @@ Dense parameters have 1.2e-6 to 1.8e-6, within 1.25 times plain float32's error.
 - With dense features of scale 1e4 (median of 9 seeds) ours has 9.8e-7 for embeddings and 3.0e-6
   for dense parameters. Plain float32 has 6.9e-5 and 7.8e-6. We did not isolate the cause.
 
+### Review of the changed test
+
+A model that had written neither version ran the test's 12 optimizer pairs on each of its three
+seeds. The median is less strict than the target, which is 1e-5 wherever plain float32 meets it:
+
+| Sparse, dense optimizer | Seed | Ours | Plain float32 |
+|---|---|---|---|
+| adagrad, adagrad | 0 | Just above 1.00e-5 | 3.4e-6 |
+| adagrad, adam | 1 | 1.41e-5 | 6.8e-6 |
+
+The other 34 runs meet it, and the default pair has at most 1.4e-6. Float32's heavy tail does not
+explain these two, since float32 passes on the same data. So **the target is missed for elementwise
+Adagrad**, and the test passes because it was relaxed. A test as strict as the target would require
+1e-5 of every seed on which float32 meets it. Passing it probably needs more than 24 bits per bag
+gradient for that optimizer, which was not tried.
+
 ## How often a step is redone
 
 | Job | Steps | Redone |

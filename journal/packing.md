@@ -10,13 +10,13 @@ model, and its roofline is below the target.
 | Option | Bytes per sample | Outcome |
 |---|---|---|
 | Plain floats, partial sums as float64 | 92.2 kB (cost model) | `plan.packing = false` |
-| Sharing the exponent bits of float32 values | 12% to 15% fewer (estimate in the design) | Not built |
+| Sharing the exponent bits of float32 values | 12% to 15% fewer (estimated) | Not built |
 | Integers times one power of two per vector | 67.5 kB (measured), 27% fewer | Chosen |
 
 The exact arithmetic already makes every value an integer on a grid, so the gain depends on how
 fine that grid is. We chose the grids with that in mind, and checked the price in accuracy:
 
-- Weights are multiples of 2^-31 at the default scale, not the prototype's 2^-36. That is float32's
+- Weights are multiples of 2^-31 at the default scale, not the 2^-36 first planned. That is float32's
   own spacing for values from 0.004 to 0.008, and makes a weight 26 bits wide.
 - A bag's gradient is rounded to 24 signed bits relative to its largest element. This is part of
   the arithmetic, so the reference does the same, and it happens with packing off too.
