@@ -21,7 +21,7 @@ about 5% mean nothing, and we give the workers' model time per step as a gauge w
 | One core pinned per worker | 134 ms at first, but a worker whose core also runs the socket thread starves | No |
 | Step driver at nice -20 where permitted | 173 to 163 ms, with relocation | Yes |
 | Index threads at nice 10 | p99 rose from 310 to 370 ms. We suspect that they are preempted while they hold the GIL | No |
-| First replies before any other set-up, prefetching after them | The first reply leaves 3 to 7 ms into the step, instead of 8 to 17 | Yes |
+| First replies before any other set-up, prefetching after them | The first reply leaves 3 to 7 ms into the step, instead of 4 to 17 | Yes |
 | No task queued beyond one per worker | 161 ms, against 166 | No: within the noise |
 | Socket buffers of 4 MiB, or automatic | 180 and 179 ms, against 161: urgent messages wait behind them | No |
 | Socket buffers of 384 KiB | 162 ms, against 166 | No: within the noise |
@@ -46,8 +46,16 @@ early replies, which fill the same gap, gained nothing.
 
 ## The bottleneck
 
-At 1 Gbit/s the same code keeps the links 97% busy, so the schedule is sound. At 5 Gbit/s the socket
-thread is the limit. Alone, it needed 117 ms of CPU for a step's 70 MB on the contended machine, and
-in training it shares the GIL, which other threads hold about 45% of the time, and 4 cores with the
-workers. We did not separate those two causes. The next step is to move the socket loop out of the
-agent's interpreter, into its own process or a kernel without the GIL.
+At 1 Gbit/s the same code keeps the links 97% busy, so the schedule is sound. At 5 Gbit/s they are
+61% to 67% busy, and the limit is CPU. With 8 Gbit/s a step takes 133 ms and without a limit 128, so
+on this machine no link could bring it under that. Between that floor and the measured 160 to 180 ms
+lies the socket thread: sampled in training, it ran 66% to 73% of the time, waited for the GIL for
+20% and was idle for 7%.
+
+That looked conclusive, and we split it into a sending and a receiving thread. Each then had slack
+over a whole step, and the step took 168 ms against 165. Six threads took 180. The sender needs about
+0.8 ms per 512 KiB frame (hash, copy, the bridge's packet processing, and waits for the GIL and a
+core), which is no faster than the link, and more threads add GIL waits and take cores from workers.
+Larger frames and default priorities changed nothing. We reverted the split.
+
+What remains to try: a socket loop without the GIL, and fewer passes over memory (journal/packing.md).
