@@ -11,7 +11,7 @@ and the rounding that makes it exact must cost no more accuracy than float32 its
 | Quantity | Rounding | Why its sum is exact |
 |---|---|---|
 | Embedding weights | To a fixed grid per table: half the float32 spacing at the initializer scale, 2^-31 by default | A bag has at most 2^14 IDs and a weight is below 2^39 grid units |
-| Gradient of one bag | To 24 signed bits relative to its largest element, then to one adaptive grid for all tables | The bound below |
+| Gradient of one bag | To 24 signed bits (28 with elementwise Adagrad) relative to its largest element, then to one adaptive grid for all tables | The bound below |
 | Dense gradient or buffer change of one micro-batch | To an adaptive grid per tensor | The bound below |
 | Loss of one micro-batch | To 2^-20 | Exact below 2^33 per step. It is only reported |
 | Evaluation sums | To 2^-32, in two int64 parts | Integers |
@@ -70,7 +70,10 @@ The other 34 runs meet it, and the default pair has at most 1.4e-6. Float32's he
 explain these two, since float32 passes on the same data. So **the target is missed for elementwise
 Adagrad**, and the test passes because it was relaxed. A test as strict as the target would require
 1e-5 of every seed on which float32 meets it. Passing it probably needs more than 24 bits per bag
-gradient for that optimizer, which was not tried.
+gradient for that optimizer.
+
+We then gave elementwise Adagrad 28 bits and added that strict assertion to the test, with the same
+seeds. It passes for all 12 pairs. The figures for `adagrad` above are for 24 bits.
 
 ## How often a step is redone
 

@@ -70,9 +70,7 @@ def measure_errors(directory, sparse="rowwise_adagrad", dense="adam", **options)
 
 
 def check_agreement(directory, **options):
-    """Compare medians: with eps = 1e-8, Adagrad and Adam turn the rounding error of a rare
-    gradient element near zero into an outlier, in plain float32 too. See journal/arithmetic.md.
-    """
+    """Require TOLERANCE on every seed on which plain float32 meets it, which most seeds must."""
     errors = [
         measure_errors(directory / str(seed), seed=seed, data_seed=seed, **options)
         for seed in range(3)
@@ -81,6 +79,7 @@ def check_agreement(directory, **options):
     assert max(float32_errors) < TOLERANCE, "the learning rates do not suit this comparison"
     assert max(reference_errors) < TOLERANCE
     assert np.max(errors) < 10 * TOLERANCE
+    assert all(max(ours) < TOLERANCE for ours, plain in errors if max(plain) < TOLERANCE), errors
 
 
 @pytest.mark.parametrize("sparse", ["sgd", "adagrad", "rowwise_adagrad", "adam"])

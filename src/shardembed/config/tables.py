@@ -59,6 +59,14 @@ def get_relocation_class(layout: TableLayout) -> tuple[int, float, float] | None
     return (layout.width, layout.learning_rate, layout.weight_grid) if is_movable else None
 
 
+def get_gradient_bit_count(job: Job) -> int:
+    """Return the signed bits of a bag's gradient, relative to its largest element.
+
+    Elementwise Adagrad amplifies the error of small elements. See journal/arithmetic.md.
+    """
+    return FLOAT32_PRECISION + 4 * (job.optimizer.sparse.name == "adagrad")
+
+
 def compute_weight_grid(initializer_scale: float) -> float:
     """Return half the float32 spacing at `initializer_scale`. See journal/arithmetic.md."""
     exponent = math.frexp(initializer_scale)[1] - 1 - FLOAT32_PRECISION

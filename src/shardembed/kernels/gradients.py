@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
-from shardembed.config.tables import FLOAT32_PRECISION
+from shardembed.config.tables import FLOAT32_PRECISION, get_gradient_bit_count
 from shardembed.kernels import simd
 from shardembed.kernels.codec import (
     STREAM_PREFETCH_BYTES,
@@ -24,11 +24,12 @@ MAX_GRID_EXPONENT = 126
 
 
 class FeatureArrays(NamedTuple):
-    """One element per feature of `job.features`."""
+    """Each array has one element per feature of `job.features`."""
 
     table_indices: NDArray[np.int64]
     widths: NDArray[np.int64]
     is_per_id: NDArray[np.bool_]
+    gradient_bit_count: int = FLOAT32_PRECISION
 
 
 def build_feature_arrays(job: Job) -> FeatureArrays:
@@ -36,16 +37,17 @@ def build_feature_arrays(job: Job) -> FeatureArrays:
         np.array([feature.table_index for feature in job.features], np.int64),
         np.array([feature.embedding_dim for feature in job.features], np.int64),
         np.array([feature.is_per_id for feature in job.features], np.bool_),
+        get_gradient_bit_count(job),
     )
 
 
 @inline_kernel
-def round_vector(address: int, width: int, exponent: int) -> float:
+def round_vector(address: int, width: int, exponent: int, bit_count: int) -> float:
     """Round one vector in place and return its largest magnitude before rounding."""
     prefetch_range(address + STREAM_PREFETCH_BYTES, 4 * width)
     largest_bits = find_largest_bits(address, width)
     top_exponent = (largest_bits >> 23) - 126
-    exponent = max(exponent, top_exponent + 1 - FLOAT32_PRECISION, MIN_GRID_EXPONENT)
+    exponent = max(exponent, top_exponent + 1 - bit_count, MIN_GRID_EXPONENT)
     exponent = min(exponent, MAX_GRID_EXPONENT)
     grid, reciprocal = get_power_of_two(exponent), get_power_of_two(-exponent)
     for column in range(0, width, LANE_COUNT):
@@ -63,12 +65,12 @@ def round_vector_gradients(
     features: FeatureArrays,
     exponent: int,
 ) -> float:
-    """Round each vector of a micro-batch to 24 signed bits, and to a multiple of `2**exponent`.
+    """Round each vector of a micro-batch to its signed bit count, and to a multiple of `2**exponent`.
 
     Return a bound on what this micro-batch adds to any one value of any row: the maximum over
     tables of the sum of each lookup's largest magnitude. It is infinite if a value is not finite.
     """
-    address = simd.get_address(gradients)
+    address, bit_count = simd.get_address(gradients), features.gradient_bit_count
     bound, table_bound, total = 0.0, 0.0, 0.0
     for feature in range(len(features.widths)):
         if feature and features.table_indices[feature] != features.table_indices[feature - 1]:
@@ -78,9 +80,11 @@ def round_vector_gradients(
             length = offsets[bag + 1] - offsets[bag]
             for _ in range(length if is_per_id else min(length, 1)):
                 if width == UNROLLED_WIDTH:
-                    magnitude = np.float64(round_vector(address, UNROLLED_WIDTH, exponent))
+                    magnitude = np.float64(
+                        round_vector(address, UNROLLED_WIDTH, exponent, bit_count)
+                    )
                 else:
-                    magnitude = np.float64(round_vector(address, width, exponent))
+                    magnitude = np.float64(round_vector(address, width, exponent, bit_count))
                 table_bound += magnitude if is_per_id else magnitude * length
                 address += 4 * width
         bound = max(bound, table_bound)

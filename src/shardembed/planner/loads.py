@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardembed.config.tables import COLUMN_BLOCK_WIDTH
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH, get_gradient_bit_count
 from shardembed.kernels.rows import permute_rows
 from shardembed.planner.demand import (
     LOOKUPS,
@@ -85,8 +85,12 @@ class ShardLoads(NamedTuple):
     stored_bytes: FloatArray  # The same, with bookkeeping.
 
 
-def get_value_bits(is_packed: bool) -> ValueBits:
-    return PACKED_BITS if is_packed else UNPACKED_BITS
+def get_value_bits(demand: Demand, is_packed: bool) -> ValueBits:
+    if not is_packed:
+        return UNPACKED_BITS
+    gradient = get_gradient_bit_count(demand.job)
+    sum_growth = PACKED_BITS.gradient_sum - PACKED_BITS.gradient
+    return PACKED_BITS._replace(gradient=gradient, gradient_sum=gradient + sum_growth)
 
 
 def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) -> ShardLoads:
@@ -113,7 +117,7 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     replica_updates = replicated[:, UPDATES] * is_trained
     updates = sharded[:, UPDATES] * is_trained + replica_updates
 
-    bits = get_value_bits(is_packed)
+    bits = get_value_bits(demand, is_packed)
     weight, pooled, gradient, gradient_sum = (
         VECTOR_HEADER_BYTES + value_bits * columns / 8 for value_bits in bits[:4]
     )

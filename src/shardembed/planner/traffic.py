@@ -106,7 +106,7 @@ class TrafficModel:
         demand, route = self.demand, self.plan.control_route
         peer_count = demand.host_count - 1
         dense_rows, width = self.dense_row_counts, demand.layouts[-1].width
-        bits = get_value_bits(self.plan.is_packed)
+        bits = get_value_bits(demand, self.plan.is_packed)
         header_bytes = VECTOR_HEADER_BYTES + ID_BYTES + REQUEST_BYTES
         gradients = dense_rows * (header_bytes + bits.dense_gradient * width / 8)
         parameters = dense_rows * (REPLICA_HEADER_BYTES + 4 * width)
