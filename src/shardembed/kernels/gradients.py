@@ -65,7 +65,7 @@ def round_vector_gradients(
     features: FeatureArrays,
     exponent: int,
 ) -> float:
-    """Round each vector of a micro-batch to its signed bit count, and to a multiple of `2**exponent`.
+    """Round each vector of a micro-batch to its bit count, and to a multiple of `2**exponent`.
 
     Return a bound on what this micro-batch adds to any one value of any row: the maximum over
     tables of the sum of each lookup's largest magnitude. It is infinite if a value is not finite.
