@@ -49,3 +49,24 @@ coordinator that cannot do even that loses its lease. Agents only fill a vacancy
 - **A NaN was taken for a network fault.** The host that found it closed its connections, a peer's
   report arrived first, and the next generation replaced the error. A fatal error now carries over.
 - **Growth was counted as a recovery,** because the decision used a heartbeat from before the stop.
+
+## Replacing the coordinator of 1,000 hosts
+
+On 999 real machines, the one-core successors of a killed coordinator heard only 200 to 250 hosts,
+resigned or lost their lease, and were replaced again: no resume in 100 s. The cause appears to be the
+GIL switch interval of 0.5 ms that training sets. Every thread that waits for the GIL wakes once per
+interval, and a coordinator has one thread per agent, so a backlog of heartbeats uses up the core.
+
+A model of it: an RPC server on one core with a CPU-bound handler, and 1,000 client threads that call
+it every 2 s. The server is stopped for 3 s to create the backlog. Without a backlog, and with a
+lighter handler, both intervals had all clients connected in 1.5 s.
+
+| Switch interval | Clients connected afterwards | Longest gap of the control loop |
+|---|---|---|
+| 0.5 ms | 219 after 13 s | 13.4 s |
+| 20 ms | All after 2.1 s | 0.4 s |
+
+A coordinator now uses 20 us per agent from its election or a pause until it trains again. Three
+smaller changes were not measured by themselves: agents of a large cluster connect and retry with
+jitter, they start at most 100 watches a second together, and a coordinator that new agents still
+reach does not resign. **The 999-host run has not been repeated with these changes.**

@@ -26,7 +26,10 @@ CLEAN_PROBE = ProbeResult(frozenset("abcde"))
 
 def observe(names="abcd", changes=None, has_trained=True, **fields):
     agents = tuple(
-        replace(AgentView(name, name, has_trained=has_trained), **(changes or {}).get(name, {}))
+        replace(
+            AgentView(name, name, age_seconds=100, has_trained=has_trained),
+            **(changes or {}).get(name, {}),
+        )
         for name in names
     )
     return Observation("a", agents, **{"has_head": True, "term_seconds": 100.0} | fields)
@@ -135,6 +138,11 @@ def test_hosts_that_have_trained_define_the_job():
 def test_coordinator_in_a_minority_resigns():
     observation = observe(changes={name: {"silent_seconds": 5} for name in "bcd"})
     assert isinstance(decide_action(observation, POLICY), decisions.Resign)
+
+
+def test_coordinator_that_agents_are_still_connecting_to_does_not_resign():
+    observation = observe(changes={"d": {"age_seconds": 1}}, unheard_count=996)
+    assert isinstance(decide_action(observation, POLICY), decisions.Wait)
 
 
 def test_coordinator_whose_workers_are_starting_resigns():

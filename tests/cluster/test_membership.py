@@ -21,7 +21,14 @@ def test_agent_that_resigned_finds_its_successor_despite_a_late_heartbeat_reply(
     with contextlib.closing(EmbeddedStore(tmp_path / "metadata.sqlite")) as store:
         metadata = JobMetadata(store, "job")
         membership = Membership(
-            metadata, member, 600, lambda: True, lambda: True, record_coordinator, outcomes.append
+            metadata,
+            member,
+            600,
+            1,
+            lambda: True,
+            lambda: True,
+            record_coordinator,
+            outcomes.append,
         )
         with contextlib.closing(membership):
             membership.start(None)

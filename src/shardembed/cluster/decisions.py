@@ -3,6 +3,7 @@
 No decision is needed for safety, which rests on `job_metadata`. A wrong one only costs time.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -330,7 +331,10 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     registered_count = observation.unheard_count + sum(a.is_registered for a in observation.agents)
     if 2 * len(connected) < registered_count:
         reason = f"only {len(connected)} of {registered_count} hosts reach the coordinator"
-        return Resign(reason) if observation.term_seconds > policy.timeouts.host else Wait(reason)
+        # A coordinator that agents still connect to is overloaded, and so would its successor be.
+        newest_seconds = min((a.age_seconds for a in observation.agents), default=math.inf)
+        is_isolated = min(observation.term_seconds, newest_seconds) > policy.timeouts.host
+        return Resign(reason) if is_isolated else Wait(reason)
     if any(a.is_leaving and a.agent_id == observation.coordinator_id for a in connected):
         return Resign("the coordinator received a signal")
 

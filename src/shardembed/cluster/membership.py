@@ -11,6 +11,7 @@ from shardembed.cluster.outcome import Outcome, build_error_outcome
 from shardembed.errors import InvalidJobError, RecoverableError
 
 RENEWALS_PER_LEASE = 4
+VACANCY_POLLS_PER_WATCH = 5
 # A record that outlives this many leases is being renewed by a live agent.
 DUPLICATE_LEASE_COUNT = 3
 
@@ -28,6 +29,7 @@ class Membership:
         metadata: JobMetadata,
         member: MemberRecord,
         lease_seconds: float,
+        watch_seconds: float,
         is_candidate: Callable[[], bool],
         is_ready: Callable[[], bool],
         on_coordinator: Callable[[MemberRecord | None], None],
@@ -36,6 +38,7 @@ class Membership:
         self._metadata = metadata
         self._member = member
         self._lease_seconds = lease_seconds
+        self._watch_seconds = watch_seconds
         self._is_candidate = is_candidate
         self._is_ready = is_ready
         self._on_coordinator = on_coordinator
@@ -146,12 +149,12 @@ class Membership:
         elif self._should_stand_for_election(state):
             self._metadata.elect_coordinator(state, self._member, lease)
         else:
-            timeout = self._lease_seconds / RENEWALS_PER_LEASE
+            timeout = self._watch_seconds
             if state.coordinator or self._coordinator == self._member:
                 self._coordinator = state.coordinator
                 self._on_coordinator(state.coordinator)
             if state.coordinator is None:
-                timeout = RETRY_SECONDS
+                timeout /= VACANCY_POLLS_PER_WATCH
             self._metadata.store.wait_for_change(self._metadata.state_prefix, revision, timeout)
 
     def _should_stand_for_election(self, state: JobState) -> bool:

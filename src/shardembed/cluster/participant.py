@@ -1,6 +1,8 @@
 """An agent's side of the protocol: it sends heartbeats and runs the coordinator's commands."""
 
+import random
 import threading
+import time
 from collections.abc import Callable
 
 import msgspec
@@ -111,7 +113,7 @@ class Participant:
         )
 
     def _send_heartbeats(self, coordinator: MemberRecord, due: threading.Event) -> None:
-        host = self._host
+        host, is_first = self._host, True
         while due is self._heartbeat_due:
             due.clear()
             status = self.directive.status if self.directive else None
@@ -119,6 +121,11 @@ class Participant:
             agent_count = max(agent_count, host.settings.min_host_count)
             timeouts = host.settings.timeouts.scale(agent_count)
             interval = timeouts.get_heartbeat_interval(agent_count)
+            # Nonzero in a large cluster, whose agents must not all connect at the same moment.
+            jitter_seconds = random.uniform(0, interval - timeouts.heartbeat_interval)
+            if is_first:
+                time.sleep(jitter_seconds)
+                is_first = False
             try:
                 heartbeat = self._build_heartbeat()
                 directive = host.messenger.call(
@@ -129,7 +136,7 @@ class Participant:
             except RecoverableError:
                 if due is self._heartbeat_due:
                     self._membership.report_heartbeat(is_answered=False, has_lease=False)
-                interval /= 2
+                interval = interval / 2 + 2 * jitter_seconds
             except Exception as error:
                 self._on_outcome(build_error_outcome(error, is_job_ended=False))
                 return

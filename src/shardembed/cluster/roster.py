@@ -1,6 +1,7 @@
 """The coordinator's view of the agents: heartbeats, offenses and probes."""
 
 import random
+import sys
 import threading
 from collections import defaultdict
 from collections.abc import Collection, Sequence
@@ -18,6 +19,7 @@ OFFENSE_MEMORY_SECONDS = 600.0
 # In a larger cluster each host probes a sample, and every pair that has failed before.
 MAX_PROBE_TARGET_COUNT = 32
 LARGE_CLUSTER_SAMPLE_COUNT = 4
+SWITCH_SECONDS_PER_AGENT = 20e-6
 
 
 @dataclass
@@ -32,6 +34,15 @@ class OffenseRecord:
     count: int = 0
     time: float = 0.0
     backoff_seconds: float = 0.0
+
+
+def prepare_for_reconnections(agent_count: int) -> None:
+    """Lengthen the switch interval until this host trains again.
+
+    Every thread that waits for the GIL wakes once per interval, and a coordinator has one thread
+    per agent. See journal/coordination.md.
+    """
+    sys.setswitchinterval(max(sys.getswitchinterval(), SWITCH_SECONDS_PER_AGENT * agent_count))
 
 
 class Roster:

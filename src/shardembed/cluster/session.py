@@ -272,8 +272,8 @@ class Session:
         host, trainer, mesh = self._host, self.trainer, self.mesh
         assert trainer and mesh
         if not gc.get_freeze_count():
-            sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
             gc.freeze()
+        sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
         host.recorder.begin_training(command.progress)
         self.has_started_training = self.has_unfinished_work = True
         if command.starts_with_commit:

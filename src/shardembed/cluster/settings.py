@@ -47,6 +47,10 @@ class Timeouts(Struct, frozen=True, kw_only=True):
         """Return an interval at which the coordinator receives at most 500 heartbeats a second."""
         return max(self.heartbeat_interval, host_count / 500)
 
+    def get_watch_interval(self, host_count: int) -> float:
+        """Return a duration of watches at which the store gets at most 100 new ones a second."""
+        return max(self.host / 4, host_count / 100)
+
 
 DEFAULT_TIMEOUTS = Timeouts()
 

@@ -52,6 +52,7 @@ class Supervisor:
             metadata,
             host.member,
             host.timeouts.host,
+            host.timeouts.get_watch_interval(host.settings.min_host_count),
             lambda: workers is not None and not leave_requested.is_set(),
             lambda: host.prepared is not None,
             self._set_coordinator,
