@@ -74,6 +74,7 @@ gradient for that optimizer.
 
 We then gave elementwise Adagrad 28 bits and added that strict assertion to the test, with the same
 seeds. It passes for all 12 pairs. The figures for `adagrad` above are for 24 bits.
+The reviewing model repeated its 36 runs on that code: the largest error is 5.7e-6.
 
 ## How often a step is redone
 

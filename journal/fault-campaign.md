@@ -68,7 +68,38 @@ share one disk, and I did not separate its effect from that of the load.
 After two of these recoveries, the commit that restores full redundancy took 22 and 26 s. The job
 tolerates only one more lost disk in that time.
 
+## Separate machines
+
+Three checks ran on 8 hosts of 3 workers and 3 etcd members, with default settings. The second and
+third were made by another model, which had written neither the product nor the campaign. The code
+changed during the second (heartbeats at a new coordinator, and Adagrad's gradient bits), so it was
+ended at step 441 of 900 and repeated on new state directories. No check failed or was changed.
+
+| | First | `974248e` | `786e2fa` |
+|---|---|---|---|
+| Rows of `marketplace` | 4 million | 1 million | 1 million |
+| Distinct committed steps, all with the reference's digest | 21, in two jobs | 16 | 14 |
+| Power loss under 1 s after a report (under 6 s for `974248e`): seconds from the agents' start | 13, on 5 hosts | 17 | 15 |
+| Power loss 85 s after a commit | 21 | | |
+| Coordinator and an etcd member cut off: seconds to `training_started` | 4.8 | 6.0 | 5.1 |
+| Worker killed | | 1.0 | 1.0 |
+| The coordinator and a second machine destroyed | 8.0 | 7.0 | 5.9 |
+
+In the last two, each agent was suspended within 5 ms of its `step_committed` event, so it synced
+nothing between the report and the power loss. The destroyed machines were 0.1 s apart and had
+adjacent host indices, so they held pieces of the same files. Their event logs were copied a few
+seconds earlier. The reference ran beforehand or meanwhile on another machine and recorded every
+step's digest, and `check_record`, the function behind `check_events`, compared the logs with it.
+
+The last run also had 20 s without an etcd majority, in which 77 steps ran and nothing was reported,
+and 20 s of packet loss, reordering and duplication on one host. Neither caused a recovery. No agent
+printed a traceback.
+
+These recoveries meet the targets of 3 s and 10 s, but with 64 MB of tables per host instead of 2 GB,
+so they do not refute the misses above. A coordinator that is cut off but reaches etcd's minority
+logs `coordinator_resigned` again every 8 s, which is harmless.
+
 ## Not covered
 
-Clock skew, packet loss and reordering, spares, TLS, S3 as `commit.url`, warm starts, and a planted
-bug in the metadata store's comparisons.
+Clock skew, spares, TLS, S3 as `commit.url`, warm starts, an export on separate machines, and a
+planted bug in the metadata store's comparisons. `check_faults.sh` was not repeated on `786e2fa`.
