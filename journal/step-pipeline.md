@@ -59,3 +59,8 @@ core), which is no faster than the link, and more threads add GIL waits and take
 Larger frames and default priorities changed nothing. We reverted the split.
 
 What remains to try: a socket loop without the GIL, and fewer passes over memory (journal/packing.md).
+
+`multihot` is bound by latency more than by either resource: in a 70 ms step the link is needed for
+24 ms and the workers for 31. The phases (replies, model, the wait for the slowest host, updates) run
+nearly one after another. With 1, 2, 3 and 8 rounds a step took 71, 67, 68 and 70 ms. Updating rows
+before the magnitudes of all hosts are known is the change most likely to help there.
