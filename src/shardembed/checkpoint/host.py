@@ -17,7 +17,7 @@ from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirecto
 from shardembed.checkpoint.distribution import RedundantWriter
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
-from shardembed.checkpoint.locations import MAX_DATA_STRIPE_COUNT, Locations
+from shardembed.checkpoint.locations import Locations
 from shardembed.checkpoint.maintenance import FileMaintainer
 from shardembed.checkpoint.names import MANIFEST_LABEL, FileName, get_job_tag
 from shardembed.checkpoint.object_store import open_store
@@ -46,7 +46,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import DENSE_TABLE_NAME, ROW_KEY_BITS
 from shardembed.errors import AbortedError, PeerError
 from shardembed.export.rows import RowChunk
-from shardembed.planner.memory import get_snapshot_budget
+from shardembed.planner.memory import MAX_DATA_STRIPE_COUNT, get_snapshot_budget
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.transport.rpc import RpcClient

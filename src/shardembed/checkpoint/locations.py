@@ -12,8 +12,6 @@ from shardembed.transport.rpc import RpcClient
 
 # With this many hosts that have a piece, any two can be lost.
 FULL_HOLDER_COUNT = 3
-# More stripes save under 12% of the traffic, and make a degraded read involve more hosts.
-MAX_DATA_STRIPE_COUNT = 8
 # A file has at most MAX_DATA_STRIPE_COUNT + 2 pieces. The other hosts replace failed disks.
 MAX_CANDIDATE_COUNT = 16
 # A disk on which a write has failed gets no piece for this long, unless it is indispensable.

@@ -33,6 +33,7 @@ MIN_SNAPSHOT_BYTES = 2**24
 COMMIT_FILE_FACTOR = 3.0
 # File bytes per byte of weights and optimizer state.
 COMMIT_PACKING_FACTOR = 0.85
+# More stripes save under 12% of the traffic, and make a degraded read involve more hosts.
 MAX_DATA_STRIPE_COUNT = 8
 
 
