@@ -10,6 +10,7 @@ import numpy as np
 
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes
+from shardembed.data.durability import fsync_directory
 from shardembed.faults import reach_fault_point
 from shardembed.storage.arena import round_up
 
@@ -32,11 +33,7 @@ def set_direct_io(descriptor: int, is_direct: bool) -> None:
 
 def sync_directory(path: Path) -> None:
     reach_fault_point("commit.fsync_directory", path=path)
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    fsync_directory(path)
 
 
 def create_directory(path: Path) -> None:

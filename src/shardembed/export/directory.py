@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pyarrow.fs
 
+from shardembed.data.durability import fsync_directory
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.export.index import (
     INDEX_FILE_NAME,
@@ -147,8 +148,4 @@ def open_local_output(path: str) -> io.BufferedWriter:
 
 def sync_directory(path: Path) -> None:
     reach_fault_point("export.fsync_directory", file_name=path.name)
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    fsync_directory(path)
