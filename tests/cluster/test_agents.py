@@ -25,7 +25,7 @@ def start_agents(harness, etcd, host_count, *options, min_host_count=None):
 
 
 def start_slow_job(harness, etcd, host_count, *options, min_host_count=None):
-    harness.write_job(160)
+    harness.write_job(300)
     harness.add_step_delay()
     agents = start_agents(harness, etcd, host_count, *options, min_host_count=min_host_count)
     harness.wait_for_event("step_committed", step=4)
@@ -79,11 +79,11 @@ def test_spare_replaces_a_destroyed_coordinator_or_member(harness, etcd):
     assert finish_job(harness, agents)["recovery_count"] == 1
 
 
-@pytest.mark.parametrize("is_signaled", [False, True])
-def test_too_few_hosts_wait_and_say_why(harness, etcd, is_signaled):
+@pytest.mark.parametrize(("name", "is_signaled"), [("b", False), (None, False), (None, True)])
+def test_too_few_hosts_wait_and_say_why(harness, etcd, name, is_signaled):
     agents = start_slow_job(harness, etcd, 3, "--host-timeout", 4)
     start = get_latest_start(harness)
-    leaving = agents.pop(harness.get_coordinator_name())
+    leaving = agents.pop(name or harness.get_coordinator_name())
     if is_signaled:
         leaving.process.terminate()
         leaving.wait_for_exit(75)
@@ -170,7 +170,7 @@ def test_etcd_that_loses_its_records_loses_no_commit(harness, etcd, tmp_path, da
 
 
 def test_coordinator_that_resumes_after_its_replacement_cannot_commit(harness, etcd):
-    harness.write_job(160)
+    harness.write_job(300)
     harness.add_step_delay()
     harness.faults.add_rule(
         "pause", "metadata.before_write", "pause", operation="head", skip_count=2
@@ -230,7 +230,7 @@ class Model(torch.nn.Module):
 
 
 def test_host_with_other_model_code_is_refused(harness, etcd, tmp_path):
-    harness.write_job(160, model={"factory": "user_model:Model"})
+    harness.write_job(300, model={"factory": "user_model:Model"})
     other_directory = shutil.copytree(harness.job_path.parent, tmp_path / "other")
     (harness.job_path.parent / "user_model.py").write_text(f"SCALE = 1.0{MODEL_SOURCE}")
     (other_directory / "user_model.py").write_text(f"SCALE = 1.5{MODEL_SOURCE}")

@@ -50,7 +50,7 @@ def test_worker_fault_keeps_all_hosts(harness, action):
 
 @pytest.mark.parametrize("is_coordinator", [False, True])
 def test_dead_host_is_replaced_and_joins_at_a_commit(harness, is_coordinator):
-    harness.write_job(160)
+    harness.write_job(200)
     harness.add_step_delay()
     command = harness.start_train(3)
     harness.wait_for_event("step_committed", step=4)
@@ -66,7 +66,7 @@ def test_dead_host_is_replaced_and_joins_at_a_commit(harness, is_coordinator):
 
 @pytest.mark.parametrize("is_coordinator", [False, True])
 def test_hung_host_is_excluded_and_joins_after_it_resumes(harness, is_coordinator):
-    harness.write_job(160)
+    harness.write_job(200)
     harness.add_step_delay()
     command = harness.start_train(3, *SHORT_HOST_TIMEOUT)
     harness.wait_for_event("step_committed", step=4)
@@ -84,7 +84,7 @@ def test_hung_host_is_excluded_and_joins_after_it_resumes(harness, is_coordinato
 
 
 def test_pause_of_the_whole_cluster_is_not_a_fault(harness):
-    harness.write_job(160)
+    harness.write_job(200)
     harness.add_step_delay()
     command = harness.start_train(2, *SHORT_HOST_TIMEOUT)
     harness.wait_for_event("step_committed", step=4)
@@ -220,7 +220,7 @@ def test_coordinator_without_progress_is_replaced(harness, point, context):
 
 
 def test_host_with_a_hung_thread_is_left_out_and_restarted(harness):
-    harness.write_job(160)
+    harness.write_job(200)
     harness.add_step_barrier(6)
     harness.faults.add_rule("delay", "cluster.step", "delay", is_repeated=True, host_index=1)
     command = harness.start_train(3, "--progress-timeout", 16)

@@ -172,7 +172,7 @@ def test_deadline_exports_a_partial_model(harness):
 
 
 def test_status_names_a_slow_host_which_causes_no_recovery(harness):
-    harness.write_job(100)
+    harness.write_job(400)
     harness.faults.add_rule("slow", "worker.gradients", "delay", is_repeated="process")
     command = harness.start_train(3)
     harness.wait_for_event("progress", lambda event: event["step"] >= 12)
@@ -184,7 +184,7 @@ def test_status_names_a_slow_host_which_causes_no_recovery(harness):
     [slow_worker] = harness.read_events("worker_started", pid=harness.faults.get_pid("slow"))
     status = get_status()
     assert status["slow_hosts"][0] == slow_worker["host"]
-    assert (status["phase"], status["host_count"], status["step_count"]) == ("training", 3, 100)
+    assert (status["phase"], status["host_count"], status["step_count"]) == ("training", 3, 400)
     assert status["remaining_seconds"] > 0
     text = harness.start_command("status", "--state-dir", harness.state_directory).wait_for_exit()
     assert slow_worker["host"] in text.stdout
@@ -193,7 +193,7 @@ def test_status_names_a_slow_host_which_causes_no_recovery(harness):
     )
     harness.faults.release("slow")
     assert harness.check_result(command)["recovery_count"] == 0
-    assert watcher.get_summary()["committed_step"] == 100
+    assert watcher.get_summary()["committed_step"] == 400
 
 
 def test_python_api(harness):
