@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
+from shardembed.checkpoint.buffers import ALIGNMENT_BYTES, allocate_aligned
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes
 from shardembed.data.durability import fsync_directory
@@ -15,14 +16,6 @@ from shardembed.faults import reach_fault_point
 from shardembed.storage.arena import round_up
 
 COMMIT_DIRECTORY_NAME = "commits"
-# Direct I/O needs addresses, offsets and sizes that are multiples of this.
-ALIGNMENT_BYTES = 4096
-
-
-def allocate_aligned(byte_count: int) -> ByteArray:
-    buffer = np.empty(byte_count + ALIGNMENT_BYTES, np.uint8)
-    start = -buffer.ctypes.data % ALIGNMENT_BYTES
-    return buffer[start : start + byte_count]
 
 
 def set_direct_io(descriptor: int, is_direct: bool) -> None:
