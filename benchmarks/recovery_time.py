@@ -1,12 +1,15 @@
 """Measure how long training pauses for each kind of fault, and how many steps it replays.
 
 Example, as root: python -m benchmarks.recovery_time /tmp/recovery clicks/job.toml
+One run makes a commit. Each fault then hits a new run that has resumed from that commit.
 The hosts divide the cores of this process among themselves. See docs/fault-testing.md.
 """
 
+import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -15,64 +18,106 @@ from typing import Annotated
 import typer
 
 from benchmarks.campaign.disks import PlainDisk
-from benchmarks.campaign.injector import REDUNDANT_HOST_COUNT
 from benchmarks.campaign.record import check_generations, check_restored_steps
 from benchmarks.campaign.scenarios import Scenarios
 from benchmarks.campaign.testbed import create_testbed, send_signal
+from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME
+from shardembed.cluster.state_directory import IDENTITY_FILE_NAME
 from shardembed.planner.cluster import parse_bandwidth
 
-FAULT_KINDS = ("worker_crash", "host_death", "host_hang", "host_partition", "coordinator_death")
+FAULT_KINDS = (
+    "worker_crash",
+    "host_death",
+    "host_hang",
+    "host_partition",
+    "coordinator_death",
+    "coordinator_hang",
+    "coordinator_partition",
+)
 
 
 def inject_fault(scenarios, kind, host):
     if kind == "worker_crash":
         send_signal(scenarios.testbed.list_workers(host)[:1], signal.SIGKILL)
-    elif kind == "host_hang":
-        host.send_signal(signal.SIGSTOP)
+    elif kind.endswith("hang"):
+        send_signal([host.process], signal.SIGSTOP)
     else:  # A dead machine is silent too: it does not close its connections.
-        scenarios.split_network([host], scenarios.list_other_nodes(host))
+        host.drop_all_packets()
     fault_time = scenarios.record_fault(kind, host)
-    if kind.endswith("death"):
+    if kind.endswith("hang"):
+        host.send_signal(signal.SIGSTOP)
+    elif kind.endswith("death"):
         host.kill()
     return fault_time
 
 
-def wait_for_all_hosts(testbed, after):
-    def has_all_hosts():
-        generations = testbed.record.list_generations(after)
-        return generations and len(generations[-1]) == len(testbed.hosts)
+def read_received_bytes(host):
+    rows = map(str.split, Path(f"/proc/{host.process.pid}/net/dev").read_text().splitlines())
+    return sum(int(row[1]) for row in rows if row[0].endswith(":") and row[0] != "lo:")
 
-    testbed.wait_until(has_all_hosts, "a generation with all hosts")
+
+def wait_for_event(testbed, name, after):
+    return testbed.wait_until(lambda: testbed.record.list_events(name, after), name)[0]
+
+
+def start_training(testbed):
+    """Return the seconds from the launch of the agents to the end of the first step."""
+    testbed.get_etcd_leader()
+    launch_time = time.time()
+    testbed.start_agents(testbed.hosts)
+    return round(wait_for_event(testbed, "first_step_finished", 0)["time"] - launch_time, 2)
+
+
+def link_state(source_directory, target_directory):
+    """Commit files are immutable, so hard links serve as copies."""
+    shutil.copytree(
+        source_directory / COMMIT_DIRECTORY_NAME,
+        target_directory / COMMIT_DIRECTORY_NAME,
+        copy_function=os.link,
+    )
+    shutil.copy(source_directory / IDENTITY_FILE_NAME, target_directory)
+
+
+def create_commit(testbed, training_seconds, saved_directory):
+    launch_seconds = start_training(testbed)
+    testbed.sleep(training_seconds)
+    for host in testbed.hosts:
+        host.may_exit = True
+        host.process.terminate()
+    for host in testbed.hosts:
+        host.process.wait()
+        link_state(host.disk.state_directory, saved_directory / host.name)
+    testbed.record.read_new_events()
+    copy_bytes = sum(path.stat().st_size for path in saved_directory.glob("*/*/*.full"))
+    return {
+        "launch_seconds": launch_seconds,
+        "committed_step": testbed.record.get_committed_step(),
+        "commit_megabytes_per_host": copy_bytes // len(testbed.hosts) // 10**6,
+    }
 
 
 def measure_recovery(scenarios, kind):
     testbed = scenarios.testbed
-    coordinator = testbed.get_coordinator()
-    others = [host for host in testbed.hosts if host is not coordinator]
-    scenarios.rng.shuffle(others)
-    victim, observer = coordinator if kind == "coordinator_death" else others[0], others[1]
+    victim = testbed.get_coordinator()
+    if not kind.startswith("coordinator"):
+        victim = scenarios.rng.choice([host for host in testbed.hosts if host is not victim])
+    survivors = [host for host in testbed.hosts if host is not victim]
     fault_time = inject_fault(scenarios, kind, victim)
-    events = testbed.wait_until(lambda: testbed.record.list_generations(fault_time), "a recovery")
-    observer.arm_trigger("cluster.step", "continue")
-    testbed.wait_until(observer.has_trigger_fired, "the first step")
-    first_step_time = time.time()
-    observer.disarm_trigger()
-    start, pauses = events[0][0], testbed.record.list_events("training_paused", fault_time - 1)
-    result = {
+    received_bytes = {host: read_received_bytes(host) for host in survivors}
+    start = wait_for_event(testbed, "training_started", fault_time)
+    max_bytes = max(read_received_bytes(host) - received_bytes[host] for host in survivors)
+    first_step = wait_for_event(testbed, "first_step_finished", start["time"])
+    pauses = testbed.record.list_events("training_paused", fault_time - 1)
+    planning = testbed.record.list_events("phase_started", fault_time - 1, phase="planning")
+    return {
         "fault": kind,
-        "detection_seconds": round(max(0, pauses[0]["time"] - fault_time), 2),
+        "planning_started_seconds": round(planning[0]["time"] - fault_time, 2),
         "training_started_seconds": round(start["time"] - fault_time, 2),
-        "first_step_seconds": round(first_step_time - fault_time, 2),
+        "first_step_seconds": round(first_step["time"] - fault_time, 2),
         "replayed_step_count": max(pause["step"] for pause in pauses) - start["step"],
+        "max_received_megabytes": max_bytes // 10**6,
         "load_average": round(os.getloadavg()[0]),
     }
-    testbed.sleep(2)
-    scenarios.set_partition([])
-    victim.send_signal(signal.SIGCONT)
-    if not victim.process:
-        testbed.start_agents([victim])
-    wait_for_all_hosts(testbed, fault_time)
-    return result
 
 
 def measure_recovery_times(
@@ -81,43 +126,55 @@ def measure_recovery_times(
     host_count: int = 4,
     worker_count: int = 4,
     link_bandwidth: str = "5gbit",
-    interval_seconds: float = 60,
-    training_seconds: Annotated[float, typer.Option(help="Before each fault.")] = 10,
+    commit_seconds: Annotated[float, typer.Option(help="Training before the commit.")] = 30,
+    training_seconds: Annotated[float, typer.Option(help="Training before each fault.")] = 10,
     repeat_count: int = 1,
     fault: Annotated[list[str] | None, typer.Option(help=", ".join(FAULT_KINDS))] = None,
     slow_host_seconds: Annotated[float, typer.Option(help="With one host 10x slower.")] = 60,
     seed: int = 0,
 ):
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    directory, rng = directory.resolve(), random.Random(seed)
+    saved_directory = directory / "saved-state"
     arguments = [
-        *(job_path.resolve(), "--workers", worker_count, "--min-hosts", REDUNDANT_HOST_COUNT),
-        *("--set", f"commit.interval_seconds={interval_seconds}"),
-        *("--set", "training.epochs=10000"),
+        *(job_path.resolve(), "--workers", worker_count, "--min-hosts", host_count),
+        *("--set", "commit.interval_seconds=60", "--set", "training.epochs=10000"),
     ]
     bandwidth = 8 * parse_bandwidth(link_bandwidth)
     cores = sorted(os.sched_getaffinity(0))
     core_count = max(1, len(cores) // host_count)
-    with create_testbed(
-        directory.resolve(), host_count, arguments, {}, bandwidth, PlainDisk
-    ) as testbed:
-        for index, host in enumerate(testbed.hosts):
-            host_cores = cores[index * core_count % len(cores) :][:core_count]
-            host.command_prefix = ["taskset", "-c", ",".join(map(str, host_cores))]
-        scenarios = Scenarios(testbed, random.Random(seed))
-        # The last host joins late, which commits trained rows without waiting for the interval.
-        testbed.start_agents(testbed.hosts[:-1])
-        testbed.wait_until(testbed.record.list_generations, "the first generation")
-        testbed.sleep(training_seconds)
-        testbed.start_agents(testbed.hosts[-1:])
-        wait_for_all_hosts(testbed, 0)
-        for kind in list(fault or FAULT_KINDS) * repeat_count:
-            testbed.sleep(training_seconds)
-            print(json.dumps(measure_recovery(scenarios, kind)), flush=True)
+
+    @contextlib.contextmanager
+    def create_run(name):
+        with create_testbed(
+            directory / name, host_count, arguments, {}, bandwidth, PlainDisk
+        ) as testbed:
+            for index, host in enumerate(testbed.hosts):
+                host_cores = cores[index * core_count % len(cores) :][:core_count]
+                host.command_prefix = ["taskset", "-c", ",".join(map(str, host_cores))]
+                if (saved_directory / host.name).exists():
+                    link_state(saved_directory / host.name, host.disk.state_directory)
+            yield Scenarios(testbed, rng)
+        violations = [*check_restored_steps(testbed.record), *check_generations(testbed.record)]
+        assert not violations, violations
+
+    try:
+        with create_run("commit") as scenarios:
+            result = create_commit(scenarios.testbed, commit_seconds, saved_directory)
+            print(json.dumps(result), flush=True)
+        for index, kind in enumerate(list(fault or FAULT_KINDS) * repeat_count):
+            with create_run(f"{index}-{kind}") as scenarios:
+                resume_seconds = start_training(scenarios.testbed)
+                scenarios.testbed.sleep(training_seconds)
+                result = measure_recovery(scenarios, kind) | {"resume_seconds": resume_seconds}
+                print(json.dumps(result), flush=True)
         if slow_host_seconds:
-            scenarios.run_slow_host(testbed.hosts[0], slow_host_seconds)
+            with create_run("slow_host") as scenarios:
+                start_training(scenarios.testbed)
+                scenarios.run_slow_host(scenarios.testbed.hosts[0], slow_host_seconds)
             print(f"No recovery in {slow_host_seconds} s with one host 10 times slower.")
-    violations = [*check_restored_steps(testbed.record), *check_generations(testbed.record)]
-    assert not violations, violations
+    finally:
+        shutil.rmtree(saved_directory, ignore_errors=True)
 
 
 if __name__ == "__main__":

@@ -98,8 +98,18 @@ class Node:
     def drop_packets_from(self, nodes):
         """Silently drop the packets that arrive from `nodes`. This replaces the previous call."""
         rules = "".join(f"ip saddr {node.address} drop\n" for node in nodes)
-        chain = f"chain input {{\ntype filter hook input priority 0\n{rules}}}\n"
-        script = f"flush ruleset\ntable ip faults {{\n{chain}}}\n"
+        self._set_rules({"input": rules})
+
+    def drop_all_packets(self):
+        """Cut this node off in both directions at one moment. It can still reach itself."""
+        self._set_rules({"input": "iif != lo drop\n", "output": "oif != lo drop\n"})
+
+    def _set_rules(self, rules_by_hook):
+        chains = "".join(
+            f"chain {hook} {{\ntype filter hook {hook} priority 0\n{rules}}}\n"
+            for hook, rules in rules_by_hook.items()
+        )
+        script = f"flush ruleset\ntable ip faults {{\n{chains}}}\n"
         run_command(*self.network_prefix, "nft", "-f", "-", input_text=script)
 
 

@@ -68,7 +68,7 @@ class Host:
         self.member = MemberRecord(
             settings.name or self.server.address, self.server.address, disk_id, secrets.token_hex(8)
         )
-        self.recorder = StepRecorder()
+        self.recorder = StepRecorder(events)
         self.listing_provider = ListingProvider(job, self.member, self.messenger, self.directory)
         self._reported_commit_bytes = 0
         self.checkpointer = HostCheckpointer(

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from shardembed.checkpoint.records import CommitHead
+from shardembed.cluster.events import EventLog
 from shardembed.cluster.status import StepTimes
 from shardembed.cluster.summary import HostTotals
 from shardembed.config.progress import TrainingProgress
@@ -17,7 +18,8 @@ RECENT_STEP_COUNT = 32
 
 
 class StepRecorder:
-    def __init__(self) -> None:
+    def __init__(self, events: EventLog) -> None:
+        self._events = events
         self.totals = HostTotals()
         self.progress = TrainingProgress()
         self._recent_reports: deque[StepReport] = deque(maxlen=RECENT_STEP_COUNT)
@@ -32,6 +34,8 @@ class StepRecorder:
         if self._start is None:
             start_time = time.monotonic() - report.step_seconds
             self._start = (start_time, report.progress.sample_count - report.sample_count)
+        if not self._recent_reports:
+            self._events.append("first_step_finished", step_seconds=report.step_seconds)
         self.progress = report.progress
         self._recent_reports.append(report)
         self._step_durations.append(report.step_seconds)
