@@ -10,7 +10,8 @@ import psutil
 import pytest
 
 from shardembed.cluster.job_metadata import JobMetadata
-from shardembed.cluster.launcher import LOCAL_JOB_ID, METADATA_FILE_NAME
+from shardembed.cluster.launcher import METADATA_FILE_NAME
+from shardembed.cluster.state_directory import LOCAL_JOB_ID
 from shardembed.metadata.embedded import EmbeddedStore
 from tests.support.clusters import wait_until
 

@@ -40,7 +40,7 @@ def run_stop(
 
     check_job_location(state_directory, etcd, job_id)
     if state_directory:
-        store, job_id = control.open_local_store(state_directory), control.LOCAL_JOB_ID
+        store, job_id = control.open_local_store(state_directory)
     else:
         assert etcd and job_id
         store = open_etcd(etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user)

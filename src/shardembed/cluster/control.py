@@ -8,7 +8,7 @@ import msgspec
 
 from shardembed.checkpoint.records import CommitHead
 from shardembed.cluster.job_metadata import JobMetadata
-from shardembed.cluster.launcher import LOCAL_JOB_ID, METADATA_FILE_NAME, list_host_directories
+from shardembed.cluster.launcher import METADATA_FILE_NAME, list_host_directories, read_job_id
 from shardembed.cluster.messenger import call_method
 from shardembed.cluster.status import JobStatus, read_latest_status
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
@@ -16,21 +16,20 @@ from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.store import MetadataStore
 from shardembed.transport.rpc import RpcClient
 
-__all__ = ["LOCAL_JOB_ID", "fetch_status", "open_local_store", "read_directory_status", "stop_job"]
-
 STALE_STATUS_SECONDS = 15.0
 STATUS_TIMEOUT_SECONDS = 10.0
 POLL_SECONDS = 1.0
 
 
-def open_local_store(state_directory: Path) -> MetadataStore:
+def open_local_store(state_directory: Path) -> tuple[MetadataStore, str]:
+    """Return the store and the job ID."""
     path = state_directory / METADATA_FILE_NAME
-    if not path.exists():
+    if not path.exists() or (job_id := read_job_id(state_directory)) is None:
         raise InvalidJobError(
             f"{state_directory} is not the state directory of `shardembed train`. For a job of "
             "agents, pass --etcd and --job-id."
         )
-    return EmbeddedStore(path)
+    return EmbeddedStore(path), job_id
 
 
 def read_directory_status(state_directory: Path) -> JobStatus:

@@ -70,6 +70,7 @@ class JobMetadata:
                 "begin with a letter or digit."
             )
         self.store = store
+        self.job_id = job_id
         self.prefix = f"/shardembed/{job_id}/"
         self.state_prefix = f"{self.prefix}state/"
         self.member_prefix = f"{self.prefix}members/"

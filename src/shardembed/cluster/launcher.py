@@ -18,13 +18,17 @@ from shardembed.cluster.local_process import LocalHost
 from shardembed.cluster.outcome import Outcome
 from shardembed.cluster.settings import AgentSettings, Timeouts
 from shardembed.cluster.signals import catch_stop_signals
-from shardembed.cluster.state_directory import lock_directory
+from shardembed.cluster.state_directory import (
+    LOCAL_JOB_ID,
+    load_disk_id,
+    lock_directory,
+    read_identity,
+)
 from shardembed.cluster.status import JobStatus, read_latest_status
 from shardembed.config.job import Job
 from shardembed.errors import InvalidJobError, RecoverableError
 from shardembed.metadata.embedded import EmbeddedStore
 
-LOCAL_JOB_ID = "local"
 METADATA_FILE_NAME = "metadata.sqlite"
 POLL_SECONDS = 0.02
 STATUS_SECONDS = 0.25
@@ -51,6 +55,26 @@ def list_host_directories(state_directory: Path) -> list[Path]:
     return sorted(path for path in paths if re.fullmatch(r"host-\d+", path.name) and path.is_dir())
 
 
+def read_job_id(state_directory: Path) -> str | None:
+    """Return the ID of the job that has run in `state_directory`."""
+    for directory in (state_directory, *list_host_directories(state_directory)):
+        if identity := read_identity(directory):
+            return identity.job_id
+    return None
+
+
+def acquire_job_id(job: Job, state_directory: Path, stack: contextlib.ExitStack) -> str:
+    """Return the ID for a run in the locked `state_directory`, reserved until `stack` closes."""
+    job_id = read_job_id(state_directory)
+    if job.commit.url:
+        from shardembed.cluster.shared_commits import JobLease, choose_job_id
+
+        job_id = choose_job_id(job, job.commit.url, state_directory, job_id)
+        stack.enter_context(JobLease(job.commit.url, job_id, state_directory).hold())
+    load_disk_id(state_directory, job_id or LOCAL_JOB_ID)
+    return job_id or LOCAL_JOB_ID
+
+
 def assign_cores(cluster: LocalCluster) -> list[tuple[int, ...]]:
     cores, count = sorted(os.sched_getaffinity(0)), cluster.worker_count
     if not cluster.pins_cores:
@@ -63,7 +87,9 @@ def assign_cores(cluster: LocalCluster) -> list[tuple[int, ...]]:
     return [tuple(cores[i * count : (i + 1) * count]) for i in range(cluster.host_count)]
 
 
-def create_hosts(job: Job, cluster: LocalCluster, stack: contextlib.ExitStack) -> list[LocalHost]:
+def create_hosts(
+    job: Job, job_id: str, cluster: LocalCluster, stack: contextlib.ExitStack
+) -> list[LocalHost]:
     """The directories of an earlier, larger cluster get agents that only serve their files."""
     state_directory = cluster.state_directory.absolute()
     names = [f"host-{index}" for index in range(cluster.host_count)]
@@ -79,7 +105,7 @@ def create_hosts(job: Job, cluster: LocalCluster, stack: contextlib.ExitStack) -
     for index, (name, (address, command_prefix)) in enumerate(zip(names, networks, strict=True)):
         is_training = index < cluster.host_count
         settings = AgentSettings(
-            job_id=LOCAL_JOB_ID,
+            job_id=job_id,
             name=name,
             address=f"{address}:0",
             state_directory=str(state_directory / name),
@@ -112,7 +138,7 @@ class Launcher:
         self._has_trained = False
         self._is_stopping = False
         self._stop_outcome = Outcome(exit_status=75, message="Interrupted before training began.")
-        self.status = JobStatus(job_id=LOCAL_JOB_ID, time=0.0, waiting_for="agents to start")
+        self.status = JobStatus(job_id=metadata.job_id, time=0.0, waiting_for="agents to start")
 
     def run(self, stop_requested: threading.Event) -> Outcome:
         for host in self._hosts:
@@ -186,10 +212,11 @@ def run_local_cluster(
     with contextlib.ExitStack() as stack:
         stop_requested = stack.enter_context(catch_stop_signals())
         stack.enter_context(lock_directory(cluster.state_directory))
+        job_id = acquire_job_id(job, cluster.state_directory, stack)
         store = EmbeddedStore(cluster.state_directory / METADATA_FILE_NAME)
-        metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), LOCAL_JOB_ID)
+        metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), job_id)
         metadata.clear_requests()
-        launcher = Launcher(create_hosts(job, cluster, stack), metadata, on_status)
+        launcher = Launcher(create_hosts(job, job_id, cluster, stack), metadata, on_status)
         if cluster.metrics_address:
             from shardembed.cluster.monitoring import MonitoringServer
 

@@ -13,6 +13,8 @@ from msgspec import Struct
 
 from shardembed.errors import InvalidJobError
 
+# The ID of a `train` job that begins without `commit.url`.
+LOCAL_JOB_ID = "local"
 LOCK_FILE_NAME = "lock"
 IDENTITY_FILE_NAME = "identity.json"
 # The processes of a run that was just killed may still be exiting.
@@ -48,12 +50,17 @@ def lock_directory(directory: Path) -> Iterator[None]:
         yield
 
 
+def read_identity(directory: Path) -> DiskIdentity | None:
+    try:
+        return msgspec.json.decode((directory / IDENTITY_FILE_NAME).read_bytes(), type=DiskIdentity)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+
+
 def load_disk_id(directory: Path, job_id: str) -> str:
     """Return the random ID of the locked `directory`, which is created on its first use."""
     path = directory / IDENTITY_FILE_NAME
-    try:
-        identity = msgspec.json.decode(path.read_bytes(), type=DiskIdentity)
-    except (FileNotFoundError, msgspec.DecodeError):
+    if (identity := read_identity(directory)) is None:
         # Commit files carry the job ID too, so a lost identity file loses no safety.
         identity = DiskIdentity(job_id, secrets.token_hex(8))
         try:

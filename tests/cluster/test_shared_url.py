@@ -1,0 +1,72 @@
+"""Several `train` jobs with one `commit.url`."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from shardembed.checkpoint.reader import read_latest_head
+from shardembed.cluster.launcher import read_job_id
+from shardembed.cluster.state_directory import IDENTITY_FILE_NAME
+from tests.support.clusters import JobHarness
+
+
+@pytest.fixture
+def other(tmp_path):
+    with contextlib.closing(JobHarness(tmp_path / "other")) as harness:
+        yield harness
+
+
+def write_job(harness, url, step_count=12, **options):
+    harness.write_job(step_count, commit={"interval_steps": 4, "url": str(url)}, **options)
+
+
+@pytest.mark.parametrize("options", [{"seed": 5}, {"step_count": 16}])
+def test_jobs_with_other_settings_or_input_keep_their_own_commits(
+    harness, other, tmp_path, options
+):
+    url = tmp_path / "shared"
+    write_job(harness, url)
+    write_job(other, url, **options)
+    harness.add_step_barrier(6)
+    command = harness.start_train(1)
+    harness.wait_for_event("step_committed", step=4)
+    other_summary = other.check_result(other.start_train(1))
+    harness.faults.release("barrier")
+    for job, summary in ((harness, harness.check_result(command)), (other, other_summary)):
+        job_id = read_job_id(job.state_directory)
+        job.start_command("verify", url, "--job-id", job_id).wait_for_exit()
+        assert read_latest_head(url, job_id).model_digest == summary["model_digest"]
+
+
+def test_running_job_is_resumed_elsewhere_only_after_it_has_stopped(harness, other, tmp_path):
+    write_job(harness, tmp_path / "shared", 60)
+    other.job_path = harness.job_path
+    harness.add_step_delay()
+    harness.add_step_barrier(6)
+    command = harness.start_train(1)
+    harness.wait_for_event("step_committed", step=4)
+    assert "is running with another state" in other.start_train(1).wait_for_exit(2).stderr
+    harness.faults.release("barrier")
+    harness.start_command("stop", "--state-dir", harness.state_directory).wait_for_exit()
+    stopped_step = command.get_summary(75)["committed_step"]
+    other.check_result(other.start_train(2))
+    assert other.read_events("training_started")[0]["step"] == stopped_step
+
+
+def test_commits_with_the_id_local_are_resumed_and_never_mixed(harness, other, tmp_path):
+    url = tmp_path / "shared"
+    harness.write_job(12)
+    other.write_job(12, seed=5)
+    for job in (harness, other):
+        job.start_train(1, "--set", "training.max_steps=4").wait_for_exit()
+        assert read_job_id(job.state_directory) == "local"
+    # The first release stored the ID only in the directories of the hosts.
+    (harness.state_directory / IDENTITY_FILE_NAME).unlink()
+    url_option = f"--set=commit.url={url}"
+    harness.start_train(1, url_option, "--set", "training.max_steps=8").wait_for_exit()
+    assert harness.read_events("training_started")[-1]["step"] == 4
+    assert "other settings or input" in other.start_train(1, url_option).wait_for_exit(2).stderr
+    shutil.rmtree(harness.state_directory)
+    harness.check_result(harness.start_train(1, url_option))
+    assert harness.read_events("training_started")[0]["step"] == 8
