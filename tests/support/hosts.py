@@ -99,7 +99,6 @@ class ThreadCluster:
             store = self.stores[host]
             self.pools[host].fence()
             store.apply_plan(plan, host)
-            store.initialize_shards(store.shards)
             for local in store.shards:
                 if local.layout is self.layouts[-1]:
                     start, stop = local.shard.position_start, local.shard.position_stop

@@ -166,19 +166,22 @@ class HostCheckpointer:
             sequence = get_next_sequence(previous.view.head)
             if sequence <= get_next_sequence(view.head):
                 baseline = Baseline(previous.tracker, sequence - 1)
-        valid_shards = {*store.apply_plan(plan, host_index)}
-        valid_shards.update(baseline.tracker.shards if baseline else ())
-        store.initialize_shards([local for local in store.shards if local not in valid_shards])
+        store.assign_shards(plan, host_index)
         tracker = RowTracker(store.shards, [item.name for item in view.segments], cancellation)
-        reader = self.create_reader()
-        loader = RowLoader(
-            tracker, store.layouts, reader, cancellation, baseline, self._count_activity
-        )
-        loader.load_segments(view.segments)
         shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
         budget = get_snapshot_budget(shard_bytes, self._buffer_fraction)
         tracker.allocate_buffer(budget, previous.tracker.buffer if previous else None)
-        start_thread(tracker.populate_pages, "commit-prepare")
+        population = start_thread(tracker.populate_pages, "commit-prepare")
+        RowLoader(
+            tracker,
+            store.layouts,
+            self.create_reader(),
+            cancellation,
+            store.initialize_range,
+            baseline,
+            self._count_activity,
+        ).load_segments(view.segments)
+        cancellation.get_result(population)
         self._committer = HostCommitter(
             tracker,
             view,

@@ -28,7 +28,6 @@ from shardembed.storage.shards import LocalShard
 
 # The rows that are in memory at one time.
 GROUP_BYTES = 2**28
-INITIALIZATION_ROW_COUNT = 2**14
 
 
 @contextlib.contextmanager
@@ -102,7 +101,7 @@ def divide_tables(commit: StoredCommit) -> Iterator[list[Shard]]:
     yield group
 
 
-def create_seeded_shards(
+def allocate_shards(
     commit: StoredCommit, shards: list[Shard], buffer: np.ndarray
 ) -> list[LocalShard]:
     local_shards, offset = [], 0
@@ -113,12 +112,6 @@ def create_seeded_shards(
             arrays.append(buffer[offset : offset + size].reshape(shard.row_count, width))
             offset += size
         local_shards.append(LocalShard(shard, layout, *arrays))
-    ranges = (
-        (local, start, min(local.shard.row_count, start + INITIALIZATION_ROW_COUNT))
-        for local in local_shards
-        for start in range(0, local.shard.row_count, INITIALIZATION_ROW_COUNT)
-    )
-    list(map_in_threads(lambda task: task[0].initialize_range(*task[1:]), ranges))
     return local_shards
 
 
@@ -144,8 +137,10 @@ def iterate_restored_shards(commit: StoredCommit) -> Iterator[list[LocalShard]]:
             return [entry for shard in shards for entry in entries.get(shard.table_index, ())]
 
         cancellation, names = Cancellation(), [segment.name for segment in segments]
-        tracker = RowTracker(create_seeded_shards(commit, shards, buffer), names, cancellation)
-        loader = RowLoader(tracker, commit.layouts, commit.reader, cancellation)
+        tracker = RowTracker(allocate_shards(commit, shards, buffer), names, cancellation)
+        loader = RowLoader(
+            tracker, commit.layouts, commit.reader, cancellation, LocalShard.initialize_range
+        )
         loader.load_segments(segments, get_index)
         digest += tracker.digest
         yield tracker.shards

@@ -1,6 +1,7 @@
 """Loading the rows of a commit into shards of any plan."""
 
 import itertools
+import os
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -9,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.checkpoint.cancellation import Cancellation
+from shardembed.checkpoint.cancellation import Cancellation, start_thread
 from shardembed.checkpoint.chunks import (
     ChunkEntry,
     decode_chunk,
@@ -28,9 +29,11 @@ from shardembed.kernels.chunks import ChunkRows, ShardTarget, place_rows
 from shardembed.kernels.digest import DIGEST_MODULUS
 from shardembed.kernels.rows import initialize_rows
 from shardembed.storage.plan import Shard
+from shardembed.storage.shards import LocalShard
 
-# The threads wait for disks and peers about as long as they compute.
-THREAD_COUNT = 8
+CORE_COUNT = len(os.sched_getaffinity(0))
+# The threads that load chunks wait for disks and peers about as long as they compute.
+THREAD_COUNT = min(max(8, 2 * CORE_COUNT), 32)
 RANGE_BYTES = 2**24
 
 
@@ -80,8 +83,9 @@ def read_chunk(
 class RowLoader:
     """Fills the shards and the bookkeeping of a new `tracker` from `segments`, oldest first.
 
-    A shard that is not in `baseline` must have its seeded values. Of the others, only stale rows
-    are loaded: those changed since the baseline's commit, by this host or by a later commit.
+    A shard that is not in `baseline` gets its seeded values from `initialize_range`, while the
+    first chunks are read. Of the others, only stale rows are loaded: those changed since the
+    baseline's commit, by this host or by a later commit.
     """
 
     def __init__(
@@ -90,6 +94,7 @@ class RowLoader:
         layouts: Sequence[TableLayout],
         reader: FileReader,
         cancellation: Cancellation,
+        initialize_range: Callable[[LocalShard, int, int], None],
         baseline: Baseline | None = None,
         report_activity: Callable[[], object] = lambda: None,
     ) -> None:
@@ -97,10 +102,16 @@ class RowLoader:
         self._layouts = layouts
         self._reader = reader
         self._cancellation = cancellation
+        self._initialize_range = initialize_range
         self._baseline = baseline
         self._report_activity = report_activity
         self._is_stale = [np.ones(local.shard.row_count, np.bool_) for local in tracker.shards]
-        self._retained: set[int] = set()  # The shards whose stale rows have not been reset.
+        previous_shards = set(baseline.tracker.shards if baseline else ())
+        # The shards whose stale rows have not been reset.
+        self._retained = {i for i, local in enumerate(tracker.shards) if local in previous_shards}
+        self._uninitialized_counts = [
+            0 if local in previous_shards else local.shard.row_count for local in tracker.shards
+        ]
         self._lock = threading.Lock()
         self._shard_indices: defaultdict[int, list[int]] = defaultdict(list)
         for index, local in enumerate(tracker.shards):
@@ -112,6 +123,7 @@ class RowLoader:
         get_index: Callable[[Segment], list[ChunkEntry]] | None = None,
     ) -> None:
         run = self._cancellation.map_in_threads
+        initialization = start_thread(self._initialize_shards, "restore-initialize")
         if self._baseline:
             self._apply_baseline(self._baseline.tracker)
         indices = run(
@@ -134,8 +146,25 @@ class RowLoader:
         for _, group in itertools.groupby(pairs, key=lambda pair: pair[0].sequence):
             tasks = itertools.zip_longest(*(self._iterate_tasks(*pair) for pair in group))
             run(self._load_chunk, filter(None, itertools.chain(*tasks)), THREAD_COUNT)
+        self._cancellation.get_result(initialization)
         self._retained -= split
         self._process_ranges(self._finish_range, range(len(shards)))
+
+    def _initialize_shards(self) -> None:
+        def initialize_range(index: int, rows: slice) -> None:
+            self._initialize_range(self._tracker.shards[index], rows.start, rows.stop)
+            with self._lock:
+                self._uninitialized_counts[index] -= rows.stop - rows.start
+            self._cancellation.notify()
+
+        counts = self._uninitialized_counts
+        # A segment has the chunks of small shards first.
+        indices = sorted((i for i, count in enumerate(counts) if count), key=counts.__getitem__)
+        try:
+            self._process_ranges(initialize_range, indices)
+        except BaseException as error:
+            self._cancellation.cancel(error)  # Threads with chunks are waiting for these shards.
+            raise
 
     def _process_ranges(
         self, process: Callable[[int, slice], None], shard_indices: Iterable[int]
@@ -146,12 +175,13 @@ class RowLoader:
             self._report_activity()
 
         tasks = [
-            (index, slice(start, start + stride))
+            (index, slice(start, min(start + stride, local.shard.row_count)))
             for index in shard_indices
-            for stride in [RANGE_BYTES // get_shard_row_bytes(self._tracker.shards[index])]
-            for start in range(0, self._tracker.shards[index].shard.row_count, stride)
+            for local in [self._tracker.shards[index]]
+            for stride in [RANGE_BYTES // get_shard_row_bytes(local)]
+            for start in range(0, local.shard.row_count, stride)
         ]
-        self._cancellation.map_in_threads(process_range, tasks, THREAD_COUNT)
+        self._cancellation.map_in_threads(process_range, tasks, CORE_COUNT)
 
     def _apply_baseline(self, previous: RowTracker) -> None:
         """Keep rows that are seeded or in a segment of both commits, and mark the others stale."""
@@ -169,7 +199,6 @@ class RowLoader:
             tracker.versions[index][rows] = np.maximum(versions, SEEDED_VERSION)
             tracker.hashes[index][rows] = previous.hashes[previous_index][rows] * ~is_stale
 
-        self._retained = {i for i, local in enumerate(tracker.shards) if local in previous_indices}
         self._process_ranges(copy_range, self._retained)
 
     def _reset_range(self, index: int, rows: slice) -> None:
@@ -207,6 +236,8 @@ class RowLoader:
     def _load_chunk(self, task: ChunkTask) -> None:
         segment, entry, shard_indices = task
         chunk = read_chunk(self._reader, segment, entry, self._layouts[entry.table_index])
+        counts = self._uninitialized_counts
+        self._cancellation.wait_until(lambda: not any(counts[index] for index in shard_indices))
         with self._cancellation.access_rows():
             for index in shard_indices:
                 self._copy_chunk(index, segment, entry, chunk)

@@ -49,26 +49,34 @@ class ShardStore:
         self.arena = arena
         self.layouts = layouts
         self.shards: list[LocalShard] = []
+        self._assignment: tuple[Plan, int] | None = None
 
-    def apply_plan(self, plan: Plan, host_index: int) -> list[LocalShard]:
-        """Store this host's shards of `plan`, in the order of `plan.iterate_shards()`.
+    def apply_plan(self, plan: Plan, host_index: int) -> None:
+        """Store this host's shards of `plan`, with their seeded values."""
+        self.assign_shards(plan, host_index)
+        self._visit_ranges(self.shards, self.initialize_range)
 
-        A shard that is already stored keeps its `LocalShard` object and contents. Return the
-        others, which have their seeded values.
+    def assign_shards(self, plan: Plan, host_index: int) -> None:
+        """Make `shards` this host's shards of `plan`, in the order of `plan.iterate_shards()`.
+
+        A shard that is already stored keeps its `LocalShard` object and contents. The others are
+        not resident and have undefined contents, until `initialize_range`.
         """
+        if self._assignment == (plan, host_index):
+            return  # The same plan reuses the free step buffers, which therefore stay resident.
+        self._assignment = None
         owned = [shard for owner, shard in plan.iterate_shards() if owner == host_index]
         retained = {local.shard: local for local in self.shards}
         for shard in retained.keys() - set(owned):
             self.arena.free(self.arena.get_offset(retained.pop(shard).weights))
         self.arena.release_free_memory()
         self.shards = [retained.get(shard) or self.allocate_shard(shard) for shard in owned]
-        created = [local for local in self.shards if local.shard not in retained]
-        self.initialize_shards(created)
-        return created
+        self._assignment = (plan, host_index)
 
-    def initialize_shards(self, shards: list[LocalShard]) -> None:
-        """Reset `shards` to their seeded values."""
-        self._visit_ranges(shards, self._initialize_range)
+    def initialize_range(self, local: LocalShard, start: int, stop: int) -> None:
+        """Make the local rows in `[start, stop)` resident, with their seeded values."""
+        self._populate_range(local, start, stop)
+        local.initialize_range(start, stop)
 
     def populate_shard(self, local: LocalShard) -> None:
         self._visit_ranges([local], self._populate_range)
@@ -91,10 +99,6 @@ class ShardStore:
     def _populate_range(self, local: LocalShard, start: int, stop: int) -> None:
         for array in (local.weights[start:stop], local.state[start:stop]):
             self.arena.populate(self.arena.get_offset(array), array.nbytes)
-
-    def _initialize_range(self, local: LocalShard, start: int, stop: int) -> None:
-        self._populate_range(local, start, stop)
-        local.initialize_range(start, stop)
 
     def allocate_shard(self, shard: Shard) -> LocalShard:
         layout = self.layouts[shard.table_index]
