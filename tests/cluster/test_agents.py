@@ -98,6 +98,27 @@ def test_too_few_hosts_wait_and_say_why(harness, etcd, name, is_signaled):
     finish_job(harness, agents)
 
 
+@pytest.mark.parametrize("remedy", ["repair", "spare"])
+def test_three_hosts_with_a_full_disk_wait_and_say_why(harness, etcd, remedy):
+    harness.write_job()
+    harness.faults.add_rule(
+        "full", "commit.write", "fill_disk", path="state/b/", skip_count=10, is_repeated=True
+    )
+    agents = start_agents(harness, etcd, 3, "--max-hosts", 3)
+    harness.wait_for_event("waiting", lambda event: "working disk" in event["reason"])
+    step = harness.read_events("step_committed")[-1]["step"]
+    status = json.loads(run_control_command(harness, etcd, "status", "--json").stdout)
+    address = next(host["address"] for host in status["hosts"] if host["name"] == "b")
+    assert address in status["waiting_for"]
+    assert "No space left" in status["waiting_for"]
+    assert status["committed_step"] == step < 24
+    if remedy == "repair":
+        harness.faults.release("full")
+    else:
+        agents["d"] = harness.start_agent("d", etcd, 3, "--max-hosts", 3)
+    finish_job(harness, agents)
+
+
 def test_unreachable_commit_waits_for_an_agent_that_has_its_files(harness, etcd):
     harness.write_job(8)
     harness.start_agent("a", etcd, 1, "--set", "training.max_steps=4").wait_for_exit()

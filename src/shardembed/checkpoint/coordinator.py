@@ -205,7 +205,8 @@ class CommitCoordinator:
                 message = f"cannot write the head to {self._shared_store.location}: {error}"
                 raise CommitWriteError(message) from error
         elif len(self._member_set - failures.keys()) < min(FULL_HOLDER_COUNT, len(self._members)):
-            raise CommitWriteError(f"cannot write the head: {'; '.join(failures.values())}")
+            message = f"cannot write the head: {'; '.join(failures.values())}"
+            raise CommitWriteError(message, min(self._member_set & failures.keys()))
 
     def _is_degraded(self, file: StoredFile) -> bool:
         is_intact = [

@@ -45,7 +45,7 @@ class Pace:
 class DiskError(CommitWriteError):
     def __init__(self, address: str, name: str, error: Exception) -> None:
         super().__init__(f"cannot write the commit file {name} at {address}: {error}")
-        self.address = address
+        self.address: str = address
 
 
 @contextlib.contextmanager
@@ -141,14 +141,16 @@ class RedundantWriter:
                 self._candidates, self._max_stripe_count, self._copy.address
             )
             if failure and failed_addresses.intersection(placement.addresses):
-                raise CommitWriteError(f"{failure}; no other disk can hold this piece")
+                raise CommitWriteError(
+                    f"{failure}; no other disk can hold this piece", failure.address
+                )
             try:
                 stripes = self._write_stripes(placement, pace)
             except DiskError as error:
                 self.handoff.close()
                 self._locations.exclude_disk(error.address)
                 if error.address == self._copy.address:
-                    raise CommitWriteError(str(error)) from error
+                    raise CommitWriteError(str(error), error.address) from error
                 failed_addresses.add(error.address)
                 failure = error
             else:

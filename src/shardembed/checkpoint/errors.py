@@ -10,6 +10,10 @@ class CommitUnavailableError(RecoverableError):
 class CommitWriteError(RecoverableError):
     """A commit could not be written with its full redundancy. The previous commit is intact."""
 
+    def __init__(self, message: str, address: str | None = None) -> None:
+        super().__init__(message)
+        self.address = address  # Of the host whose disk has failed.
+
 
 class DigestMismatchError(RecoverableError):
     """The rows in memory differ from those that were committed."""

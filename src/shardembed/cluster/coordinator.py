@@ -194,9 +194,10 @@ class Coordinator:
                 self._roster.forgive_offenses(driver.agent_ids)
             self._committed_step = driver.confirmed_head.step
         if step is not None and step > driver.start_step:
-            self._training_time = self._host.clock.get_time()
             self._history.record_training()
-            self._logged_wait_reason = ""
+            if not self._history.is_storage_blocked:
+                self._training_time = self._host.clock.get_time()
+                self._logged_wait_reason = ""
         if monitor.result.done() and not monitor.result.exception():
             self._monitor = None
             self._training_time = self._host.clock.get_time()
@@ -297,6 +298,7 @@ class Coordinator:
             is_restart=decision.is_restart,
             is_recovery=is_recovery(previous, connected),
             is_full_restore=self._history.needs_full_restore,
+            requires_commit=self._history.is_storage_blocked,
             pause_reason=self._pause_reason,
             commit_interval_seconds=(
                 previous.commit_interval_seconds if previous else MIN_INTERVAL_SECONDS
@@ -321,6 +323,10 @@ class Coordinator:
         self._history.record_failure(failure, monitor.get_step(), self._available_ids, now)
         for agent_id in decision.offender_ids:
             self._roster.record_offense(agent_id, FREE_WORKER_FAULT_COUNT)
+        if failure.disk_address:
+            self._roster.failed_disk_ids.add(
+                driver.agent_ids[driver.addresses.index(failure.disk_address)]
+            )
         if failure.kind == "stall":
             for host_index in driver.mailbox.get_missing_hosts():
                 self._roster.record_offense(driver.agent_ids[host_index])
@@ -348,8 +354,11 @@ class Coordinator:
         generation = last_driver.generation if last_driver else None
         if driver and driver.phase not in ("planning", "restoring", "training"):
             self._waiting_for = ""
+        waiting_for = self._waiting_for
+        if not waiting_for and self._history.is_storage_blocked:
+            waiting_for = self._history.describe_failure()
         self.status = build_job_status(
-            self._host, connected, driver, last_driver, self._get_head(), self._waiting_for
+            self._host, connected, driver, last_driver, self._get_head(), waiting_for
         )
         # A leaving host serves its files until the others have committed without it.
         if driver and driver.commit_count:

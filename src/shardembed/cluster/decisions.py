@@ -36,6 +36,7 @@ class AgentView:
     is_leaving: bool = False
     has_trained: bool = False
     is_backing_off: bool = False
+    has_failed_disk: bool = False
 
 
 @dataclass(frozen=True)
@@ -368,9 +369,10 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         if not blocker.is_retry_due:
             return Wait(blocker.message)
 
-    # Hosts that have trained hold shards in memory, so spares only fill vacancies.
-    selected = sorted(candidates, key=lambda agent: not agent.has_trained)[: policy.max_host_count]
-    selected_ids = {agent.agent_id for agent in selected}
+    # Hosts that have trained hold shards in memory, so spares only fill vacancies
+    # and replace failed disks.
+    ranked = sorted(candidates, key=lambda agent: (agent.has_failed_disk, not agent.has_trained))
+    selected_ids = {agent.agent_id for agent in ranked[: policy.max_host_count]}
     agent_ids = tuple(a.agent_id for a in candidates if a.agent_id in selected_ids)
     check = verify_connectivity(observation, agent_ids, [observation.coordinator_id])
     return check or Start(agent_ids, is_restart)

@@ -18,8 +18,14 @@ class FailureHistory:
         self._fault_step: int | None = None
         self._failure_count = 0
         self._same_cause_count = 0
+        self._storage_failure_count = 0
         self._agent_ids: frozenset[str] = frozenset()
         self._retry_time = 0.0
+
+    @property
+    def is_storage_blocked(self) -> bool:
+        """Whether storage has failed twice since the last commit, so steps are no progress."""
+        return self._storage_failure_count > 1
 
     def record_failure(
         self, failure: Failure, step: int | None, agent_ids: frozenset[str], now: float
@@ -32,6 +38,7 @@ class FailureHistory:
         self._agent_ids = agent_ids
         self.last_failure = failure
         self.stall_count += failure.kind == "stall"
+        self._storage_failure_count += failure.kind == "storage"
         self.needs_full_restore |= failure.kind == "corruption"
         if failure.kind == "host":
             is_repeated = step == self._fault_step
@@ -54,8 +61,17 @@ class FailureHistory:
     def record_commit(self) -> None:
         """A generation has committed a step that no earlier one had."""
         self.last_failure = self._fault_step = None
-        self.stall_count = self.repeated_fault_count = 0
+        self.stall_count = self.repeated_fault_count = self._storage_failure_count = 0
         self._failure_count = self._same_cause_count = 0
+
+    def describe_failure(self) -> str:
+        failure = self.last_failure
+        if failure and failure.disk_address and self.is_storage_blocked:
+            return (
+                f"a working disk on {failure.disk_address}, without which commits lack their "
+                f"redundancy. Free or repair it, or add a host: {failure.message}"
+            )
+        return failure.message if failure else ""
 
     def get_blocker(self, now: float) -> Blocker | None:
         failure = self.last_failure
@@ -63,7 +79,7 @@ class FailureHistory:
             return None
         is_persistent = failure.kind in ("unavailable", "corruption")
         return Blocker(
-            message=failure.message,
+            message=self.describe_failure(),
             exit_status=failure.exit_status if is_persistent else None,
             agent_ids=self._agent_ids,
             attempt_count=self._same_cause_count,

@@ -42,8 +42,14 @@ def classify_error(error: Exception, addresses: Sequence[str]) -> Failure:
         logger.error("Unexpected error in a generation", exc_info=error)
     peer_index = error.host_index if isinstance(error, PeerError) else None
     peer_address = None if peer_index is None else addresses[peer_index]
+    disk_address = error.address if isinstance(error, CommitWriteError) else None
     for error_type, kind in RECOVERABLE_KINDS:
         if isinstance(error, error_type):
-            return Failure(kind=kind, message=describe_error(error), peer_address=peer_address)
+            return Failure(
+                kind=kind,
+                message=describe_error(error),
+                peer_address=peer_address,
+                disk_address=disk_address if disk_address in addresses else None,
+            )
     outcome = build_error_outcome(error)
     return Failure(kind="fatal", message=outcome.message, exit_status=outcome.exit_status)

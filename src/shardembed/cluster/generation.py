@@ -57,6 +57,8 @@ class GenerationRequest:
     is_restart: bool
     is_recovery: bool
     is_full_restore: bool
+    # Begin with a commit, which shows at once whether the disks work again.
+    requires_commit: bool
     pause_reason: str
     commit_interval_seconds: float = MIN_INTERVAL_SECONDS
 
@@ -144,7 +146,7 @@ class GenerationDriver:
         is_unchanged = (
             manifest and attachment and (manifest.plan, attachment.disk_ids) == (plan, disk_ids)
         )
-        self.starts_with_commit = not is_unchanged
+        self.starts_with_commit = self.request.requires_commit or not is_unchanged
         self._broadcast_command(Train(progress, self.starts_with_commit))
         attachment = Attachment(
             identity=prepared.identity,

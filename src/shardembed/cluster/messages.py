@@ -24,6 +24,8 @@ class Failure(Struct, frozen=True, kw_only=True):
     # Of the job, if the failure ends it.
     exit_status: int = 1
     peer_address: str | None = None
+    # The host on whose disk a commit failed.
+    disk_address: str | None = None
 
 
 class Heartbeat(Struct, frozen=True, kw_only=True):

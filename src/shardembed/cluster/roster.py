@@ -58,6 +58,8 @@ class Roster:
         self._suspected_addresses: defaultdict[str, set[str]] = defaultdict(set)
         # Agents that failed a probe and have not been members since.
         self.unreachable_ids: set[str] = set()
+        # Agents on whose disk a commit has failed.
+        self.failed_disk_ids: set[str] = set()
 
     def record_heartbeat(self, heartbeat: Heartbeat) -> bool:
         """Return whether the heartbeat changes more than counters."""
@@ -101,6 +103,7 @@ class Roster:
                 is_registered=member.agent_id in registered_ids,
                 is_leaving=heartbeat.is_leaving,
                 has_trained=heartbeat.generation is not None,
+                has_failed_disk=member.agent_id in self.failed_disk_ids,
                 is_backing_off=bool(offense and now < offense.time + offense.backoff_seconds),
             )
             views.append(view)

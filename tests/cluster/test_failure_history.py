@@ -1,0 +1,14 @@
+from shardembed.cluster.failure_history import FailureHistory
+from shardembed.cluster.messages import Failure
+
+
+def test_only_a_commit_ends_a_repeated_storage_failure():
+    history = FailureHistory()
+    failure = Failure(kind="storage", message="No space left", disk_address="host1:7700")
+    for expected in (False, True):
+        history.record_failure(failure, 4, frozenset("abc"), 0.0)
+        history.record_training()
+        assert history.is_storage_blocked == expected
+    assert "working disk on host1:7700" in history.get_blocker(0.0).message
+    history.record_commit()
+    assert not history.is_storage_blocked
