@@ -5,10 +5,11 @@ import contextlib
 import numpy as np
 import pytest
 
+from shardembed.checkpoint.blocks import BlockStream
+from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.chunks import (
     decode_chunk,
     decode_index,
-    encode_chunk,
     encode_index,
 )
 from shardembed.checkpoint.directory import CommitDirectory
@@ -21,12 +22,14 @@ from shardembed.checkpoint.records import (
     encode_record,
 )
 from shardembed.checkpoint.remote import FILE_METHOD, FileRequest
+from shardembed.checkpoint.tracker import RowTracker
 from shardembed.config.tables import build_table_layouts
 from shardembed.errors import ShardembedError
 from shardembed.kernels.chunks import ChunkRows
 from shardembed.kernels.digest import hash_rows
 from shardembed.kernels.rows import initialize_rows
 from shardembed.storage.plan import Shard
+from shardembed.storage.shards import LocalShard
 from tests.support.checkpoints import build_job
 
 
@@ -40,6 +43,20 @@ def mutate_bytes(content, rng):
     return memoryview(bytes(mutated))
 
 
+def encode_chunk(layout, rows):
+    arrays = [np.zeros((layout.row_count, array.shape[1]), np.float32) for array in rows[1:]]
+    local = LocalShard(Shard(0, 0, layout.row_count, 0, layout.width, 1), layout, *arrays)
+    local.weights[rows.positions], local.state[rows.positions] = rows[1:]
+    tracker, blocks = RowTracker([local], [], Cancellation()), []
+    tracker.allocate_buffer(1, None)
+    tracker.mark_rows(rows.positions)
+    tracker.begin_snapshot([])
+    stream = BlockStream(2**23, blocks.append)
+    (entry,) = tracker.sweep_snapshot(stream)
+    stream.finish()
+    return entry, *blocks
+
+
 def draw_chunk(width, density, rng, optimizer="adam"):
     layouts = build_table_layouts(build_job(((2000, width),), optimizer), 1)
     positions = np.flatnonzero(rng.random(300 if density > 0.1 else 2000) < density)
@@ -49,7 +66,7 @@ def draw_chunk(width, density, rng, optimizer="adam"):
     weights[0, 0], weights[1, -1], weights[2] = -0.0, 1e-30, 0.0
     state = rng.random((len(positions), layouts[0].get_state_width(width)), np.float32)
     rows = ChunkRows(positions, weights, state)
-    return layouts, rows, *encode_chunk(layouts[0], Shard(0, 0, 2000, 0, width, 1), rows, 0)
+    return layouts, rows, *encode_chunk(layouts[0], rows)
 
 
 @pytest.mark.parametrize("width", [1, 3, 16, 40, 128])

@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from shardembed.checkpoint import handoff
+from shardembed.checkpoint import distribution, handoff
 from shardembed.checkpoint import host as host_module
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
@@ -277,6 +277,7 @@ def test_copy_that_the_disk_corrupts_is_not_sent_on(cluster):
 @pytest.mark.parametrize("is_training", [False, True])
 def test_large_file_is_intact_after_a_late_stripe_failure(tmp_path, monkeypatch, is_training):
     monkeypatch.setattr(handoff, "MAX_BUFFERED_BYTES", 2**21)
+    monkeypatch.setattr(distribution, "get_block_bytes", lambda count: count * 2**20)
     write_counts = Counter()
 
     def fail_third_write(name, path=None, **context):

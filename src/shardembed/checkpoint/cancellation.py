@@ -23,25 +23,37 @@ class Cancellation:
         self._condition = threading.Condition()
         self._error: BaseException | None = None
         self._accessor_count = 0
+        # Each waiter has its own lock, so that `notify` wakes only those that can continue.
+        self._waiters: dict[threading.Lock, Callable[[], object]] = {}
 
     def cancel(self, error: BaseException | None = None) -> None:
         """Make every current and later wait raise the first `error`."""
         with self._condition:
             self._error = self._error or error or AbortedError("the commit or restore was aborted")
-            self._condition.notify_all()
+            self.notify()
 
     def check(self) -> None:
         if self._error:
             raise self._error
 
     def notify(self) -> None:
-        """Make the callers of `wait_until` evaluate their predicates again."""
+        """Wake the callers of `wait_until` whose predicates have become true."""
         with self._condition:
-            self._condition.notify_all()
+            for waiter, predicate in list(self._waiters.items()):
+                if self._error or predicate():
+                    del self._waiters[waiter]
+                    waiter.release()
 
     def wait_until(self, predicate: Callable[[], object], timeout: float | None = None) -> None:
+        """Return once `predicate` has been true. It also runs in the threads that call `notify`."""
+        waiter = threading.Lock()
         with self._condition:
-            self._condition.wait_for(lambda: self._error or predicate(), timeout)
+            if not (self._error or predicate()):
+                waiter.acquire()
+                self._waiters[waiter] = predicate
+        if not waiter.acquire(timeout=-1 if timeout is None else timeout):
+            with self._condition:
+                self._waiters.pop(waiter, None)
         self.check()
 
     def get_result(self, future: Future[Result]) -> Result:

@@ -5,11 +5,12 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import compute_checksum
 from shardembed.config.tables import TableLayout
-from shardembed.kernels.chunks import MAX_ROW_OVERHEAD_BYTES, ChunkRows, decode_rows, encode_rows
+from shardembed.kernels.chunks import ChunkRows, decode_rows
 from shardembed.kernels.simd import LANE_COUNT
 from shardembed.storage.plan import Shard
 
@@ -47,27 +48,22 @@ def is_packed(layout: TableLayout, column_count: int) -> bool:
     return layout.weight_grid > 0 and column_count >= LANE_COUNT
 
 
-def encode_chunk(
-    layout: TableLayout, shard: Shard, rows: ChunkRows, offset: int
-) -> tuple[ChunkEntry, memoryview]:
-    """Encode the positions, state and weights of `rows` as the chunk at `offset` of a segment."""
-    overhead_bytes = MAX_ROW_OVERHEAD_BYTES * len(rows.positions)
-    buffer = np.empty(rows.weights.nbytes + rows.state.nbytes + overhead_bytes, np.uint8)
-    scratch = np.empty(shard.column_count + LANE_COUNT, np.float64)
-    size = encode_rows(rows, is_packed(layout, shard.column_count), scratch, buffer)
-    entry = ChunkEntry(
+def build_entry(
+    shard: Shard, local_rows: NDArray[np.int64], offset: int, content: memoryview
+) -> ChunkEntry:
+    """Describe the chunk that has `local_rows` of `shard` and begins at `offset` of a segment."""
+    return ChunkEntry(
         shard.table_index,
-        int(rows.positions[0]),
-        int(rows.positions[-1]) + 1,
+        shard.position_start + int(local_rows[0]),
+        shard.position_start + int(local_rows[-1]) + 1,
         shard.column_start,
         shard.column_stop,
         shard.row_multiplier,
-        len(rows.positions),
+        len(local_rows),
         offset,
-        size,
-        compute_checksum(buffer[:size].data),
+        len(content),
+        compute_checksum(content),
     )
-    return entry, buffer[:size].data
 
 
 def decode_chunk(

@@ -1,16 +1,18 @@
 """The commits of one host in one generation."""
 
+import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.checkpoint.blocks import BlockStream
 from shardembed.checkpoint.cancellation import Cancellation, start_thread
-from shardembed.checkpoint.chunks import ChunkEntry, encode_chunk, encode_index
+from shardembed.checkpoint.chunks import ChunkEntry, encode_index
 from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
-from shardembed.checkpoint.distribution import Append, Pace, RedundantWriter
+from shardembed.checkpoint.distribution import Pace, RedundantWriter
 from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.maintenance import FileMaintainer
 from shardembed.checkpoint.names import FileName
@@ -18,6 +20,12 @@ from shardembed.checkpoint.records import HostCommit, HostView, Segment, get_nex
 from shardembed.checkpoint.stripes import get_piece_size
 from shardembed.checkpoint.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
+
+# The sweep of a paced commit uses at most this fraction of the host's cores, while the snapshot
+# buffer is no fuller than MAX_BUFFER_USAGE.
+MAX_SWEEP_CPU_FRACTION = 0.2
+MAX_BUFFER_USAGE = 0.5
+MIN_PAUSE_SECONDS = 0.02
 
 
 class HostCommitter:
@@ -136,6 +144,21 @@ class HostCommitter:
                 usages.append(SegmentUsage(segment.name, own_bytes, live_fraction, is_degraded))
         return usages
 
+    def _limit_cpu_share(self, chunks: Iterator[ChunkEntry]) -> Iterator[ChunkEntry]:
+        """Pause the sweep between `chunks`, unless training waits for it or is about to."""
+        pace, core_share = self._pace, MAX_SWEEP_CPU_FRACTION * len(os.sched_getaffinity(0))
+        start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
+
+        def is_urgent() -> bool:
+            return not pace.duration_seconds or self.tracker.get_buffer_usage() > MAX_BUFFER_USAGE
+
+        for entry in chunks:
+            yield entry
+            cpu_seconds = time.thread_time() - start_cpu_seconds
+            delay = min(cpu_seconds / core_share, pace.duration_seconds / 2)
+            if (timeout := start_time + delay - time.monotonic()) > MIN_PAUSE_SECONDS:
+                self._cancellation.wait_until(is_urgent, timeout)
+
     def _write_segment(
         self, writer: RedundantWriter, sequence: int, row_bytes: int
     ) -> Segment | None:
@@ -144,15 +167,10 @@ class HostCommitter:
             return None
         entries: list[ChunkEntry] = []
 
-        def write_chunks(append: Append) -> None:
-            offset = 0
-            for local, rows in self.tracker.sweep_snapshot():
-                entry, content = encode_chunk(local.layout, local.shard, rows, offset)
-                entries.append(entry)
-                append(content)
-                offset += len(content)
+        def write_chunks(stream: BlockStream) -> None:
+            entries.extend(self._limit_cpu_share(self.tracker.sweep_snapshot(stream)))
             self.tracker.end_snapshot()
-            append(encode_index(entries))
+            stream.append(encode_index(entries))
 
         file = writer.write_file(write_chunks, self._pace)
         index = encode_index(entries)

@@ -194,7 +194,7 @@ class CommitCoordinator:
         host_index = self._members.index(address) if address in self._member_set else 0
         candidates = list_candidates(self._members, host_index)
         writer = checkpointer.create_writer(name, candidates, checkpointer.cancellation)
-        return writer.write_file(lambda append: append(content), Pace())
+        return writer.write_file(lambda stream: stream.append(content), Pace())
 
     def _complete_head(self, head: CommitHead, failures: dict[str, str]) -> None:
         """Make `head` as durable as its files, given the agents that could not store it."""

@@ -8,14 +8,16 @@ from pathlib import Path
 
 import numpy as np
 
-from shardembed.checkpoint.buffers import ALIGNMENT_BYTES, allocate_aligned
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes
 from shardembed.data.durability import fsync_directory
 from shardembed.faults import reach_fault_point
 from shardembed.storage.arena import round_up
+from shardembed.transport.buffers import acquire_buffer
 
 COMMIT_DIRECTORY_NAME = "commits"
+# Direct I/O needs addresses, offsets and sizes that are multiples of this.
+ALIGNMENT_BYTES = 4096
 
 
 def set_direct_io(descriptor: int, is_direct: bool) -> None:
@@ -44,7 +46,7 @@ class DurableFile:
         reach_fault_point("commit.create", path=path)
         self._path = path
         self._file = open(path, "xb", buffering=0)  # noqa: SIM115
-        self._buffer = allocate_aligned(BLOCK_BYTES)
+        self._buffer = acquire_buffer(BLOCK_BYTES)
         self._buffered_count = 0
         set_direct_io(self._file.fileno(), True)
 
@@ -53,6 +55,7 @@ class DurableFile:
         while len(remaining):
             count = min(len(remaining), BLOCK_BYTES - self._buffered_count)
             if count == BLOCK_BYTES and remaining.ctypes.data % ALIGNMENT_BYTES == 0:
+                count = len(remaining) - len(remaining) % BLOCK_BYTES
                 self._write(remaining[:count])
             else:
                 self._buffer[self._buffered_count :][:count] = remaining[:count]
@@ -112,7 +115,7 @@ class CommitDirectory:
         with open(path, "rb", buffering=0) as file:
             if offset + byte_count > (size := os.fstat(file.fileno()).st_size):
                 raise CorruptFileError(f"{path} has {size} bytes, not {offset + byte_count}")
-            buffer = allocate_aligned(round_up(skipped_count + byte_count, ALIGNMENT_BYTES))
+            buffer = acquire_buffer(round_up(skipped_count + byte_count, ALIGNMENT_BYTES))
             set_direct_io(file.fileno(), True)
             read_count = os.preadv(file.fileno(), [buffer.data], offset - skipped_count)
         if read_count < skipped_count + byte_count:

@@ -16,6 +16,7 @@ from typing import Self
 import numpy as np
 import xxhash
 
+from shardembed.checkpoint.blocks import BlockStream
 from shardembed.checkpoint.cancellation import Cancellation, start_thread
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore, PieceWriter
@@ -23,15 +24,23 @@ from shardembed.checkpoint.handoff import Handoff
 from shardembed.checkpoint.locations import Locations, Placement
 from shardembed.checkpoint.names import FileName
 from shardembed.checkpoint.records import SHARED_ADDRESS, Piece, StoredFile
-from shardembed.checkpoint.stripes import MAX_TRANSFER_BYTES, encode_group
+from shardembed.checkpoint.stripes import MAX_TRANSFER_BYTES, encode_groups
 
 # Below this rate, pacing would delay the commit without any effect on the step time.
 MIN_BYTES_PER_SECOND = 2**24
 # Per piece, so that producing, sending and writing overlap.
-MAX_PENDING_BLOCK_COUNT = 4
+MAX_PENDING_BLOCK_COUNT = 2
+# Each call costs thread switches and competes with the step driver for the GIL, so calls are large.
+TARGET_BLOCK_BYTES = 2**23
+MIN_BLOCK_GROUP_COUNT = 2
 
-# Takes ownership of the bytes.
-Append = Callable[[Bytes], None]
+Producer = Callable[[BlockStream], None]
+
+
+def get_block_bytes(data_stripe_count: int) -> int:
+    """Return the size of the blocks in which a file is written and read: whole stripe groups."""
+    group_bytes = max(1, data_stripe_count) * BLOCK_BYTES
+    return group_bytes * max(MIN_BLOCK_GROUP_COUNT, TARGET_BLOCK_BYTES // group_bytes)
 
 
 @dataclass
@@ -120,8 +129,9 @@ class RedundantWriter:
         self._name = name
         self._cancellation = cancellation
         self._report_sent_bytes = report_sent_bytes
-        address = locations.choose_placement(candidates, max_stripe_count).addresses[0]
-        self._copy = Piece(name.extend_uniquely("full"), address)
+        placement = locations.choose_placement(candidates, max_stripe_count)
+        self._block_bytes = get_block_bytes(placement.data_stripe_count)
+        self._copy = Piece(name.extend_uniquely("full"), placement.addresses[0])
         self._copy_writer: PieceWriter | None = None
         self.handoff = Handoff(cancellation)
         self._start_time = time.monotonic()
@@ -130,7 +140,7 @@ class RedundantWriter:
     def _byte_count(self) -> int:
         return self._copy_writer.byte_count if self._copy_writer else 0
 
-    def write_file(self, produce: Callable[[Append], None], pace: Pace) -> StoredFile:
+    def write_file(self, produce: Producer, pace: Pace) -> StoredFile:
         """Store what `produce` appends. Return when every piece is durable."""
         self._checksum = start_thread(lambda: self._write_copy(produce), "commit-write")
         self._checksum.add_done_callback(lambda _: self._cancellation.notify())
@@ -157,7 +167,7 @@ class RedundantWriter:
                 checksum, pieces = self._checksum.result(), (self._copy, *stripes)
                 return StoredFile(self._byte_count, checksum, placement.data_stripe_count, pieces)
 
-    def _write_copy(self, produce: Callable[[Append], None]) -> int:
+    def _write_copy(self, produce: Producer) -> int:
         def append(content: Bytes) -> None:
             self.handoff.put(content)
             sender.append(content)
@@ -165,7 +175,9 @@ class RedundantWriter:
 
         with self._create_sender(self._copy) as sender:
             self._copy_writer = sender.writer
-            produce(append)
+            stream = BlockStream(self._block_bytes, append)
+            produce(stream)
+            stream.finish()
             sender.begin_finish()
             sender.wait()
         return sender.writer.hasher.intdigest()
@@ -186,26 +198,27 @@ class RedundantWriter:
             return []
         with contextlib.ExitStack() as stack:
             senders = [stack.enter_context(self._create_sender(piece)) for piece in pieces]
-            for group in self._read_groups(stripe_count * BLOCK_BYTES, pace):
-                units = encode_group(group, stripe_count, len(pieces) > stripe_count)
-                for sender, piece, unit in zip(senders, pieces, units, strict=True):
-                    sender.append(unit.data)
-                    self._count_bytes(piece.address, len(unit))
+            for offset, block in self._read_blocks(get_block_bytes(stripe_count)):
+                parts = encode_groups(block, stripe_count, len(pieces) > stripe_count)
+                for index, (sender, piece) in enumerate(zip(senders, pieces, strict=True)):
+                    self._wait_until_due(offset + len(block) * index // len(pieces), pace)
+                    sender.append(parts[index].data)
+                    self._count_bytes(piece.address, len(parts[index]))
             for sender in senders:
                 sender.begin_finish()
             for sender in senders:
                 sender.wait()
         return pieces
 
-    def _read_groups(self, group_bytes: int, pace: Pace) -> Iterator[ByteArray]:
+    def _read_blocks(self, block_bytes: int) -> Iterator[tuple[int, ByteArray]]:
         """Yield the full copy as it is written, and finally check that it was read intact."""
         hasher = xxhash.xxh3_64()
         offset = 0
-        while (stop := self._wait_for_group(offset, offset + group_bytes, pace)) > offset:
+        while (stop := self._wait_until_written(offset + block_bytes)) > offset:
             arrays = self.handoff.take(stop - offset) or self._read_copy(offset, stop)
-            group = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
-            hasher.update(group.data)
-            yield group
+            block = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
+            hasher.update(block.data)
+            yield offset, block
             offset = stop
         with attribute_disk_errors(self._copy):
             if hasher.intdigest() != self._checksum.result():
@@ -213,29 +226,30 @@ class RedundantWriter:
 
     def _read_copy(self, start: int, stop: int) -> list[ByteArray]:
         store = self._locations.get_store(self._copy.address)
+        stride = stop - start if store is self._locations.directory else MAX_TRANSFER_BYTES
         try:
             parts = [
-                store.read_range(self._copy.name, offset, min(MAX_TRANSFER_BYTES, stop - offset))
-                for offset in range(start, stop, MAX_TRANSFER_BYTES)
+                store.read_range(self._copy.name, offset, min(stride, stop - offset))
+                for offset in range(start, stop, stride)
             ]
         except (OSError, CorruptFileError) as error:
             self._cancellation.get_result(self._checksum)  # A failed writer deletes the copy.
             raise DiskError(self._copy.address, self._copy.name, error) from error
         return [np.frombuffer(part, np.uint8) for part in parts]
 
-    def _wait_for_group(self, start: int, stop: int, pace: Pace) -> int:
-        """Wait until a group is written and due. Return `stop`, or the file's size if lower."""
+    def _wait_until_written(self, stop: int) -> int:
+        """Return `stop` when the full copy has that many bytes, or its final size if lower."""
         checksum = self._checksum
         self._cancellation.wait_until(lambda: checksum.done() or self._byte_count >= stop)
-        total_bytes = max(stop, pace.expected_bytes)
         if checksum.done():
             checksum.result()
-            total_bytes = self._byte_count
-        if start < total_bytes:
-            delay = min(pace.duration_seconds * start / total_bytes, start / MIN_BYTES_PER_SECOND)
-            timeout = self._start_time + delay - time.monotonic()
-            self._cancellation.wait_until(lambda: not pace.duration_seconds, max(0.0, timeout))
-        return min(stop, total_bytes)
+        return min(stop, self._byte_count)
+
+    def _wait_until_due(self, offset: int, pace: Pace) -> None:
+        total_bytes = max(self._byte_count, 0 if self._checksum.done() else pace.expected_bytes)
+        delay = min(pace.duration_seconds * offset / total_bytes, offset / MIN_BYTES_PER_SECOND)
+        timeout = self._start_time + delay - time.monotonic()
+        self._cancellation.wait_until(lambda: not pace.duration_seconds, max(0.0, timeout))
 
     def _count_bytes(self, address: str, byte_count: int) -> None:
         is_local = address in (self._locations.address, SHARED_ADDRESS)

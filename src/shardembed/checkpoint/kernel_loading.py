@@ -4,9 +4,12 @@ import functools
 
 import numpy as np
 
+from shardembed.checkpoint.blocks import BlockStream
 from shardembed.checkpoint.cancellation import Cancellation
-from shardembed.checkpoint.chunks import decode_chunk, encode_chunk
-from shardembed.checkpoint.tracker import RowTracker
+from shardembed.checkpoint.chunks import decode_chunk
+from shardembed.checkpoint.files import BLOCK_BYTES
+from shardembed.checkpoint.stripes import encode_groups
+from shardembed.checkpoint.tracker import RowTracker, hash_local_rows
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
 from shardembed.kernels.chunks import ShardTarget, place_rows
@@ -27,7 +30,12 @@ def load_checkpoint_kernels() -> None:
     tracker.mark_rows(rows)
     tracker.allocate_buffer(1, None)
     tracker.begin_snapshot([])
-    for _, chunk in tracker.sweep_snapshot():
-        entry, content = encode_chunk(layout, local.shard, chunk, 0)
+    stream = BlockStream(BLOCK_BYTES, lambda block: None)
+    output = stream.get_free_space()
+    for entry in tracker.sweep_snapshot(stream):
         target = ShardTarget(weights, state, tracker.versions[0], rows == 0, 1, 1, 0, 0, True)
-        place_rows(decode_chunk(layout, entry, content, ""), target, 0, False)
+        place_rows(
+            decode_chunk(layout, entry, output[: entry.byte_count].data, ""), target, 0, False
+        )
+    hash_local_rows(local, rows, weights, state)
+    encode_groups(np.zeros(2, np.uint8), 2, True)

@@ -20,6 +20,8 @@ from shardembed.checkpoint.files import (
 )
 from shardembed.checkpoint.records import Piece, StoredFile
 from shardembed.errors import PeerError
+from shardembed.kernels.parity import write_stripes
+from shardembed.transport.buffers import acquire_buffer
 
 # Larger than a chunk, so that only manifests and indices are read in several calls.
 MAX_TRANSFER_BYTES = 4 * BLOCK_BYTES
@@ -35,13 +37,18 @@ def get_piece_size(file: StoredFile, piece_index: int) -> int:
     return -(-file.byte_count // divisor) + TRAILER.size
 
 
-def encode_group(group: ByteArray, data_stripe_count: int, has_parity: bool) -> list[ByteArray]:
-    """Return the group's unit of each stripe."""
-    unit_bytes = get_unit_bytes(len(group), data_stripe_count)
-    if padding := unit_bytes * data_stripe_count - len(group):
-        group = np.pad(group, (0, padding))
-    units = list(group.reshape(data_stripe_count, unit_bytes))
-    return [*units, functools.reduce(np.bitwise_xor, units)] if has_parity else units
+def encode_groups(groups: ByteArray, data_stripe_count: int, has_parity: bool) -> list[ByteArray]:
+    """Return each stripe's part of consecutive groups. Only a file's last group may be short."""
+    if data_stripe_count == 1:
+        return [groups] * (1 + has_parity)
+    stripe_bytes = -(-len(groups) // data_stripe_count)
+    stripes = acquire_buffer((data_stripe_count + 1) * stripe_bytes).reshape(-1, stripe_bytes)
+    full_bytes = len(groups) - len(groups) % (data_stripe_count * BLOCK_BYTES)
+    write_stripes(groups[:full_bytes], BLOCK_BYTES, stripes, 0)
+    if unit_bytes := get_unit_bytes(len(groups) - full_bytes, data_stripe_count):
+        last_group = np.pad(groups[full_bytes:], (0, -len(groups) % data_stripe_count))
+        write_stripes(last_group, unit_bytes, stripes, stripe_bytes - unit_bytes)
+    return list(stripes[: data_stripe_count + has_parity])
 
 
 def iterate_extents(

@@ -8,21 +8,22 @@ from collections.abc import Collection, Iterator, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.checkpoint.blocks import BlockStream
 from shardembed.checkpoint.cancellation import Cancellation
-from shardembed.checkpoint.chunks import MAX_CHUNK_BYTES, MAX_CHUNK_SPAN, get_row_bytes
+from shardembed.checkpoint.chunks import (
+    MAX_CHUNK_BYTES,
+    MAX_CHUNK_SPAN,
+    ChunkEntry,
+    build_entry,
+    get_row_bytes,
+    is_packed,
+)
 from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.checkpoint.files import ByteArray
 from shardembed.config.tables import ROW_KEY_BITS
-from shardembed.kernels.chunks import ChunkRows
-from shardembed.kernels.digest import DIGEST_MODULUS, hash_rows
-from shardembed.kernels.snapshot import (
-    POOL_DTYPE,
-    SHARD_DTYPE,
-    SnapshotArrays,
-    mark_rows,
-    replace_hashes,
-    sweep_rows,
-)
+from shardembed.kernels.digest import DIGEST_MODULUS, RowHasher, create_row_hasher, hash_rows
+from shardembed.kernels.snapshot import POOL_DTYPE, SHARD_DTYPE, SnapshotArrays, mark_rows
+from shardembed.kernels.sweep import ShardSweep, sweep_chunk
 from shardembed.storage.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, libc
 from shardembed.storage.shards import LocalShard
 
@@ -99,6 +100,7 @@ class RowTracker:
         self._lock = threading.Lock()
         self._snapshot_version = NO_SNAPSHOT
         self._sweep_count = 0
+        self._slot_counts = np.zeros(0, np.int64)
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
         """Create the pools of copied rows, in `reusable` if that is large enough."""
@@ -112,6 +114,7 @@ class RowTracker:
         pools["address"] = self.buffer.ctypes.data + offsets[:-1]
         pools["stack_offset"] = np.cumsum([0, *counts])[:-1]
         pools["free_count"] = counts
+        self._slot_counts = np.array(counts, np.int64)
         pool_indices = {row_bytes: index for index, row_bytes in enumerate(slot_counts)}
         self.arrays.shards["pool_index"] = [
             pool_indices[get_shard_row_bytes(local)] for local in self.shards
@@ -135,10 +138,16 @@ class RowTracker:
                     self.arrays, keys, ROW_KEY_BITS, self.dirty_version, self._snapshot_version
                 )
                 sweep_count = self._sweep_count
+            if self._snapshot_version != NO_SNAPSHOT:
+                self._cancellation.notify()  # A paused sweep resumes when the buffer fills.
             if count == len(keys):
                 return
             keys = keys[count:]
             self._cancellation.wait_until(lambda: self._sweep_count != sweep_count)  # noqa: B023
+
+    def get_buffer_usage(self) -> float:
+        """Return the used fraction of the fullest pool."""
+        return 1 - (self.arrays.pools["free_count"] / self._slot_counts).min(initial=1.0)
 
     def get_live_bytes(self) -> tuple[int, dict[str, int]]:
         """Return the size of the dirty rows, and of the current rows of each segment with any."""
@@ -161,26 +170,40 @@ class RowTracker:
             self.arrays = self.arrays._replace(is_pending=is_pending, live_bytes=live_bytes)
             self.arrays.shards["cursor"] = 0
 
-    def sweep_snapshot(self) -> Iterator[tuple[LocalShard, ChunkRows]]:
-        """Yield the snapshot's rows and update `digest`. Each chunk overwrites the previous one."""
-        values = np.empty(MAX_CHUNK_BYTES // 4, np.float32)
-        rows = np.empty(len(values), np.int64)
-        is_clean = np.empty(len(values), np.bool_)
+    def sweep_snapshot(self, stream: BlockStream) -> Iterator[ChunkEntry]:
+        """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`."""
+        scratch = np.empty((2, MAX_CHUNK_BYTES // 4), np.int64)
+        cursors = self.arrays.shards["cursor"]
         # A row of a small shard is the likeliest to be updated, and then to need a copy.
         for index in np.argsort([local.shard.row_count for local in self.shards]).tolist():
             local = self.shards[index]
-            capacity = MAX_CHUNK_BYTES // get_shard_row_bytes(local)
-            weights = values[: capacity * local.weights.shape[1]].reshape(capacity, -1)
-            state = values[weights.size :][: capacity * local.state.shape[1]].reshape(capacity, -1)
-            while (cursor := int(self.arrays.shards["cursor"][index])) < local.shard.row_count:
-                stop = min(cursor + MAX_CHUNK_SPAN, local.shard.row_count)
-                with self._cancellation.access_rows():
-                    count = self._read_rows(index, stop, rows[:capacity], is_clean, weights, state)
-                    chunk = ChunkRows(rows[:count], weights[:count], state[:count])
-                    if count:
-                        self._update_hashes(index, chunk, is_clean[:count])
-                if count:
-                    yield local, chunk._replace(positions=rows[:count] + local.shard.position_start)
+            shard, layout = local.shard, local.layout
+            rows, row_ids = scratch[:, : MAX_CHUNK_BYTES // get_shard_row_bytes(local)]
+            sweep = ShardSweep(
+                shard_index=index,
+                snapshot_version=self._snapshot_version,
+                is_packed=is_packed(layout, shard.column_count),
+                position_start=shard.position_start,
+                inverse_multiplier=pow(shard.row_multiplier, -1, layout.row_count),
+                table_row_count=layout.row_count,
+                hashes=self.hashes[index],
+                rows=rows,
+                row_ids=row_ids,
+            )
+            hasher = create_row_hasher(
+                layout, shard.table_index, shard.column_start, shard.column_count
+            )
+            while (cursor := int(cursors[index])) < shard.row_count:
+                stop, output = (
+                    min(cursor + MAX_CHUNK_SPAN, shard.row_count),
+                    stream.get_free_space(),
+                )
+                row_count, byte_count = self._sweep_chunk(sweep, hasher, stop, output)
+                if row_count:
+                    content = output[:byte_count].data
+                    entry = build_entry(shard, rows[:row_count], stream.byte_count, content)
+                    stream.advance(byte_count)
+                    yield entry
 
     def end_snapshot(self) -> None:
         with self._lock:
@@ -192,20 +215,20 @@ class RowTracker:
             versions[segment_name] = self.dirty_version - 1
         self.segment_versions = versions
 
-    def _read_rows(self, shard_index: int, row_stop: int, *outputs: NDArray) -> int:
-        with self._lock:
-            count = sweep_rows(self.arrays, shard_index, row_stop, self._snapshot_version, *outputs)
+    def _sweep_chunk(
+        self, sweep: ShardSweep, hasher: RowHasher, row_stop: int, output: ByteArray
+    ) -> tuple[int, int]:
+        """Return the row count and the byte count of the chunk."""
+        with self._cancellation.access_rows(), self._lock:
+            row_count, byte_count, change, corrupt_row_id = sweep_chunk(
+                self.arrays, sweep, hasher, row_stop, output
+            )
+            self.digest = (self.digest + int(change)) % DIGEST_MODULUS
             self._sweep_count += 1
         self._cancellation.notify()
-        return count
-
-    def _update_hashes(self, index: int, chunk: ChunkRows, is_clean: NDArray[np.bool_]) -> None:
-        local, rows = self.shards[index], chunk.positions
-        hashes = hash_local_rows(local, *chunk)
-        change, corrupt_row = replace_hashes(self.hashes[index], rows, hashes, is_clean)
-        if corrupt_row >= 0:
-            row_id = local.get_row_ids(np.array([corrupt_row]))[0]
+        if corrupt_row_id >= 0:
+            name = self.shards[sweep.shard_index].layout.name
             raise DigestMismatchError(
-                f"row {row_id} of table {local.layout.name} has changed in memory without an update"
+                f"row {corrupt_row_id} of table {name} has changed in memory without an update"
             )
-        self.digest = (self.digest + int(change)) % DIGEST_MODULUS
+        return row_count, byte_count

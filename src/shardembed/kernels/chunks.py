@@ -16,8 +16,6 @@ from shardembed.kernels.simd import LANE_COUNT
 from shardembed.kernels.snapshot import PREFETCH_DISTANCE, copy_words
 
 NEGATIVE_ZERO_BITS = 0x80000000
-# The bytes per row that a chunk can have in addition to its values: a position and a header.
-MAX_ROW_OVERHEAD_BYTES = 6
 
 
 class ChunkRows(NamedTuple):
@@ -41,37 +39,32 @@ def has_negative_zero(address: int, width: int) -> bool:
     return other_lanes != 0xFFFF
 
 
-@kernel
-def encode_rows(
-    rows: ChunkRows, is_packed: bool, scratch: NDArray[np.float64], output: NDArray[np.uint8]
-) -> int:
-    """Return the bytes written to `output`. `scratch` has `width + LANE_COUNT` values."""
-    positions, weights, state = rows
-    row_count, width = weights.shape
-    address, scratch_address = simd.get_address(output), simd.get_address(scratch)
-    offset = get_position_bytes(positions[-1] + 1 - positions[0], row_count)
-    output[:offset] = 0
-    for row in range(row_count):
+@inline_kernel
+def write_positions(positions: NDArray[np.int64], output: NDArray[np.uint8]) -> int:
+    """Write the first part of a chunk, and return its size."""
+    byte_count = get_position_bytes(positions[-1] + 1 - positions[0], len(positions))
+    output[:byte_count] = 0
+    for row in range(len(positions)):
         position = positions[row] - positions[0]
-        if offset < 4 * row_count:
+        if byte_count < 4 * len(positions):
             output[position >> 3] |= 1 << (position & 7)
         else:
-            simd.store(address + 4 * row, np.uint32(position))
-    copy_words(address + offset, simd.get_address(state), state.size)
-    offset += 4 * state.size
+            simd.store(simd.get_address(output) + 4 * row, np.uint32(position))
+    return byte_count
+
+
+@inline_kernel
+def encode_weights(
+    source: int, width: int, is_packed: bool, header_address: int, target: int
+) -> int:
+    """Write one row's weights, and its header if `is_packed`. Return the size of the weights."""
     if not is_packed:
-        copy_words(address + offset, simd.get_address(weights), weights.size)
-        return offset + 4 * weights.size
-    headers = address + offset
-    offset += 2 * row_count
-    for row in range(row_count):
-        source = simd.get_address(weights) + 4 * row * width
-        codec.add_vector(scratch_address, source, codec.FLOAT32_HEADER, width, True)
-        is_packable = not has_negative_zero(source, width)  # The codec drops its sign.
-        header = codec.encode_vector(scratch_address, address + offset, width, is_packable)
-        simd.store(headers + 2 * row, np.uint16(header))
-        offset += codec.get_encoded_size(header, width)
-    return offset
+        copy_words(target, source, width)
+        return 4 * width
+    is_packable = not has_negative_zero(source, width)  # The codec drops its sign.
+    header = codec.encode_float32(source, target, width, is_packable)
+    simd.store(header_address, np.uint16(header))
+    return codec.get_encoded_size(header, width)
 
 
 @kernel

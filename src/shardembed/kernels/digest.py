@@ -4,6 +4,8 @@ A block's hash is a multilinear function of the bits of its weights and optimize
 its table, row and column. The hash of its seeded value is subtracted, so an untouched row adds 0.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -36,48 +38,85 @@ def multiply_block(address: int, count: int, multipliers: int) -> simd.Vector:
     return products
 
 
+class RowHasher(NamedTuple):
+    """The constants and the scratch array for hashing rows of one column range of a table."""
+
+    table_index: int
+    column_start: int
+    state_width: int
+    is_state_row_wise: bool
+    # The last arguments of `write_initial_rows`.
+    initializer: tuple[int, int, float, float]
+    seeded_weights: NDArray[np.float32]
+    multipliers: NDArray[np.uint64]
+
+
+def create_row_hasher(
+    layout: TableLayout, table_index: int, column_start: int, width: int
+) -> RowHasher:
+    return RowHasher(
+        table_index=table_index,
+        column_start=column_start,
+        state_width=layout.get_state_width(width),
+        is_state_row_wise=layout.optimizer.name == "rowwise_adagrad",
+        initializer=(
+            layout.initializer_key,
+            INITIALIZER_CODES[layout.initializer],
+            float(layout.initializer_scale),
+            layout.weight_grid,
+        ),
+        seeded_weights=np.empty((max(1, SEEDED_VALUE_COUNT // width), width), np.float32),
+        multipliers=MULTIPLIERS,
+    )
+
+
+@inline_kernel
+def hash_row(
+    hasher: RowHasher, row_ids: NDArray[np.int64], index: int, weights: int, state: int
+) -> np.uint64:
+    """Return the hash of `row_ids[index]`, whose values are at the given addresses.
+
+    Call this for each index in order, because it generates the seeded values of several rows.
+    """
+    table_index, column_start, state_width, is_state_row_wise = hasher[:4]
+    seeded_count, width = hasher.seeded_weights.shape
+    slot_count = 0 if is_state_row_wise else state_width // width
+    factors = simd.get_address(hasher.multipliers)
+    seeded_index = index % seeded_count
+    if seeded_index == 0:
+        next_ids = row_ids[index : index + seeded_count]
+        write_initial_rows(hasher.seeded_weights, next_ids, column_start, *hasher.initializer)
+    seeded_address = simd.get_address(hasher.seeded_weights) + 4 * seeded_index * width
+    row_key = mix_bits(np.uint64(row_ids[index]) + mix_bits(np.uint64(table_index + 1)))
+    total = np.uint64(0)
+    for column in range(0, width, COLUMN_BLOCK_WIDTH):
+        count = width - column
+        products = multiply_block(weights + 4 * column, count, factors)
+        for slot in range(slot_count):
+            slot_factors = factors + 8 * COLUMN_BLOCK_WIDTH * (1 + slot)
+            products += multiply_block(state + 4 * (slot * width + column), count, slot_factors)
+        current = simd.reduce_integer_sum(products)
+        if is_state_row_wise and column_start + column == 0:
+            current += simd.load_scalar(state, np.uint32) * hasher.multipliers[3, 0]
+        products = multiply_block(seeded_address + 4 * column, count, factors)
+        seeded = simd.reduce_integer_sum(products)
+        block_key = mix_bits(row_key + np.uint64(column_start + column))
+        total += mix_bits(current + block_key) - mix_bits(seeded + block_key)
+    return total
+
+
 @kernel
 def write_row_hashes(
     output: NDArray[np.uint64],
-    table_index: int,
+    hasher: RowHasher,
     row_ids: NDArray[np.int64],
-    column_start: int,
     weights: NDArray[np.float32],
     state: NDArray[np.float32],
-    initializer: tuple[int, int, float, float],
-    seeded_weights: NDArray[np.float32],
-    is_state_row_wise: bool,
-    multipliers: NDArray[np.uint64],
 ) -> None:
-    """`initializer` is the last arguments of `write_initial_rows`. `seeded_weights` is scratch."""
-    width, state_width = weights.shape[1], state.shape[1]
-    slot_count = 0 if is_state_row_wise else state_width // width
-    table_key = mix_bits(np.uint64(table_index + 1))
-    factors = simd.get_address(multipliers)
     for index in range(len(row_ids)):
-        seeded_index = index % len(seeded_weights)
-        if seeded_index == 0:
-            next_ids = row_ids[index : index + len(seeded_weights)]
-            write_initial_rows(seeded_weights, next_ids, column_start, *initializer)
-        seeded_address = simd.get_address(seeded_weights) + 4 * seeded_index * width
-        row_key = mix_bits(np.uint64(row_ids[index]) + table_key)
-        state_address = simd.get_address(state) + 4 * index * state_width
-        total = np.uint64(0)
-        for column in range(0, width, COLUMN_BLOCK_WIDTH):
-            count, offset = width - column, 4 * (index * width + column)
-            products = multiply_block(simd.get_address(weights) + offset, count, factors)
-            for slot in range(slot_count):
-                slot_factors = factors + 8 * COLUMN_BLOCK_WIDTH * (1 + slot)
-                address = state_address + 4 * (slot * width + column)
-                products += multiply_block(address, count, slot_factors)
-            current = simd.reduce_integer_sum(products)
-            if is_state_row_wise and column_start + column == 0:
-                current += simd.load_scalar(state_address, np.uint32) * multipliers[3, 0]
-            products = multiply_block(seeded_address + 4 * column, count, factors)
-            seeded = simd.reduce_integer_sum(products)
-            block_key = mix_bits(row_key + np.uint64(column_start + column))
-            total += mix_bits(current + block_key) - mix_bits(seeded + block_key)
-        output[index] = total
+        weight_address = simd.get_address(weights) + 4 * index * weights.shape[1]
+        state_address = simd.get_address(state) + 4 * index * state.shape[1]
+        output[index] = hash_row(hasher, row_ids, index, weight_address, state_address)
 
 
 def hash_rows(
@@ -98,26 +137,9 @@ def hash_rows(
     row_count, width = weights.shape
     if len(row_ids) != row_count or state.shape != (row_count, layout.get_state_width(width)):
         raise ValueError(f"{len(row_ids)} row IDs, weights {weights.shape}, state {state.shape}")
-    is_state_row_wise = layout.optimizer.name == "rowwise_adagrad"
     hashes = np.empty(row_count, np.uint64)
-    initializer = (
-        layout.initializer_key,
-        INITIALIZER_CODES[layout.initializer],
-        float(layout.initializer_scale),
-        layout.weight_grid,
-    )
-    write_row_hashes(
-        hashes,
-        table_index,
-        row_ids,
-        column_start,
-        weights,
-        state,
-        initializer,
-        np.empty((max(1, SEEDED_VALUE_COUNT // width), width), np.float32),
-        is_state_row_wise,
-        MULTIPLIERS,
-    )
+    hasher = create_row_hasher(layout, table_index, column_start, width)
+    write_row_hashes(hashes, hasher, row_ids, weights, state)
     return hashes
 
 

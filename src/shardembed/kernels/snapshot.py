@@ -94,6 +94,9 @@ def mark_rows(
             pool = pools[shard["pool_index"]]
             if pool["free_count"] == 0:
                 return index
+            if pool["free_count"] > PREFETCH_DISTANCE:
+                slot = free_slots[pool["stack_offset"] + pool["free_count"] - PREFETCH_DISTANCE]
+                prefetch_range(pool["address"] + slot * row_bytes, min(row_bytes, 1024))
             pool["free_count"] -= 1
             slot = free_slots[pool["stack_offset"] + pool["free_count"]]
             target = pool["address"] + slot * row_bytes
@@ -106,75 +109,3 @@ def mark_rows(
             live_bytes[dirty_version] += row_bytes
             versions[shard["row_offset"] + row] = dirty_version
     return len(keys)
-
-
-@kernel
-def sweep_rows(
-    arrays: SnapshotArrays,
-    shard_index: int,
-    row_stop: int,
-    snapshot_version: int,
-    rows: NDArray[np.int64],
-    is_clean: NDArray[np.bool_],
-    weights: NDArray[np.float32],
-    state: NDArray[np.float32],
-) -> int:
-    """Read up to `len(rows)` rows of the snapshot from a shard's cursor, and return their count."""
-    shards, pools, free_slots, versions, slots, is_pending, live_bytes = arrays
-    shard = shards[shard_index]
-    pool = pools[shard["pool_index"]]
-    weight_width, state_width = shard["weight_width"], shard["state_width"]
-    row_bytes = 4 * (weight_width + state_width)
-    row_offset, row, count = shard["row_offset"], shard["cursor"], 0
-    while row < row_stop and count < len(rows):
-        rows[count] = row
-        count += (slots[row_offset + row] != 0) | is_pending[versions[row_offset + row]]
-        row += 1
-    shard["cursor"] = row
-    for index in range(count):
-        if index + PREFETCH_DISTANCE < count:
-            row = rows[index + PREFETCH_DISTANCE]
-            slot = abs(slots[row_offset + row])
-            if slot == 0:
-                prefetch_row(shard, row)
-            else:
-                prefetch_range(pool["address"] + (slot - 1) * row_bytes, min(row_bytes, 1024))
-        row = rows[index]
-        slot = slots[row_offset + row]
-        if slot == 0:
-            weight_source = shard["weight_address"] + 4 * row * weight_width
-            state_source = shard["state_address"] + 4 * row * state_width
-            version = versions[row_offset + row]
-            is_clean[index] = version != snapshot_version
-            if version != snapshot_version:
-                live_bytes[version] -= row_bytes
-                live_bytes[snapshot_version] += row_bytes
-                versions[row_offset + row] = snapshot_version
-        else:
-            weight_source = pool["address"] + (abs(slot) - 1) * row_bytes
-            state_source = weight_source + 4 * weight_width
-            is_clean[index] = slot < 0
-            slots[row_offset + row] = 0
-            free_slots[pool["stack_offset"] + pool["free_count"]] = abs(slot) - 1
-            pool["free_count"] += 1
-        target = simd.get_address(weights) + 4 * index * weight_width
-        copy_words(target, weight_source, weight_width)
-        copy_words(simd.get_address(state) + 4 * index * state_width, state_source, state_width)
-    return count
-
-
-@kernel
-def replace_hashes(
-    stored: NDArray[np.uint64],
-    rows: NDArray[np.int64],
-    hashes: NDArray[np.uint64],
-    is_clean: NDArray[np.bool_],
-) -> tuple[np.uint64, int]:
-    """Return the change of the sum, and the first clean row whose hash differs, or -1."""
-    change = np.uint64(0)
-    for index in range(len(rows)):
-        if is_clean[index] and stored[rows[index]] != hashes[index]:
-            return change, rows[index]
-        change += hashes[index] - stored[rows[index]]
-        stored[rows[index]] = hashes[index]
-    return change, -1

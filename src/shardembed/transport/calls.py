@@ -4,10 +4,11 @@ import socket
 from collections.abc import Iterator
 
 import msgspec
-import numpy as np
 
 from shardembed.errors import ShardembedError
+from shardembed.transport.buffers import acquire_buffer
 from shardembed.transport.frames import (
+    MAX_FRAME_BYTES,
     Buffer,
     MessageKey,
     MessageReader,
@@ -19,7 +20,6 @@ from shardembed.transport.frames import (
 )
 
 MAX_CALL_BYTES = 2**32
-CALL_FRAME_BYTES = 2**19
 
 
 class RemoteError(msgspec.Struct):
@@ -65,7 +65,10 @@ def decode_error(remote: RemoteError) -> ShardembedError:
 
 
 class CallChannel:
-    """Sends and receives on an authenticated, blocking connection. Errors are OSErrors."""
+    """Sends and receives on an authenticated, blocking connection. Errors are OSErrors.
+
+    Each frame takes one system call, so that a bulk transfer rarely acquires the GIL.
+    """
 
     def __init__(self, connection: socket.socket, job_id: str) -> None:
         self.connection = connection
@@ -79,18 +82,22 @@ class CallChannel:
         parts = [get_byte_views([part]) for part in (msgspec.msgpack.encode(envelope), payload)]
         if (byte_count := max(sum(map(len, views)) for views in parts)) > MAX_CALL_BYTES:
             raise ShardembedError(f"a call has {byte_count} bytes; the limit is {MAX_CALL_BYTES}")
-        for index, views in enumerate(parts):
-            message = OutgoingMessage((0, 0, index, 0), views)
-            while not message.is_encoded:
-                buffers = message.encode_frame(self._stream_id, CALL_FRAME_BYTES)
-                while buffers:
-                    sent_bytes = self.connection.sendmsg(buffers, (), socket.MSG_NOSIGNAL)
-                    self.transferred_bytes += sent_bytes
-                    buffers = skip_sent_bytes(buffers, sent_bytes)
+        envelope_message, payload_message = (
+            OutgoingMessage((0, 0, index, 0), views) for index, views in enumerate(parts)
+        )
+        buffers = []
+        while not envelope_message.is_encoded:
+            buffers += envelope_message.encode_frame(self._stream_id, MAX_FRAME_BYTES)
+        while not payload_message.is_encoded:
+            buffers += payload_message.encode_frame(self._stream_id, MAX_FRAME_BYTES)
+            while buffers:
+                sent_bytes = self.connection.sendmsg(buffers, (), socket.MSG_NOSIGNAL)
+                self.transferred_bytes += sent_bytes
+                buffers = skip_sent_bytes(buffers, sent_bytes)
 
     def receive(self) -> tuple[Envelope, memoryview]:
         while self._complete_part_count < 2:
-            self.transferred_bytes += self._reader.receive(self.connection)
+            self.transferred_bytes += self._reader.receive(self.connection, waits_for_frame=True)
         envelope, payload = self._parts
         self._parts, self._complete_part_count = [], 0
         try:
@@ -103,8 +110,8 @@ class CallChannel:
         if index > 1 or key != (0, 0, index, 0) or byte_count > MAX_CALL_BYTES:
             raise ProtocolError(f"a call has the unexpected message {key} of {byte_count} bytes")
         try:
-            self._parts.append(np.empty(byte_count, np.uint8).data)
-        except MemoryError as error:
+            self._parts.append(acquire_buffer(byte_count).data)
+        except (MemoryError, OSError) as error:
             raise ProtocolError(f"cannot allocate {byte_count} bytes for a call") from error
         return self._parts[-1]
 

@@ -128,12 +128,15 @@ class MessageReader:
         self._frame: tuple[MessageKey, memoryview, int, bool]
         self.missing_bytes = 0
 
-    def receive(self, connection: socket.socket) -> int:
+    def receive(self, connection: socket.socket, waits_for_frame: bool = False) -> int:
         """Process the bytes of one receive call and return their count. Raise OSError at EOF."""
         if self.missing_bytes:
             # The payload goes directly to its destination, and the next header to the staging area.
-            buffers = [self._frame[1][-self.missing_bytes :], self._staging[:HEADER_BYTES]]
-            byte_count = connection.recvmsg_into(buffers)[0]
+            payload = self._frame[1][-self.missing_bytes :]
+            if waits_for_frame:
+                byte_count = connection.recv_into(payload, 0, socket.MSG_WAITALL)
+            else:
+                byte_count = connection.recvmsg_into([payload, self._staging[:HEADER_BYTES]])[0]
             self._staged_bytes = max(0, byte_count - self.missing_bytes)
             self.missing_bytes -= byte_count - self._staged_bytes
             if not self.missing_bytes:

@@ -2,6 +2,7 @@
 
 import select
 import socket
+import struct
 import threading
 from collections import defaultdict
 
@@ -21,6 +22,16 @@ def is_readable(connection: socket.socket) -> bool:
     return bool(poller.poll(0))
 
 
+def set_kernel_timeout(connection: socket.socket, timeout: float) -> None:
+    """Make a blocking call return its partial count after `timeout`, or raise BlockingIOError.
+
+    With `settimeout`, Python would make a system call for each packet.
+    """
+    time_value = struct.pack("ll", *divmod(max(1, round(timeout * 10**6)), 10**6))
+    for option in (socket.SO_SNDTIMEO, socket.SO_RCVTIMEO):
+        connection.setsockopt(socket.SOL_SOCKET, option, time_value)
+
+
 class RpcClient:
     """Thread-safe. Each concurrent call has its own connection, which later calls reuse."""
 
@@ -38,23 +49,24 @@ class RpcClient:
     ) -> tuple[bytes, memoryview]:
         """Return the handler's header and payload, or raise its ShardembedError.
 
-        PeerError is raised if the connection fails or no byte moves for `timeout` seconds. The
-        handler may then have run, or may still run. A call is never repeated automatically.
+        PeerError is raised if the connection fails or no byte moves for `timeout` seconds (up to
+        twice that inside a frame). The handler may then have run, or may still run.
+        A call is never repeated automatically.
         """
         channel, reply = None, None
         try:
-            if channel := self._take_idle_channel(address):
-                channel.connection.settimeout(timeout)
-            else:
+            if (channel := self._take_idle_channel(address)) is None:
                 family, socket_address = resolve_address(address)
                 channel = CallChannel(socket.socket(family), self._job_id)
                 self._connect_channel(channel, socket_address, timeout)
+            set_kernel_timeout(channel.connection, timeout)
             channel.send(Envelope(method, header), payload)
             reply, reply_payload = channel.receive()
         except OSError as error:
             if self._is_closed:
                 raise AbortedError(f"the call of {method} on {address} was canceled") from error
-            reason = f"no progress for {timeout:g} s" if isinstance(error, TimeoutError) else error
+            is_timeout = isinstance(error, TimeoutError | BlockingIOError)
+            reason = f"no progress for {timeout:g} s" if is_timeout else error
             raise PeerError(f"the call of {method} on {address} failed: {reason}") from error
         finally:
             if channel:
@@ -101,7 +113,7 @@ class RpcClient:
             raise ConnectionAbortedError
         Handshake(connection, self._token, timeout).request_connection(Hello(self._job_id))
         limit_send_buffer(connection)  # Bulk calls share the link's queue with the mesh.
-        connection.settimeout(timeout)
+        connection.settimeout(None)
 
     def _release_channel(self, address: str, channel: CallChannel, is_reusable: bool) -> None:
         with self._lock:

@@ -1,0 +1,61 @@
+"""Reusable buffers for bulk transfers and direct I/O.
+
+A disk transfers to one huge page twice as fast as to 512 scattered small pages, and a reused buffer
+has no page faults. See journal/commit-pipeline.md.
+"""
+
+import contextlib
+import mmap
+import threading
+import weakref
+from collections import deque
+
+import numpy as np
+from numpy.typing import NDArray
+
+HUGE_PAGE_BYTES = 2**21
+MIN_POOLED_BYTES = 2**17
+# Larger buffers are unmapped when they are released.
+MAX_POOLED_BYTES = 2**25
+MAX_FREE_BUFFER_COUNT = 32
+
+# The most recently released buffer is on the right. Finalizers append to it without the lock.
+free_buffers: deque[memoryview] = deque(maxlen=MAX_FREE_BUFFER_COUNT)
+lock = threading.Lock()
+
+
+def map_huge_pages(byte_count: int) -> memoryview:
+    """Return zeroed private memory that begins at a huge page. No page is resident yet."""
+    mapping = mmap.mmap(-1, byte_count + HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # The kernel may have no transparent huge pages.
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    start = -np.frombuffer(mapping, np.uint8, 1).ctypes.data % HUGE_PAGE_BYTES
+    return memoryview(mapping)[start : start + byte_count]
+
+
+def take_free_buffer(capacity: int) -> memoryview | None:
+    with lock:
+        match = None
+        others = []
+        while free_buffers and match is None:
+            buffer = free_buffers.pop()
+            if len(buffer) == capacity:
+                match = buffer
+            else:
+                others.append(buffer)
+        free_buffers.extend(reversed(others))
+    return match
+
+
+def acquire_buffer(byte_count: int) -> NDArray[np.uint8]:
+    """Return page-aligned memory with undefined contents, for reuse after its last view is gone."""
+    if byte_count < MIN_POOLED_BYTES:
+        storage = np.empty(byte_count + mmap.PAGESIZE, np.uint8)
+        return storage[-storage.ctypes.data % mmap.PAGESIZE :][:byte_count]
+    capacity = -(-byte_count // HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES
+    buffer = take_free_buffer(capacity) or map_huge_pages(capacity)
+    # NumPy makes this array, not `buffer`, the base of all views of it.
+    array = np.frombuffer(buffer, np.uint8, byte_count)
+    if capacity <= MAX_POOLED_BYTES:
+        weakref.finalize(array, free_buffers.append, buffer)
+    return array

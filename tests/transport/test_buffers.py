@@ -1,0 +1,18 @@
+import numpy as np
+import pytest
+
+from shardembed.transport.buffers import acquire_buffer
+
+
+@pytest.mark.parametrize("byte_count", [1, 2**17, 2**21 + 1, 3 * 2**21, 2**23])
+def test_buffer_is_aligned(byte_count):
+    buffer = acquire_buffer(byte_count)
+    assert (len(buffer), buffer.ctypes.data % 4096) == (byte_count, 0)
+
+
+def test_buffer_is_reused_only_after_its_last_view_is_gone():
+    view = np.frombuffer(acquire_buffer(2**20)[4096:].data[1:], np.uint8)
+    address = view.ctypes.data - 4097
+    assert not np.shares_memory(acquire_buffer(2**20), view)
+    del view
+    assert acquire_buffer(2**20).ctypes.data == address
