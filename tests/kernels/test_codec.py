@@ -6,20 +6,27 @@ from shardembed.kernels import codec, simd
 
 
 @numba.njit
-def encode_and_decode(scratch, encoded, decoded, width, is_packed):
+def call_with_lanes(function, width, *arguments):
+    if width % simd.WIDE_LANE_COUNT == 0:
+        return function(simd.get_wide_lanes(), *arguments)
+    return function(simd.get_narrow_lanes(), *arguments)
+
+
+@numba.njit
+def encode_and_decode(lanes, scratch, encoded, decoded, width, is_packed):
     address = simd.get_address(encoded)
-    header = codec.encode_vector(simd.get_address(scratch), address, width, is_packed)
-    codec.add_vector(simd.get_address(decoded), address, header, width, True)
+    header = codec.encode_vector(lanes, simd.get_address(scratch), address, width, is_packed)
+    codec.add_vector(lanes, simd.get_address(decoded), address, header, width, True)
     return codec.get_encoded_size(header, width)
 
 
 @numba.njit
-def encode_and_decode_float32(values, encoded, decoded, scratch):
+def encode_and_decode_float32(lanes, values, encoded, decoded, scratch):
     address, target, width = simd.get_address(encoded), simd.get_address(decoded), len(values)
-    header = codec.encode_float32(simd.get_address(values), address, width, True)
-    if not codec.decode_float32(address, header, target, width):
-        codec.add_vector(simd.get_address(scratch), address, header, width, True)
-        codec.write_float32(simd.get_address(scratch), target, width)
+    header = codec.encode_float32(lanes, simd.get_address(values), address, width, True)
+    if not codec.decode_float32(lanes, address, header, target, width):
+        codec.add_vector(lanes, simd.get_address(scratch), address, header, width, True)
+        codec.write_float32(lanes, simd.get_address(scratch), target, width)
     return codec.get_encoded_size(header, width)
 
 
@@ -32,7 +39,9 @@ def test_float32_path_is_lossless_and_as_narrow(width):
             integers[0] = rng.choice([-(2**bit_count), 2**bit_count - 1, integers[0]])
             values = np.ldexp(integers.astype(np.float32), exponent)
             encoded, decoded = np.zeros(4 * width, np.uint8), np.ones(width, np.float32)
-            size = encode_and_decode_float32(values, encoded, decoded, np.zeros(width + 16))
+            size = call_with_lanes(
+                encode_and_decode_float32, width, values, encoded, decoded, np.zeros(width + 16)
+            )
             np.testing.assert_array_equal(decoded, values)
             assert exponent != -31 or not values.any() or size == measure_round_trip(values)
 
@@ -43,7 +52,7 @@ def measure_round_trip(values, is_packed=True):
     scratch, decoded = np.zeros(width + 16), np.ones(width + 16)
     scratch[:width] = values
     encoded = np.full(8 * width + 64, 0xA5, np.uint8)
-    size = encode_and_decode(scratch, encoded, decoded, width, is_packed)
+    size = call_with_lanes(encode_and_decode, width, scratch, encoded, decoded, width, is_packed)
     np.testing.assert_array_equal(decoded[:width], values)
     assert not decoded[width : -(-width // 16) * 16].any()
     assert size <= 8 * width
@@ -80,3 +89,18 @@ def test_float32_values_never_grow():
     values = np.random.default_rng(0).normal(size=128).astype(np.float32)
     values[0] = 1e-20
     assert measure_round_trip(values) == measure_round_trip(values, is_packed=False) == 512
+
+
+@numba.njit
+def encode_with_both_lanes(values, narrow, wide):
+    source, width = simd.get_address(values), len(values)
+    codec.encode_float32(simd.get_narrow_lanes(), source, simd.get_address(narrow), width, True)
+    codec.encode_float32(simd.get_wide_lanes(), source, simd.get_address(wide), width, True)
+
+
+def test_encoding_does_not_depend_on_the_block_size():
+    values = np.random.default_rng(0).integers(-(2**26), 2**26, 256).astype(np.float32)
+    narrow, wide = np.zeros((2, 1024), np.uint8)
+    encode_with_both_lanes(values, narrow, wide)
+    assert narrow.any()
+    np.testing.assert_array_equal(narrow, wide)

@@ -7,7 +7,14 @@ from numba import carray, types
 from numpy.typing import NDArray
 
 from shardembed.kernels.compilation import inline_kernel
-from shardembed.kernels.simd import intrinsic, load_scalar
+from shardembed.kernels.simd import CACHE_LINE_BYTES, intrinsic, load_scalar
+
+
+def allocate_aligned(byte_count: int, alignment: int = CACHE_LINE_BYTES) -> NDArray[np.uint8]:
+    """Return zeros at an address that is a multiple of `alignment`."""
+    memory = np.zeros(byte_count + alignment, np.uint8)
+    start = -memory.ctypes.data % alignment
+    return memory[start : start + byte_count]
 
 
 @intrinsic

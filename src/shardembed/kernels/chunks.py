@@ -62,7 +62,7 @@ def encode_weights(
         copy_words(target, source, width)
         return 4 * width
     is_packable = not has_negative_zero(source, width)  # The codec drops its sign.
-    header = codec.encode_float32(source, target, width, is_packable)
+    header = codec.encode_float32(simd.get_narrow_lanes(), source, target, width, is_packable)
     simd.store(header_address, np.uint16(header))
     return codec.get_encoded_size(header, width)
 
@@ -107,8 +107,15 @@ def decode_rows(
         size = codec.get_encoded_size(header, width)
         if 0 < header & codec.BIT_COUNT_MASK < codec.MIN_BIT_COUNT or offset + size > len(encoded):
             return False
-        codec.add_vector(scratch_address, address + offset, header, width, True)
-        codec.write_float32(scratch_address, simd.get_address(weights) + 4 * row * width, width)
+        codec.add_vector(
+            simd.get_narrow_lanes(), scratch_address, address + offset, header, width, True
+        )
+        codec.write_float32(
+            simd.get_narrow_lanes(),
+            scratch_address,
+            simd.get_address(weights) + 4 * row * width,
+            width,
+        )
         offset += size
     return offset == len(encoded)
 

@@ -1,6 +1,7 @@
 """The compilation options of all kernels."""
 
 import functools
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -10,13 +11,21 @@ import xxhash
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
+PACKAGE_DIRECTORY = Path(__file__).parent.parent
+IMPORT_PATTERN = re.compile(r"^from shardembed\.([\w.]+) import (\([^)]*|.*)", re.MULTILINE)
+
 
 @functools.cache
-def hash_inlined_sources() -> str:
-    """Return a hash of every file whose functions or constants a kernel can inline."""
-    directory = Path(__file__).parent
-    paths = [*sorted(directory.glob("*.py")), directory.parent / "config" / "tables.py"]
-    return xxhash.xxh3_64_hexdigest(b"".join(path.read_bytes() for path in paths))
+def hash_inlined_sources(path: Path) -> str:
+    """Return a hash of `path` and of the package's files that it imports, directly or not."""
+    source = path.read_text()
+    hashes: list[str] = []
+    for module_name, names in IMPORT_PATTERN.findall(source):
+        module = PACKAGE_DIRECTORY.joinpath(*module_name.split("."))
+        candidates = [module, *(module / name for name in re.findall(r"\w+", names))]
+        paths = (candidate.with_suffix(".py") for candidate in candidates)
+        hashes += map(hash_inlined_sources, filter(Path.is_file, paths))
+    return xxhash.xxh3_64_hexdigest("".join([source, *hashes]).encode())
 
 
 def kernel(function: Function) -> Function:
@@ -25,7 +34,7 @@ def kernel(function: Function) -> Function:
     # Numba compares only the kernel's own file, so after an upgrade it would load machine code that
     # inlines an old function or constant of another file. It has no public setting for this.
     index_file = dispatcher._cache._cache_file
-    index_file._source_stamp = (index_file._source_stamp, hash_inlined_sources())
+    index_file._source_stamp = hash_inlined_sources(Path(function.__code__.co_filename))
     return cast(Function, dispatcher)
 
 

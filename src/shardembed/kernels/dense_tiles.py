@@ -11,7 +11,14 @@ import llvmlite.binding
 from llvmlite import ir
 from numba.core import cgutils, types
 
-from shardembed.kernels.simd import LANE_COUNT, Lowering, emit_broadcast, emit_call, intrinsic
+from shardembed.kernels.simd import (
+    LANE_COUNT,
+    Lowering,
+    VectorType,
+    emit_broadcast,
+    emit_call,
+    intrinsic,
+)
 
 TILE_ROW_COUNT = 6
 TILE_VECTOR_COUNT = 4
@@ -51,7 +58,9 @@ def emit_tile_pass(context: Any, builder: Any, arguments: Any, columns: range) -
         offset = builder.mul(loop.index, depth_stride)
         for row, address in enumerate(row_addresses):
             scalar = builder.load(emit_pointer(builder, address, offset, ir.FloatType()), align=1)
-            factor = emit_broadcast(context, builder, scalar, types.float32, types.float32)
+            factor = emit_broadcast(
+                context, builder, scalar, types.float32, VectorType(types.float32)
+            )
             for column, vector in zip(columns, vectors, strict=True):
                 accumulator = accumulators[row, column]
                 operands = (factor, vector, builder.load(accumulator))

@@ -10,13 +10,13 @@ from shardembed.config.tables import FLOAT32_PRECISION, get_gradient_bit_count
 from shardembed.kernels import simd
 from shardembed.kernels.codec import (
     STREAM_PREFETCH_BYTES,
-    UNROLLED_WIDTH,
     find_largest_bits,
     get_power_of_two,
+    load_floats,
     prefetch_range,
 )
 from shardembed.kernels.compilation import inline_kernel, kernel
-from shardembed.kernels.simd import LANE_COUNT
+from shardembed.kernels.simd import WIDE_LANE_COUNT
 
 # Both a grid and its reciprocal are normal float32 values.
 MIN_GRID_EXPONENT = -126
@@ -42,16 +42,18 @@ def build_feature_arrays(job: Job) -> FeatureArrays:
 
 
 @inline_kernel
-def round_vector(address: int, width: int, exponent: int, bit_count: int) -> float:
+def round_vector(
+    lanes: simd.Vector, address: int, width: int, exponent: int, bit_count: int
+) -> float:
     """Round one vector in place and return its largest magnitude before rounding."""
     prefetch_range(address + STREAM_PREFETCH_BYTES, 4 * width)
-    largest_bits = find_largest_bits(address, width)
+    largest_bits = find_largest_bits(lanes, address, width)
     top_exponent = (largest_bits >> 23) - 126
     exponent = max(exponent, top_exponent + 1 - bit_count, MIN_GRID_EXPONENT)
     exponent = min(exponent, MAX_GRID_EXPONENT)
     grid, reciprocal = get_power_of_two(exponent), get_power_of_two(-exponent)
-    for column in range(0, width, LANE_COUNT):
-        values = simd.load_prefix(address + 4 * column, np.float32, width - column)
+    for column in range(0, width, simd.count_lanes(lanes)):
+        values = load_floats(lanes, address, column, width)
         rounded = simd.round_to_even(values * reciprocal) * grid + 0.0
         simd.store_prefix(address + 4 * column, rounded, width - column)
     return simd.reinterpret(largest_bits, np.float32)
@@ -79,12 +81,16 @@ def round_vector_gradients(
         for bag in range(feature * sample_count, (feature + 1) * sample_count):
             length = offsets[bag + 1] - offsets[bag]
             for _ in range(length if is_per_id else min(length, 1)):
-                if width == UNROLLED_WIDTH:
+                if width == WIDE_LANE_COUNT:
                     magnitude = np.float64(
-                        round_vector(address, UNROLLED_WIDTH, exponent, bit_count)
+                        round_vector(
+                            simd.get_wide_lanes(), address, WIDE_LANE_COUNT, exponent, bit_count
+                        )
                     )
                 else:
-                    magnitude = np.float64(round_vector(address, width, exponent, bit_count))
+                    magnitude = np.float64(
+                        round_vector(simd.get_narrow_lanes(), address, width, exponent, bit_count)
+                    )
                 table_bound += magnitude if is_per_id else magnitude * length
                 address += 4 * width
         bound = max(bound, table_bound)

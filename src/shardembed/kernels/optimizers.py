@@ -8,7 +8,15 @@ from numpy.typing import NDArray
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, DENSE_TABLE_NAME, TableLayout
 from shardembed.errors import NumericError
 from shardembed.kernels import simd
-from shardembed.kernels.codec import FLOAT64_HEADER, add_vector, allocate_scratch, prefetch_range
+from shardembed.kernels.codec import (
+    FLOAT64_HEADER,
+    add_vector,
+    allocate_scratch,
+    get_magnitude_bits,
+    load_floats,
+    load_scratch,
+    prefetch_range,
+)
 from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.simd import LANE_COUNT
 
@@ -86,11 +94,11 @@ def set_step_sizes(rules: NDArray[Any], step: int, warmup_steps: int) -> None:
 
 
 @inline_kernel
-def scale_gradient(scratch: int, column_count: int, scale: float) -> None:
+def scale_gradient(lanes: simd.Vector, scratch: int, column_count: int, scale: float) -> None:
     """Replace the float64 sum in `scratch` by the float32 gradient `sum * scale`."""
-    for column in range(0, column_count, LANE_COUNT):
-        gradient = simd.convert(simd.load(scratch + 8 * column, np.float64) * scale, np.float32)
-        simd.store(scratch + 4 * column, gradient)
+    for column in range(0, column_count, simd.count_lanes(lanes)):
+        gradient = simd.convert(load_scratch(lanes, scratch, column) * scale, np.float32)
+        simd.store_groups(scratch + 4 * column, gradient, 4 * LANE_COUNT, np.float32)
 
 
 @inline_kernel
@@ -113,13 +121,14 @@ def sum_row_squares(gradient: int, column_count: int) -> np.float32:
 
 
 @inline_kernel
-def prefetch_row(base: int, rule: Any, row: int) -> None:
-    prefetch_range(base + rule.weights + 4 * row * rule.column_count, 4 * rule.column_count)
+def prefetch_row(base: int, rule: Any, row: int, expected_width: int) -> None:
+    prefetch_range(base + rule.weights + 4 * row * rule.column_count, 4 * expected_width)
     prefetch_range(base + rule.state + 4 * row * rule.state_width, 4 * rule.state_width)
 
 
 @inline_kernel
 def update_row(
+    lanes: simd.Vector,
     base: int,
     rule: Any,
     row: int,
@@ -133,50 +142,49 @@ def update_row(
     `square_sum` is the sum of squared gradients of the whole row if the shard has only some of its
     columns, and negative otherwise.
     """
-    scale_gradient(scratch, column_count, scale)
+    scale_gradient(lanes, scratch, column_count, scale)
     weights = base + rule.weights + 4 * row * column_count
     state = base + rule.state + 4 * row * rule.state_width
     optimizer = BUFFER_MEAN if row >= rule.buffer_row_start else rule.optimizer
     step_size = np.float32(-1) if optimizer == BUFFER_MEAN else rule.step_size
     epsilon, grid = rule.step_epsilon, rule.grid
-    largest_state = largest_weight = simd.broadcast(0, np.int32)
+    largest_state, largest_weight = np.int32(0), lanes
     if optimizer == ROWWISE_ADAGRAD:
         if square_sum < 0:
             square_sum = sum_row_squares(scratch, column_count)
         moment = simd.load_scalar(state, np.float32) + square_sum / np.float32(rule.table_width)
         simd.store(state, moment)
-        largest_state = simd.reinterpret(simd.broadcast(abs(moment), np.float32), np.int32)
+        largest_state = simd.reinterpret(abs(moment), np.int32)
         step_size /= np.sqrt(moment) + epsilon
     reciprocal = np.float32(1) / grid
-    for column in range(0, column_count, LANE_COUNT):
+    lane_count = simd.count_lanes(lanes)
+    for column in range(0, column_count, lane_count):
         count = column_count - column
-        direction = simd.load(scratch + 4 * column, np.float32)
+        direction = simd.load_block(lanes, scratch + 4 * column, np.float32, lane_count)
         if optimizer == ADAGRAD or optimizer == ADAM:  # noqa: SIM109 (Numba compiles `in` slowly)
             address = state + 4 * column
             squares = direction * direction
             if optimizer == ADAM:
-                first = simd.load_prefix(address, np.float32, count)
+                first = simd.load_block(lanes, address, np.float32, count)
                 direction = first + (direction - first) * (1.0 - rule.beta1)
                 simd.store_prefix(address, direction, count)
                 address += 4 * column_count
-                second = simd.load_prefix(address, np.float32, count)
+                second = simd.load_block(lanes, address, np.float32, count)
                 second += (squares - second) * (1.0 - rule.beta2)
             else:
-                second = simd.load_prefix(address, np.float32, count) + squares
+                second = simd.load_block(lanes, address, np.float32, count) + squares
             simd.store_prefix(address, second, count)
-            second_bits = simd.reinterpret(simd.absolute(second), np.int32)
-            largest_state = simd.maximum(largest_state, second_bits)
+            largest_state = max(largest_state, simd.reduce_maximum(get_magnitude_bits(second)))
             direction /= simd.square_root(second) + epsilon
-        values = simd.load_prefix(weights + 4 * column, np.float32, count) - direction * step_size
+        values = load_floats(lanes, weights, column, column_count) - direction * step_size
         if grid:
             values = simd.round_to_even(values * reciprocal) * grid + 0.0
         simd.store_prefix(weights + 4 * column, values, count)
-        value_bits = simd.reinterpret(simd.absolute(values), np.int32)
-        largest_weight = simd.maximum(largest_weight, value_bits)
-    # As integers, the bits of NaN compare above those of infinity and of every finite value.
-    weight_excess = largest_weight - simd.reinterpret(rule.weight_limit, np.int32)
-    state_excess = largest_state - FLOAT32_INFINITY_BITS
-    return simd.reduce_maximum(simd.maximum(weight_excess, state_excess)) < 0
+        largest_weight = simd.maximum(get_magnitude_bits(values), largest_weight)
+    limit_bits = simd.reinterpret(rule.weight_limit, np.int32)
+    return (simd.reduce_maximum(largest_weight) < limit_bits) & (
+        largest_state < FLOAT32_INFINITY_BITS
+    )
 
 
 def build_range_error(layout: TableLayout, step: int, is_guest: bool = False) -> NumericError:
@@ -198,13 +206,13 @@ def update_summed_rows(
     scratch_array: NDArray[np.float64],
 ) -> bool:
     rule, scratch = rules[0], simd.get_address(scratch_array)
-    is_in_range = True
+    lanes, width, is_in_range = simd.get_narrow_lanes(), rule.column_count, True
     for index in range(len(rows)):
-        prefetch_row(0, rule, rows[min(index + ROW_PREFETCH_DISTANCE, len(rows) - 1)])
-        address = simd.get_address(gradient_sums) + 8 * index * rule.column_count
-        add_vector(scratch, address, np.int64(FLOAT64_HEADER), rule.column_count, np.bool_(True))
+        prefetch_row(0, rule, rows[min(index + ROW_PREFETCH_DISTANCE, len(rows) - 1)], width)
+        address = simd.get_address(gradient_sums) + 8 * index * width
+        add_vector(lanes, scratch, address, np.int64(FLOAT64_HEADER), width, np.bool_(True))
         is_in_range &= update_row(
-            np.int64(0), rule, rows[index], rule.column_count, scratch, scale, np.float32(-1)
+            lanes, np.int64(0), rule, rows[index], width, scratch, scale, np.float32(-1)
         )
     return is_in_range
 

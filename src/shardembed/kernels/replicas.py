@@ -65,7 +65,9 @@ def write_replica_message(
     address = base + message + 8 + 8 * len(copies)
     for index in range(len(copies)):
         simd.store(base + message + 8 + 8 * index, copies[index])
-        copy_floats(base + sources[index], address, copies[index] & WIDTH_MASK)
+        copy_floats(
+            simd.get_narrow_lanes(), base + sources[index], address, copies[index] & WIDTH_MASK
+        )
         address += 4 * (copies[index] & WIDTH_MASK)
 
 
@@ -96,7 +98,7 @@ def install_replica_messages(
             replica = simd.get_address(replicas) + 4 * float_index
             running_checksum[0] -= compute_checksum(replica, float_index, width)
             running_checksum[0] += compute_checksum(address, float_index, width)
-            copy_floats(address, replica, width)
+            copy_floats(simd.get_narrow_lanes(), address, replica, width)
             address += 4 * width
     return -1
 

@@ -14,13 +14,13 @@ from shardembed.kernels import simd
 from shardembed.kernels.codec import (
     ABSENT_HEADER,
     FLOAT32_HEADER,
-    UNROLLED_WIDTH,
     add_vector,
     decode_float32,
     encode_float32,
     encode_vector,
     get_encoded_size,
     prefetch_range,
+    read_block,
     write_float32,
 )
 from shardembed.kernels.compilation import inline_kernel, kernel
@@ -31,10 +31,14 @@ from shardembed.kernels.optimizers import (
     sum_block_squares,
     update_row,
 )
+from shardembed.kernels.simd import WIDE_LANE_COUNT
 
 HEADER_BITS = 16
 HEADER_MASK = 2**HEADER_BITS - 1
 ROW_MASK = 2**ROW_KEY_BITS - 1
+# A prefetch that misses the TLB blocks later instructions until its page walk ends. Walks overlap
+# only if they start together, so this many rows get their first prefetch in one short loop.
+PAGE_WALK_COUNT = 32
 SOURCE_PREFETCH_DISTANCE = 12
 TARGET_PREFETCH_BYTES = 2048
 # Writing a sum costs about as much as reading this many sources.
@@ -98,34 +102,54 @@ def get_source(sources: Sources, index: int) -> tuple[int, int]:
 @inline_kernel
 def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
     """Call `get_source`, and prefetch a later source, which usually has the same width."""
+    if index % PAGE_WALK_COUNT == 0:
+        for ahead in range(index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, sources.end)):
+            simd.prefetch(get_source(sources, ahead)[0])
     address, _ = get_source(sources, min(index + SOURCE_PREFETCH_DISTANCE, sources.end - 1))
     prefetch_range(address, 4 * width)
     return get_source(sources, index)
 
 
 @inline_kernel
-def add_sources(sources: Sources, start: int, stop: int, width: int, scratch: int) -> None:
+def add_sources(
+    lanes: simd.Vector, sources: Sources, start: int, stop: int, width: int, scratch: int
+) -> None:
     """Write the sum of the sources in `[start, stop)` to `scratch`."""
+    total = simd.convert(lanes, np.float64)
+    is_in_registers = width <= simd.count_lanes(lanes)
     for index in range(start, stop):
         address, header = read_source(sources, index, width)
-        add_vector(scratch, address, header, width, index == start)
+        if is_in_registers:
+            total += read_block(lanes, address, header, np.int64(0), width)
+        else:
+            add_vector(lanes, scratch, address, header, width, index == start)
+    if is_in_registers:
+        simd.store(scratch, total)
 
 
 @inline_kernel
 def write_sum(
-    sources: Sources, start: int, stop: int, width: int, scratch: int, target: int, next_target: int
+    lanes: simd.Vector,
+    sources: Sources,
+    start: int,
+    stop: int,
+    width: int,
+    scratch: int,
+    target: int,
+    next_target: int,
 ) -> None:
     prefetch_range(next_target, 4 * width)
     if stop - start == 1:
         address, header = read_source(sources, start, width)
-        if decode_float32(address, header, target, width):
+        if decode_float32(lanes, address, header, target, width):
             return
-    add_sources(sources, start, stop, width, scratch)
-    write_float32(scratch, target, width)
+    add_sources(lanes, sources, start, stop, width, scratch)
+    write_float32(lanes, scratch, target, width)
 
 
 @inline_kernel
 def encode_sum(
+    lanes: simd.Vector,
     sources: Sources,
     start: int,
     stop: int,
@@ -136,17 +160,20 @@ def encode_sum(
     is_packed: bool,
 ) -> int:
     prefetch_range(target + TARGET_PREFETCH_BYTES, 4 * width)
+    source = scratch
     if stop - start == 1 and get_source(sources, start)[1] == FLOAT32_HEADER:
-        return encode_float32(read_source(sources, start, width)[0], target, width, is_packed)
-    add_sources(sources, start, stop, width, scratch)
-    if not is_finished:
-        return encode_vector(scratch, target, width, is_packed)
-    write_float32(scratch, scratch, width)
-    return encode_float32(scratch, target, width, is_packed)
+        source = read_source(sources, start, width)[0]
+    else:
+        add_sources(lanes, sources, start, stop, width, scratch)
+        if not is_finished:
+            return encode_vector(lanes, scratch, target, width, is_packed)
+        write_float32(lanes, scratch, scratch, width)
+    return encode_float32(lanes, source, target, width, is_packed)
 
 
 @inline_kernel
 def update_sum(
+    lanes: simd.Vector,
     sources: Sources,
     start: int,
     stop: int,
@@ -156,9 +183,12 @@ def update_sum(
     row: int,
     scale: float,
     square_sum: np.float32,
+    next_rule: Any,
+    next_row: int,
 ) -> bool:
-    add_sources(sources, start, stop, width, scratch)
-    return update_row(sources.base, rule, row, width, scratch, scale, square_sum)
+    prefetch_row(sources.base, next_rule, next_row, width)
+    add_sources(lanes, sources, start, stop, width, scratch)
+    return update_row(lanes, sources.base, rule, row, width, scratch, scale, square_sum)
 
 
 @kernel
@@ -181,10 +211,28 @@ def write_sums(
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
         target = output + 4 * targets[index]
         next_target = output + 4 * targets[min(index + ROW_PREFETCH_DISTANCE, task_stop - 1)]
-        if widths[index] == UNROLLED_WIDTH:
-            write_sum(sources, first, last, UNROLLED_WIDTH, scratch, target, next_target)
+        if widths[index] == WIDE_LANE_COUNT:
+            write_sum(
+                simd.get_wide_lanes(),
+                sources,
+                first,
+                last,
+                WIDE_LANE_COUNT,
+                scratch,
+                target,
+                next_target,
+            )
         else:
-            write_sum(sources, first, last, np.int64(widths[index]), scratch, target, next_target)
+            write_sum(
+                simd.get_narrow_lanes(),
+                sources,
+                first,
+                last,
+                np.int64(widths[index]),
+                scratch,
+                target,
+                next_target,
+            )
 
 
 @kernel
@@ -212,10 +260,10 @@ def encode_sums(
         width, rest = np.int64(abs(widths[index])), (scratch, target, widths[index] < 0, is_packed)
         if first == last:
             header = ABSENT_HEADER
-        elif width == UNROLLED_WIDTH:
-            header = encode_sum(sources, first, last, UNROLLED_WIDTH, *rest)
+        elif width == WIDE_LANE_COUNT:
+            header = encode_sum(simd.get_wide_lanes(), sources, first, last, WIDE_LANE_COUNT, *rest)
         else:
-            header = encode_sum(sources, first, last, width, *rest)
+            header = encode_sum(simd.get_narrow_lanes(), sources, first, last, width, *rest)
         headers[index] = header
         target += get_encoded_size(header, width)
 
@@ -296,17 +344,26 @@ def update_rows(
     task_stop = get_task_start(starts, start, stop, task + 1, task_count)
     sources, failed_shard = open_sources(base, sums, references, task_stop), -1
     for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
+        if index % PAGE_WALK_COUNT == 0:
+            for ahead in range(
+                index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, task_stop)
+            ):
+                prefetch_row(base, rules[keys[ahead] >> ROW_KEY_BITS], keys[ahead] & ROW_MASK, 1)
         next_key = keys[min(index + ROW_PREFETCH_DISTANCE, task_stop - 1)]
-        prefetch_row(base, rules[next_key >> ROW_KEY_BITS], next_key & ROW_MASK)
         rule, row = rules[keys[index] >> ROW_KEY_BITS], keys[index] & ROW_MASK
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
         scale = scales[1] if row >= rule.buffer_row_start else scales[0]
         square_sum = square_sums[index - start] if len(square_sums) else np.float32(-1)
-        rest = (scratch, rule, row, scale, square_sum)
-        if rule.column_count == UNROLLED_WIDTH:
-            is_in_range = update_sum(sources, first, last, UNROLLED_WIDTH, *rest)
+        next_rule = rules[next_key >> ROW_KEY_BITS]
+        rest = (scratch, rule, row, scale, square_sum, next_rule, next_key & ROW_MASK)
+        if rule.column_count == WIDE_LANE_COUNT:
+            is_in_range = update_sum(
+                simd.get_wide_lanes(), sources, first, last, WIDE_LANE_COUNT, *rest
+            )
         else:
-            is_in_range = update_sum(sources, first, last, rule.column_count, *rest)
+            is_in_range = update_sum(
+                simd.get_narrow_lanes(), sources, first, last, rule.column_count, *rest
+            )
         if not is_in_range:
             failed_shard = keys[index] >> ROW_KEY_BITS
     return failed_shard
@@ -332,8 +389,15 @@ def write_block_squares(
     sources = open_sources(base, sums, references, task_stop)
     for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
         width, position = np.int64(sums.widths[index]), output_starts[index - start]
-        add_sources(sources, np.int64(starts[index]), np.int64(starts[index + 1]), width, scratch)
-        scale_gradient(scratch, width, scale)
+        add_sources(
+            simd.get_narrow_lanes(),
+            sources,
+            np.int64(starts[index]),
+            np.int64(starts[index + 1]),
+            width,
+            scratch,
+        )
+        scale_gradient(simd.get_narrow_lanes(), scratch, width, scale)
         for column in range(0, width, COLUMN_BLOCK_WIDTH):
             output[position] = sum_block_squares(scratch, column, width)
             position += 1
