@@ -167,3 +167,12 @@ def test_blocked_job_waits_for_another_agent_or_ends_if_none_can_come():
     assert decide_action(observation, fixed_policy) == decisions.End(1, "files are missing")
     observation = observe("abcde", {"e": {"worker_count": 0}}, blocker=blocker, probe=CLEAN_PROBE)
     assert decide_action(observation, POLICY) == decisions.Start(IDS, False)
+
+
+def test_generation_waits_until_agents_stop_connecting():
+    def decide(age_seconds):
+        changes = {"d": {"age_seconds": age_seconds}}
+        return decide_action(observe(changes=changes, unheard_count=1, probe=CLEAN_PROBE), POLICY)
+
+    assert isinstance(decide(1), decisions.Wait)
+    assert isinstance(decide(3), decisions.Start)

@@ -3,7 +3,6 @@
 No decision is needed for safety, which rests on `job_metadata`. A wrong one only costs time.
 """
 
-import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -319,7 +318,9 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     if observation.blocker and observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT:
         count, message = observation.repeated_fault_count, observation.blocker.message
         return End(1, f"Training failed {count} times at the same step: {message}")
-    if observation.unheard_count and observation.term_seconds < policy.timeouts.probe:
+    # A coordinator that agents still connect to is overloaded, and so would its successor be.
+    quiet_seconds = min([observation.term_seconds, *(a.age_seconds for a in observation.agents)])
+    if observation.unheard_count and quiet_seconds < policy.timeouts.probe:
         return Wait("hosts are connecting to the coordinator")
     alive = [
         a
@@ -332,10 +333,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     registered_count = observation.unheard_count + sum(a.is_registered for a in observation.agents)
     if 2 * len(connected) < registered_count:
         reason = f"only {len(connected)} of {registered_count} hosts reach the coordinator"
-        # A coordinator that agents still connect to is overloaded, and so would its successor be.
-        newest_seconds = min((a.age_seconds for a in observation.agents), default=math.inf)
-        is_isolated = min(observation.term_seconds, newest_seconds) > policy.timeouts.host
-        return Resign(reason) if is_isolated else Wait(reason)
+        return Resign(reason) if quiet_seconds > policy.timeouts.host else Wait(reason)
     if any(a.is_leaving and a.agent_id == observation.coordinator_id for a in connected):
         return Resign("the coordinator received a signal")
 
