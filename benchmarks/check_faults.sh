@@ -2,21 +2,35 @@
 # Run the whole fault check on this machine, as root. See docs/fault-testing.md.
 # Usage: benchmarks/check_faults.sh NEW_DIRECTORY [PARALLEL_JOB_COUNT]
 set -uo pipefail
-directory=$(realpath -m "$1")
-parallel_job_count=${2:-5}
+directory=$(realpath -m "${1:?pass a new directory for the logs}")
+parallel_job_count=${2:-7}
 cd "$(dirname "$0")/.." || exit
 python=${PYTHON:-.venv/bin/python}
-exit_status=0
+mkdir -p "$(dirname "$directory")" && mkdir "$directory" || exit
 
-run_campaign() {
-    "$python" -m benchmarks.fault_campaign "$directory/$1" \
-        --parallel-job-count "$parallel_job_count" "${@:2}" || exit_status=1
+run_stage() {
+    local name=$1 result=passed
+    "$python" -m "${@:2}" 2>&1 | tee "$directory/$name.log" | sed -u "s/^/$name: /" || result=FAILED
+    echo "$name: $result after $SECONDS s" >> "$directory/results.txt"
 }
 
-"$python" -m pytest -q tests/faults || exit_status=1
+run_campaign() {
+    run_stage "$1" benchmarks.fault_campaign "$directory/$1" \
+        --parallel-job-count "$parallel_job_count" "${@:2}"
+}
+
+# Otherwise every agent of every job would compile the kernels at the same time.
+"$python" -m tests.support.warm_kernel_cache > "$directory/kernels.log" 2>&1 || exit
+
+# The short stages together take less time than the random jobs, so they run beside them.
+{
+    run_stage tests pytest -q tests/faults
+    run_campaign shared-storage --first-seed 14 --job-count 2 --fault-count 15 \
+        --agent-argument='--set=commit.url={directory}/commits'
+    run_campaign directed --first-seed 6 --job-count 3 --no-export \
+        --scenario=flip_replica_bit{,,,,,,,} --scenario=lose_three_hosts --scenario=partition_pair{,,,}
+} &
 run_campaign random --job-count 14 --fault-count 38
-run_campaign shared-storage --first-seed 14 --job-count 2 --fault-count 15 \
-    --agent-argument='--set=commit.url={directory}/commits'
-run_campaign directed --first-seed 6 --job-count 3 --no-export \
-    --scenario=flip_replica_bit{,,,,,,,} --scenario=lose_three_hosts --scenario=partition_pair{,,,}
-exit "$exit_status"
+wait
+cat "$directory/results.txt"
+[[ $(grep -c ': passed' "$directory/results.txt") == 4 ]]
