@@ -3,8 +3,9 @@
 import itertools
 import os
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future
 from typing import NamedTuple
 
 import numpy as np
@@ -112,6 +113,7 @@ class RowLoader:
         self._uninitialized_counts = [
             0 if local in previous_shards else local.shard.row_count for local in tracker.shards
         ]
+        self._pending_chunk_counts: Counter[int] = Counter()
         self._lock = threading.Lock()
         self._shard_indices: defaultdict[int, list[int]] = defaultdict(list)
         for index, local in enumerate(tracker.shards):
@@ -123,7 +125,8 @@ class RowLoader:
         get_index: Callable[[Segment], list[ChunkEntry]] | None = None,
     ) -> None:
         run = self._cancellation.map_in_threads
-        initialization = start_thread(self._initialize_shards, "restore-initialize")
+        shards = self._tracker.shards
+        self._start_phase(self._seed_range, set(range(len(shards))) - self._retained)
         if self._baseline:
             self._apply_baseline(self._baseline.tracker)
         indices = run(
@@ -139,37 +142,61 @@ class RowLoader:
             for entry in itertools.chain(*indices)
             if entry.column_stop - entry.column_start < self._layouts[entry.table_index].width
         }
-        shards = self._tracker.shards
         split = {i for i in self._retained if shards[i].shard.table_index in split_tables}
         self._process_ranges(self._reset_range, split)
+        self._retained -= split
         # The chunks of one commit are disjoint. Interleaving its segments uses all their holders.
+        groups = []
         for _, group in itertools.groupby(pairs, key=lambda pair: pair[0].sequence):
             tasks = itertools.zip_longest(*(self._iterate_tasks(*pair) for pair in group))
-            run(self._load_chunk, filter(None, itertools.chain(*tasks)), THREAD_COUNT)
-        self._cancellation.get_result(initialization)
-        self._retained -= split
-        self._process_ranges(self._finish_range, range(len(shards)))
-
-    def _initialize_shards(self) -> None:
-        def initialize_range(index: int, rows: slice) -> None:
-            self._initialize_range(self._tracker.shards[index], rows.start, rows.stop)
-            with self._lock:
-                self._uninitialized_counts[index] -= rows.stop - rows.start
-            self._cancellation.notify()
-
-        counts = self._uninitialized_counts
-        # A segment has the chunks of small shards first.
-        indices = sorted((i for i, count in enumerate(counts) if count), key=counts.__getitem__)
+            groups.append(list(filter(None, itertools.chain(*tasks))))
+        for task in itertools.chain(*groups):
+            self._pending_chunk_counts.update(task.shard_indices)
+        completion = self._start_phase(self._finish_range, range(len(shards)), self._is_loaded)
         try:
-            self._process_ranges(initialize_range, indices)
+            for group_tasks in groups:
+                run(self._load_chunk, group_tasks, THREAD_COUNT)
         except BaseException as error:
-            self._cancellation.cancel(error)  # Threads with chunks are waiting for these shards.
+            self._cancellation.cancel(error)  # `completion` is waiting for these chunks.
             raise
+        self._cancellation.get_result(completion)
+
+    def _start_phase(
+        self,
+        process: Callable[[int, slice], None],
+        shard_indices: Iterable[int],
+        is_ready: Callable[[int], bool] = lambda index: True,
+    ) -> Future[None]:
+        """Process shards in the background, the smallest first like the chunks of a segment."""
+        shards = self._tracker.shards
+        ordered_indices = sorted(shard_indices, key=lambda index: shards[index].shard.row_count)
+
+        def run_phase() -> None:
+            try:
+                self._process_ranges(process, ordered_indices, is_ready)
+            except BaseException as error:
+                self._cancellation.cancel(error)  # Other phases may be waiting for this one.
+                raise
+
+        return start_thread(run_phase, "restore")
+
+    def _is_loaded(self, index: int) -> bool:
+        return not self._uninitialized_counts[index] and not self._pending_chunk_counts[index]
+
+    def _seed_range(self, index: int, rows: slice) -> None:
+        self._initialize_range(self._tracker.shards[index], rows.start, rows.stop)
+        with self._lock:
+            self._uninitialized_counts[index] -= rows.stop - rows.start
+        self._cancellation.notify()
 
     def _process_ranges(
-        self, process: Callable[[int, slice], None], shard_indices: Iterable[int]
+        self,
+        process: Callable[[int, slice], None],
+        shard_indices: Iterable[int],
+        is_ready: Callable[[int], bool] = lambda index: True,
     ) -> None:
         def process_range(task: tuple[int, slice]) -> None:
+            self._cancellation.wait_until(lambda: is_ready(task[0]))
             with self._cancellation.access_rows():
                 process(*task)
             self._report_activity()
@@ -241,6 +268,10 @@ class RowLoader:
         with self._cancellation.access_rows():
             for index in shard_indices:
                 self._copy_chunk(index, segment, entry, chunk)
+        with self._lock:
+            self._pending_chunk_counts.subtract(shard_indices)
+        if any(map(self._is_loaded, shard_indices)):
+            self._cancellation.notify()
         self._report_activity()
 
     def _copy_chunk(

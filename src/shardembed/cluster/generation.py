@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import msgspec
+import pyarrow
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.records import CommitHead, Inventory, select_latest_head
@@ -42,6 +43,7 @@ from shardembed.export.writer import publish_export
 from shardembed.faults import reach_fault_point
 from shardembed.models.metrics import EvaluationResult
 from shardembed.planner.cluster import LinkDescription
+from shardembed.storage.arena import libc
 
 # Enough hosts to fill one host's link, without a connection between all pairs of a large cluster.
 LINK_MEASUREMENT_HOST_COUNT = 8
@@ -129,6 +131,8 @@ class GenerationDriver:
         placement = self._planning.choose_placement(members, link, manifest, attachment)
         plan = placement.result.plan
         self._host.events.append("plan_chosen", **placement.describe_prediction())
+        if manifest is None or manifest.plan != plan:
+            release_heap_memory()
 
         self._enter_phase("restoring")
         commits.begin_generation(self._get_generation().number, plan, self.addresses)
@@ -312,6 +316,13 @@ class GenerationDriver:
         self._enter_phase("finished")
         fingerprint = prepared.fingerprint if stop_reason != "deadline" else ""
         return Outcome(exit_status=0, summary=summary, completed_fingerprint=fingerprint)
+
+
+def release_heap_memory() -> None:
+    """Sampling and planning leave up to 500 MB in the allocators, which no plan accounts for."""
+    pyarrow.default_memory_pool().release_unused()
+    if malloc_trim := getattr(libc, "malloc_trim", None):  # Only glibc has it.
+        malloc_trim(0)
 
 
 def build_initial_progress(results: Sequence[RestoreResult]) -> TrainingProgress:
