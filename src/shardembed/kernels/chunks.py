@@ -54,6 +54,12 @@ def write_positions(positions: NDArray[np.int64], output: NDArray[np.uint8]) -> 
 
 
 @inline_kernel
+def pack_weights(lanes: simd.Vector, source: int, target: int, width: int) -> int:
+    is_packable = not has_negative_zero(source, width)  # The codec drops its sign.
+    return codec.encode_float32(lanes, source, target, width, is_packable)
+
+
+@inline_kernel
 def encode_weights(
     source: int, width: int, is_packed: bool, header_address: int, target: int
 ) -> int:
@@ -61,8 +67,10 @@ def encode_weights(
     if not is_packed:
         copy_words(target, source, width)
         return 4 * width
-    is_packable = not has_negative_zero(source, width)  # The codec drops its sign.
-    header = codec.encode_float32(simd.get_narrow_lanes(), source, target, width, is_packable)
+    if width == simd.WIDE_LANE_COUNT:
+        header = pack_weights(simd.get_wide_lanes(), source, target, simd.WIDE_LANE_COUNT)
+    else:
+        header = pack_weights(simd.get_narrow_lanes(), source, target, width)
     simd.store(header_address, np.uint16(header))
     return codec.get_encoded_size(header, width)
 

@@ -11,9 +11,10 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, TableLayout
 from shardembed.kernels import simd
+from shardembed.kernels.codec import STREAM_PREFETCH_BYTES, prefetch_range
 from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.rows import INITIALIZER_CODES, mix_bits, write_initial_rows
-from shardembed.kernels.simd import LANE_COUNT
+from shardembed.kernels.simd import LANE_COUNT, WIDE_LANE_COUNT
 
 DIGEST_MODULUS = 2**64
 # One odd multiplier per column of a block: for weights, two state slots and row-wise state.
@@ -21,8 +22,9 @@ MULTIPLIERS = np.array(
     [pow(0x9E3779B97F4A7C15, (index + 2) ** 3, 2**89 - 1) % 2**64 | 1 for index in range(128)],
     np.uint64,
 ).reshape(4, COLUMN_BLOCK_WIDTH)
-# Seeded values are generated in pieces of this many floats, which stay in the L1 cache.
-SEEDED_VALUE_COUNT = 2**12
+# Seeded values are generated in pieces of this many floats, which stay in the L1 cache and
+# are generated while the prefetches of the next rows complete.
+SEEDED_VALUE_COUNT = 2**10
 
 
 @inline_kernel
@@ -43,7 +45,7 @@ class RowHasher(NamedTuple):
 
     table_index: int
     column_start: int
-    state_width: int
+    slot_count: int  # The state values per column.
     is_state_row_wise: bool
     # The last arguments of `write_initial_rows`.
     initializer: tuple[int, int, float, float]
@@ -54,11 +56,12 @@ class RowHasher(NamedTuple):
 def create_row_hasher(
     layout: TableLayout, table_index: int, column_start: int, width: int
 ) -> RowHasher:
+    is_state_row_wise = layout.optimizer.name == "rowwise_adagrad"
     return RowHasher(
         table_index=table_index,
         column_start=column_start,
-        state_width=layout.get_state_width(width),
-        is_state_row_wise=layout.optimizer.name == "rowwise_adagrad",
+        slot_count=0 if is_state_row_wise else layout.get_state_width(width) // width,
+        is_state_row_wise=is_state_row_wise,
         initializer=(
             layout.initializer_key,
             INITIALIZER_CODES[layout.initializer],
@@ -71,23 +74,15 @@ def create_row_hasher(
 
 
 @inline_kernel
-def hash_row(
-    hasher: RowHasher, row_ids: NDArray[np.int64], index: int, weights: int, state: int
+def hash_blocks(
+    row_key: np.uint64,
+    column_start: int,
+    width: int,
+    slot_count: int,
+    has_row_state: bool,
+    addresses: tuple[int, int, int, int],
 ) -> np.uint64:
-    """Return the hash of `row_ids[index]`, whose values are at the given addresses.
-
-    Call this for each index in order, because it generates the seeded values of several rows.
-    """
-    table_index, column_start, state_width, is_state_row_wise = hasher[:4]
-    seeded_count, width = hasher.seeded_weights.shape
-    slot_count = 0 if is_state_row_wise else state_width // width
-    factors = simd.get_address(hasher.multipliers)
-    seeded_index = index % seeded_count
-    if seeded_index == 0:
-        next_ids = row_ids[index : index + seeded_count]
-        write_initial_rows(hasher.seeded_weights, next_ids, column_start, *hasher.initializer)
-    seeded_address = simd.get_address(hasher.seeded_weights) + 4 * seeded_index * width
-    row_key = mix_bits(np.uint64(row_ids[index]) + mix_bits(np.uint64(table_index + 1)))
+    weights, state, seeded_weights, factors = addresses
     total = np.uint64(0)
     for column in range(0, width, COLUMN_BLOCK_WIDTH):
         count = width - column
@@ -96,13 +91,33 @@ def hash_row(
             slot_factors = factors + 8 * COLUMN_BLOCK_WIDTH * (1 + slot)
             products += multiply_block(state + 4 * (slot * width + column), count, slot_factors)
         current = simd.reduce_integer_sum(products)
-        if is_state_row_wise and column_start + column == 0:
-            current += simd.load_scalar(state, np.uint32) * hasher.multipliers[3, 0]
-        products = multiply_block(seeded_address + 4 * column, count, factors)
+        if has_row_state and column == 0:
+            factor = simd.load_scalar(factors + 8 * COLUMN_BLOCK_WIDTH * 3, np.uint64)
+            current += simd.load_scalar(state, np.uint32) * factor
+        products = multiply_block(seeded_weights + 4 * column, count, factors)
         seeded = simd.reduce_integer_sum(products)
         block_key = mix_bits(row_key + np.uint64(column_start + column))
         total += mix_bits(current + block_key) - mix_bits(seeded + block_key)
     return total
+
+
+@inline_kernel
+def generate_seeded_rows(hasher: RowHasher, row_ids: NDArray[np.int64]) -> None:
+    """Prepare `hash_row` for up to `len(hasher.seeded_weights)` rows."""
+    write_initial_rows(hasher.seeded_weights, row_ids, hasher.column_start, *hasher.initializer)
+
+
+@inline_kernel
+def hash_row(hasher: RowHasher, index: int, row_id: int, weights: int, state: int) -> np.uint64:
+    """Return the hash of the values at the given addresses, for the generated row `index`."""
+    column_start, width = hasher.column_start, hasher.seeded_weights.shape[1]
+    seeded_weights = simd.get_address(hasher.seeded_weights) + 4 * index * width
+    addresses = (weights, state, seeded_weights, simd.get_address(hasher.multipliers))
+    row_key = mix_bits(np.uint64(row_id) + mix_bits(np.uint64(hasher.table_index + 1)))
+    has_row_state = hasher.is_state_row_wise and column_start == 0
+    if width == WIDE_LANE_COUNT and hasher.slot_count == 0:
+        return hash_blocks(row_key, column_start, WIDE_LANE_COUNT, 0, has_row_state, addresses)
+    return hash_blocks(row_key, column_start, width, hasher.slot_count, has_row_state, addresses)
 
 
 @kernel
@@ -113,10 +128,16 @@ def write_row_hashes(
     weights: NDArray[np.float32],
     state: NDArray[np.float32],
 ) -> None:
-    for index in range(len(row_ids)):
-        weight_address = simd.get_address(weights) + 4 * index * weights.shape[1]
-        state_address = simd.get_address(state) + 4 * index * state.shape[1]
-        output[index] = hash_row(hasher, row_ids, index, weight_address, state_address)
+    batch_size = len(hasher.seeded_weights)
+    for start in range(0, len(row_ids), batch_size):
+        generate_seeded_rows(hasher, row_ids[start : start + batch_size])
+        for index in range(start, min(start + batch_size, len(row_ids))):
+            weight_address = simd.get_address(weights) + 4 * index * weights.shape[1]
+            state_address = simd.get_address(state) + 4 * index * state.shape[1]
+            prefetch_range(weight_address + STREAM_PREFETCH_BYTES, 4 * weights.shape[1])
+            output[index] = hash_row(
+                hasher, index - start, row_ids[index], weight_address, state_address
+            )
 
 
 def hash_rows(

@@ -7,9 +7,9 @@ from numpy.typing import NDArray
 
 from shardembed.kernels import simd
 from shardembed.kernels.chunks import encode_weights, write_positions
-from shardembed.kernels.codec import prefetch_range
+from shardembed.kernels.codec import STREAM_PREFETCH_BYTES, prefetch_range
 from shardembed.kernels.compilation import inline_kernel, kernel
-from shardembed.kernels.digest import RowHasher, hash_row
+from shardembed.kernels.digest import RowHasher, generate_seeded_rows, hash_row
 from shardembed.kernels.rows import multiply_modulo
 from shardembed.kernels.snapshot import PREFETCH_DISTANCE, SnapshotArrays, copy_words, prefetch_row
 
@@ -78,38 +78,42 @@ def sweep_chunk(
     state_target = simd.get_address(output) + write_positions(rows[:count], output)
     headers = state_target + 4 * count * state_width
     target = headers + 2 * count * sweep.is_packed
-    for index in range(count):
-        if index + PREFETCH_DISTANCE < count:
-            row = rows[index + PREFETCH_DISTANCE]
-            slot = abs(slots[row_offset + row])
+    batch_size = len(hasher.seeded_weights)
+    for start in range(0, count, batch_size):
+        generate_seeded_rows(hasher, row_ids[start : start + batch_size])
+        for index in range(start, min(start + batch_size, count)):
+            if index + PREFETCH_DISTANCE < count:
+                row = rows[index + PREFETCH_DISTANCE]
+                slot = abs(slots[row_offset + row])
+                if slot == 0:
+                    prefetch_row(shard, row)
+                else:
+                    prefetch_range(pool["address"] + (slot - 1) * row_bytes, min(row_bytes, 1024))
+            prefetch_range(target + STREAM_PREFETCH_BYTES, min(4 * width, 1024))
+            row = rows[index]
+            slot = slots[row_offset + row]
             if slot == 0:
-                prefetch_row(shard, row)
+                weights = shard["weight_address"] + 4 * row * width
+                state = shard["state_address"] + 4 * row * state_width
+                version = versions[row_offset + row]
+                is_clean = version != snapshot_version
+                if is_clean:
+                    live_bytes[version] -= row_bytes
+                    live_bytes[snapshot_version] += row_bytes
+                    versions[row_offset + row] = snapshot_version
             else:
-                prefetch_range(pool["address"] + (slot - 1) * row_bytes, min(row_bytes, 1024))
-        row = rows[index]
-        slot = slots[row_offset + row]
-        if slot == 0:
-            weights = shard["weight_address"] + 4 * row * width
-            state = shard["state_address"] + 4 * row * state_width
-            version = versions[row_offset + row]
-            is_clean = version != snapshot_version
-            if is_clean:
-                live_bytes[version] -= row_bytes
-                live_bytes[snapshot_version] += row_bytes
-                versions[row_offset + row] = snapshot_version
-        else:
-            weights = pool["address"] + (abs(slot) - 1) * row_bytes
-            state = weights + 4 * width
-            is_clean = slot < 0
-            slots[row_offset + row] = 0
-            free_slots[pool["stack_offset"] + pool["free_count"]] = abs(slot) - 1
-            pool["free_count"] += 1
-        row_hash = hash_row(hasher, row_ids, index, weights, state)
-        if is_clean and row_hash != hashes[row]:
-            corrupt_row_id = row_ids[index]
-        else:
-            change += row_hash - hashes[row]
-            hashes[row] = row_hash
-        copy_words(state_target + 4 * index * state_width, state, state_width)
-        target += encode_weights(weights, width, sweep.is_packed, headers + 2 * index, target)
+                weights = pool["address"] + (abs(slot) - 1) * row_bytes
+                state = weights + 4 * width
+                is_clean = slot < 0
+                slots[row_offset + row] = 0
+                free_slots[pool["stack_offset"] + pool["free_count"]] = abs(slot) - 1
+                pool["free_count"] += 1
+            row_hash = hash_row(hasher, index - start, row_ids[index], weights, state)
+            if is_clean and row_hash != hashes[row]:
+                corrupt_row_id = row_ids[index]
+            else:
+                change += row_hash - hashes[row]
+                hashes[row] = row_hash
+            copy_words(state_target + 4 * index * state_width, state, state_width)
+            target += encode_weights(weights, width, sweep.is_packed, headers + 2 * index, target)
     return count, target - simd.get_address(output), change, corrupt_row_id
