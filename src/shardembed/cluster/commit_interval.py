@@ -17,11 +17,13 @@ class DurationStatistics:
     count: int = 0
     total: float = 0.0
     square_total: float = 0.0
+    longest: float = 0.0
 
     def add(self, seconds: float) -> None:
         self.count += 1
         self.total += seconds
         self.square_total += seconds**2
+        self.longest = max(self.longest, seconds)
 
     @property
     def mean(self) -> float:

@@ -80,6 +80,7 @@ class Session:
             host.job.commit,
             host.checkpointer,
             host.recorder,
+            host.events,
             self.host_index,
             prepared.step_count,
             self._submit_commit,

@@ -14,6 +14,7 @@ from shardembed.cluster.commit_interval import (
     DurationStatistics,
     estimate_commit_cost,
 )
+from shardembed.cluster.events import EventLog
 from shardembed.cluster.messages import CommitPart
 from shardembed.cluster.step_recorder import StepRecorder
 from shardembed.config.job import CommitConfig
@@ -37,6 +38,7 @@ class CommitHooks:
         config: CommitConfig,
         checkpointer: HostCheckpointer,
         recorder: StepRecorder,
+        events: EventLog,
         host_index: int,
         step_count: int,
         submit_commit: CommitSubmitter,
@@ -44,6 +46,7 @@ class CommitHooks:
         self._config = config
         self._checkpointer = checkpointer
         self._recorder = recorder
+        self._events = events
         self._host_index = host_index
         self._step_count = step_count
         self._submit_commit = submit_commit
@@ -89,6 +92,8 @@ class CommitHooks:
         cost_seconds = None
         if self._is_paced:
             cost_seconds = estimate_commit_cost(self._busy, self._idle, self._blocked_seconds)
+            if self._host_index == 0:
+                self._log_cost(cost_seconds)
         self._snapshot_time = time.monotonic()
         if self._request_time is not None:
             self._request_delay_seconds = self._snapshot_time - self._request_time
@@ -102,7 +107,9 @@ class CommitHooks:
 
     def report_step(self, report: StepReport) -> None:
         self._recorder.record_step(report)
-        durations = self._busy if self._checkpointer.is_commit_running else self._idle
+        # Relocated rows return to their shards between a request and its snapshot.
+        is_busy = self._checkpointer.is_commit_running or self._request_time is not None
+        durations = self._busy if is_busy else self._idle
         durations.add(report.step_seconds)
         self._blocked_seconds += report.commit_wait_seconds
         self._traffic.add(
@@ -113,6 +120,19 @@ class CommitHooks:
             report.updated_row_count,
         )
         reach_fault_point("cluster.step", step=report.progress.step, host_index=self._host_index)
+
+    def _log_cost(self, cost_seconds: float) -> None:
+        self._events.append(
+            "commit_cost",
+            cost_seconds=cost_seconds,
+            blocked_seconds=self._blocked_seconds,
+            busy_step_count=self._busy.count,
+            busy_seconds=self._busy.total,
+            longest_busy_step_seconds=self._busy.longest,
+            idle_step_count=self._idle.count,
+            idle_seconds=self._idle.total,
+            longest_idle_step_seconds=self._idle.longest,
+        )
 
     def _is_commit_due(self) -> bool:
         if self._request_time is not None:
