@@ -18,7 +18,11 @@ from shardembed.checkpoint.errors import (
     DigestMismatchError,
 )
 from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
-from shardembed.checkpoint.locations import FULL_HOLDER_COUNT, has_full_redundancy, list_candidates
+from shardembed.checkpoint.locations import (
+    REDUNDANT_HOST_COUNT,
+    has_full_redundancy,
+    list_candidates,
+)
 from shardembed.checkpoint.names import MANIFEST_LABEL, FileName
 from shardembed.checkpoint.reader import check_readable, read_manifest
 from shardembed.checkpoint.records import (
@@ -204,7 +208,9 @@ class CommitCoordinator:
             except OSError as error:
                 message = f"cannot write the head to {self._shared_store.location}: {error}"
                 raise CommitWriteError(message) from error
-        elif len(self._member_set - failures.keys()) < min(FULL_HOLDER_COUNT, len(self._members)):
+        elif len(self._member_set - failures.keys()) < min(
+            REDUNDANT_HOST_COUNT, len(self._members)
+        ):
             message = f"cannot write the head: {'; '.join(failures.values())}"
             raise CommitWriteError(message, min(self._member_set & failures.keys()))
 

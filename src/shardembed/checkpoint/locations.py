@@ -11,7 +11,7 @@ from shardembed.checkpoint.remote import READ_TIMEOUT_SECONDS, RemoteDirectory
 from shardembed.transport.rpc import RpcClient
 
 # With this many hosts that have a piece, any two can be lost.
-FULL_HOLDER_COUNT = 3
+REDUNDANT_HOST_COUNT = 3
 # A file has at most MAX_DATA_STRIPE_COUNT + 2 pieces. The other hosts replace failed disks.
 MAX_CANDIDATE_COUNT = 16
 # A disk on which a write has failed gets no piece for this long, unless it is indispensable.
@@ -43,7 +43,7 @@ def has_full_redundancy(
     }
     if is_shared:
         return SHARED_ADDRESS in addresses
-    required_count = min(FULL_HOLDER_COUNT, len(member_addresses))
+    required_count = min(REDUNDANT_HOST_COUNT, len(member_addresses))
     return len(addresses & member_addresses) == len(file.pieces) >= required_count
 
 
@@ -75,7 +75,7 @@ class Locations:
         self, candidates: Sequence[str], max_stripe_count: int, copy_address: str | None = None
     ) -> Placement:
         """Place the full copy, at `copy_address` if it is already written, and the stripes."""
-        required_count = 1 if self.shared_store else min(FULL_HOLDER_COUNT, len(candidates))
+        required_count = 1 if self.shared_store else min(REDUNDANT_HOST_COUNT, len(candidates))
         oldest_time = time.monotonic() - EXCLUSION_SECONDS
         failure_times = {
             address: max(oldest_time, self._failure_times.get(address, oldest_time))
@@ -88,5 +88,5 @@ class Locations:
         addresses = tuple(ordered[: max(required_count, min(usable_count, max_stripe_count + 2))])
         if self.shared_store:
             return Placement((addresses[0], SHARED_ADDRESS), 1)
-        has_parity = len(addresses) >= FULL_HOLDER_COUNT
+        has_parity = len(addresses) >= REDUNDANT_HOST_COUNT
         return Placement(addresses, len(addresses) - 1 - has_parity)

@@ -5,7 +5,7 @@ from typing import Any
 from rich.table import Table
 from rich.text import Text
 
-from shardembed.cli.commit_options import JobIdOption, LocationsArgument
+from shardembed.cli.commit_options import JobIdOption, LocationsArgument, examine_model
 from shardembed.cli.console import output_console, print_json
 from shardembed.cli.options import JsonOption
 
@@ -42,14 +42,10 @@ def run_inspect(
 
     Example: shardembed inspect state --json
     """
-    from shardembed.checkpoint.inspection import describe_commit, open_stored_commit
-    from shardembed.export.inspection import describe_export, is_export
+    from shardembed.checkpoint.inspection import describe_commit
+    from shardembed.export.inspection import describe_export
 
-    if len(locations) == 1 and is_export(locations[0]):
-        description = describe_export(locations[0])
-    else:
-        with open_stored_commit(locations, job_id) as commit:
-            description = describe_commit(commit)
+    description = examine_model(locations, job_id, describe_export, describe_commit)
     if as_json:
         print_json(description)
     else:

@@ -1,6 +1,6 @@
 """`shardembed verify`."""
 
-from shardembed.cli.commit_options import JobIdOption, LocationsArgument
+from shardembed.cli.commit_options import JobIdOption, LocationsArgument, examine_model
 from shardembed.cli.console import error_console, output_console, print_json
 from shardembed.cli.options import JsonOption
 from shardembed.errors import ShardembedError
@@ -15,14 +15,10 @@ def run_verify(
 
     Example: shardembed verify state
     """
-    from shardembed.checkpoint.inspection import open_stored_commit, verify_commit
-    from shardembed.export.inspection import is_export, verify_export
+    from shardembed.checkpoint.inspection import verify_commit
+    from shardembed.export.inspection import verify_export
 
-    if len(locations) == 1 and is_export(locations[0]):
-        result = verify_export(locations[0])
-    else:
-        with open_stored_commit(locations, job_id) as commit:
-            result = verify_commit(commit)
+    result = examine_model(locations, job_id, verify_export, verify_commit)
     if as_json:
         print_json(result)
     if problems := result.get("problems"):

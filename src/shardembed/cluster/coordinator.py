@@ -9,6 +9,7 @@ from concurrent.futures import Future, wait
 
 import msgspec
 
+from shardembed.checkpoint.locations import REDUNDANT_HOST_COUNT
 from shardembed.checkpoint.records import CommitHead, select_latest_head
 from shardembed.cluster import decisions
 from shardembed.cluster.commit_interval import MIN_INTERVAL_SECONDS
@@ -25,7 +26,6 @@ from shardembed.cluster.messenger import start_task
 from shardembed.cluster.outcome import Outcome, StopReason, build_error_outcome
 from shardembed.cluster.planning import Planning
 from shardembed.cluster.roster import Roster, prepare_for_reconnections
-from shardembed.cluster.settings import REDUNDANT_HOST_COUNT
 from shardembed.cluster.store_watcher import StoreSnapshot, StoreWatcher
 from shardembed.cluster.summary import build_summary
 from shardembed.errors import RecoverableError

@@ -2,8 +2,6 @@
 
 from msgspec import Struct
 
-# With this many hosts, a commit survives the loss of any two.
-REDUNDANT_HOST_COUNT = 3
 # An agent multiplies no matrices, and the threads of NumPy's BLAS would spin after its import.
 AGENT_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
 
