@@ -14,8 +14,10 @@ from tests.support.mesh import CountingArena, connect_meshes
 def test_all_hosts_measure_the_same_link_and_free_their_buffers(host_count):
     arenas = [CountingArena() for _ in range(host_count)]
     with connect_meshes(arenas) as meshes, ThreadPoolExecutor(host_count) as executor:
-        counts = [host_count] * host_count
-        links = set(executor.map(measure_link, meshes, arenas, range(host_count), counts))
+        counts, durations = [host_count] * host_count, [0.02] * host_count
+        links = set(
+            executor.map(measure_link, meshes, arenas, range(host_count), counts, durations)
+        )
         assert not any(arena.live_blocks for arena in arenas)
     (link,) = links
     assert link.bytes_per_second > 0 and link.message_seconds > 0 and link.latency_seconds >= 0
@@ -48,7 +50,7 @@ def test_agents_share_the_memory_that_the_system_leaves(
     monkeypatch.setattr(calibration, "read_memory_limit", lambda: limit_gib * 2**30)
     host = describe_host(3, tmp_path, local_host_count=4)
     assert (host.worker_count, host.memory_bytes) == (3, expected_gib * 2**30 / 4)
-    assert host.disk_bytes > 0 and host.cpu_speed > 0
+    assert host.disk_bytes > 0 and host.core_count > 0
 
 
 def test_sizes_and_rates_are_parsed():

@@ -96,3 +96,12 @@ def test_drift_needs_changed_counters_from_enough_samples():
     assert has_traffic_drifted(early, count_traffic(late, 10))
     assert not has_traffic_drifted(early, count_traffic(late, 1))
     assert not has_traffic_drifted(late, count_traffic(late, 10))
+
+
+@pytest.mark.parametrize("gigabits", [1, 5, 100])
+def test_a_new_host_gets_shards_even_if_that_gains_little_time(gigabits):
+    job, statistics = draw_workload("marketplace", 16_000_000)
+    old = create_checked_plan(job, statistics, build_cluster(7, gigabits=gigabits))
+    cluster = build_cluster(8, gigabits=gigabits)
+    new = create_checked_plan(job, statistics, cluster, old.plan, [*range(7), None])
+    assert new.estimate.hosts[-1].shard_count > 0

@@ -1,5 +1,6 @@
 """`shardembed plan`."""
 
+import os
 from typing import Annotated
 
 import typer
@@ -27,6 +28,12 @@ def run_plan(
     link_bandwidth: Annotated[
         str, typer.Option(metavar="RATE", help="The link of each host, in each direction.")
     ] = "10gbit",
+    calibrates: Annotated[
+        bool,
+        typer.Option(
+            "--calibrate", help="Time the kernels and the dense model on this machine's cores."
+        ),
+    ] = False,
     lists_all: Annotated[
         bool, typer.Option("--all", help="List every table and host instead of groups.")
     ] = False,
@@ -47,7 +54,7 @@ def run_plan(
     from shardembed.planner.demand import Demand
     from shardembed.planner.explanation import explain_tables, list_alternatives
     from shardembed.planner.search import search_best_plan
-    from shardembed.planner.statistics import collect_statistics
+    from shardembed.planner.statistics import collect_statistics, list_vector_rates
 
     if hosts > descriptions.MAX_HOST_COUNT:
         raise typer.BadParameter(f"at most {descriptions.MAX_HOST_COUNT}", param_hint="--hosts")
@@ -57,13 +64,19 @@ def run_plan(
         None if host_disk is None else descriptions.parse_byte_count(host_disk),
     )
     link = descriptions.LinkDescription(descriptions.parse_bandwidth(link_bandwidth))
-    cluster = descriptions.ClusterDescription((host,) * hosts, link)
     job = load_job(job_path, overrides or ())
     statistics = collect_statistics(job, list_dataset(job, "train"))
 
     from shardembed.models.runner import DenseRunner
 
     layouts = build_table_layouts(job, DenseRunner(job).layout.row_count)
+    if calibrates:
+        from shardembed.training.calibration import measure_new_workers
+
+        worker_count = min(hosts * workers_per_host, len(os.sched_getaffinity(0)))
+        times = measure_new_workers(job, worker_count, list_vector_rates(job, statistics))
+        host = msgspec.structs.replace(host, kernel_times=times)
+    cluster = descriptions.ClusterDescription((host,) * hosts, link)
     demand = Demand(job, layouts, statistics, cluster)
     result = search_best_plan(demand)
     tables, alternatives = explain_tables(demand, result), list_alternatives(demand, result)

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from typing import Any
 
 import msgspec
-import pyarrow
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.records import CommitHead, Inventory, select_latest_head
@@ -23,7 +22,6 @@ from shardembed.cluster.messages import (
     Evaluate,
     Export,
     Heartbeat,
-    MeasureLink,
     ReportTotals,
     Restore,
     RestoreResult,
@@ -33,7 +31,7 @@ from shardembed.cluster.messages import (
 )
 from shardembed.cluster.messenger import map_concurrently
 from shardembed.cluster.outcome import Outcome, StopReason
-from shardembed.cluster.planning import Attachment, Planning
+from shardembed.cluster.planning import Attachment, Planning, release_heap_memory
 from shardembed.cluster.status import Phase
 from shardembed.cluster.summary import HostTotals, build_summary
 from shardembed.config.progress import TrainingProgress
@@ -42,11 +40,7 @@ from shardembed.export.index import PartInfo
 from shardembed.export.writer import publish_export
 from shardembed.faults import reach_fault_point
 from shardembed.models.metrics import EvaluationResult
-from shardembed.planner.cluster import LinkDescription
-from shardembed.storage.arena import libc
 
-# Enough hosts to fill one host's link, without a connection between all pairs of a large cluster.
-LINK_MEASUREMENT_HOST_COUNT = 8
 SLOW_STORE_SECONDS = 1.0
 
 
@@ -126,9 +120,11 @@ class GenerationDriver:
         if manifest:
             attachment = msgspec.msgpack.decode(manifest.attachment, type=Attachment)
             check_resumable(attachment.identity, prepared.identity)
-        link = self._get_link(attachment)
         members = self.request.members
-        placement = self._planning.choose_placement(members, link, manifest, attachment)
+        hardware = self._planning.measure_hardware(
+            members, attachment, self.request.is_restart, self._run_command
+        )
+        placement = self._planning.choose_placement(members, hardware, manifest, attachment)
         plan = placement.result.plan
         self._host.events.append("plan_chosen", **placement.describe_prediction())
         if manifest is None or manifest.plan != plan:
@@ -155,10 +151,11 @@ class GenerationDriver:
         attachment = Attachment(
             identity=prepared.identity,
             statistics=placement.statistics,
-            link=link,
+            link=hardware.link,
             plan_settings=describe_plan_settings(self._host.job),
             disk_ids=disk_ids,
             warm_start_report=(attachment or results[0]).warm_start_report,
+            kernel_times=hardware.kernel_times,
         )
         self._warm_start_report = attachment.warm_start_report
         progress = self._commit_snapshots(commits, msgspec.msgpack.encode(attachment))
@@ -253,16 +250,6 @@ class GenerationDriver:
             inventory for inventory in map_concurrently(fetch_inventory, addresses) if inventory
         ]
 
-    def _get_link(self, attachment: Attachment | None) -> LinkDescription | None:
-        if bytes_per_second := self._host.settings.link_bytes_per_second:
-            return LinkDescription(bytes_per_second)
-        # A restart may be on other hardware.
-        link = attachment.link if attachment and not self.request.is_restart else None
-        if link is None and len(self.addresses) > 1:
-            command = MeasureLink(min(len(self.addresses), LINK_MEASUREMENT_HOST_COUNT))
-            link = self._run_command(command, LinkDescription | None)[0]
-        return link
-
     def _publish_head(self, head: CommitHead) -> None:
         self._store_call_time = time.monotonic()
         self._metadata.publish_head(self._get_generation(), self.head, head, self.mailbox.aborted)
@@ -316,13 +303,6 @@ class GenerationDriver:
         self._enter_phase("finished")
         fingerprint = prepared.fingerprint if stop_reason != "deadline" else ""
         return Outcome(exit_status=0, summary=summary, completed_fingerprint=fingerprint)
-
-
-def release_heap_memory() -> None:
-    """Sampling and planning leave up to 500 MB in the allocators, which no plan accounts for."""
-    pyarrow.default_memory_pool().release_unused()
-    if malloc_trim := getattr(libc, "malloc_trim", None):  # Only glibc has it.
-        malloc_trim(0)
 
 
 def build_initial_progress(results: Sequence[RestoreResult]) -> TrainingProgress:

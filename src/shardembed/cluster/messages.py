@@ -86,6 +86,12 @@ class Begin(Struct, frozen=True, tag=True):
 class MeasureLink(Struct, frozen=True, tag=True):
     # Only the first hosts take part.
     host_count: int
+    stream_seconds: float
+
+
+class MeasureKernels(Struct, frozen=True, tag=True):
+    # Per feature, the vectors per sample that the dense model receives.
+    vector_rates: tuple[float, ...]
 
 
 class Restore(Struct, frozen=True, tag=True):
@@ -132,7 +138,7 @@ class ReportTotals(Struct, frozen=True, tag=True):
     pass
 
 
-Command = Begin | MeasureLink | Restore | Train | Evaluate | Export | ReportTotals
+Command = Begin | MeasureLink | MeasureKernels | Restore | Train | Evaluate | Export | ReportTotals
 
 
 class Envelope(Struct, frozen=True):

@@ -1,21 +1,41 @@
 """Chooses the plan of each generation, and proposes a new one when the traffic has changed."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
+from typing import Any, NamedTuple
 
 import msgspec
+import pyarrow
 from msgspec import Struct
+from msgspec.structs import replace
 
 from shardembed.checkpoint.records import Manifest
 from shardembed.cluster.host import Host
 from shardembed.cluster.identity import JobIdentity, describe_plan_settings
-from shardembed.cluster.messages import Heartbeat
+from shardembed.cluster.messages import Command, Heartbeat, MeasureKernels, MeasureLink
 from shardembed.cluster.messenger import start_task
-from shardembed.planner.cluster import ClusterDescription, LinkDescription
-from shardembed.planner.drift import TrafficCounters, has_traffic_drifted, propose_plan
+from shardembed.planner.cluster import ClusterDescription, KernelTimes, LinkDescription
+from shardembed.planner.drift import (
+    TrafficCounters,
+    describe_imbalance,
+    has_traffic_drifted,
+    propose_plan,
+)
 from shardembed.planner.search import PlanResult, create_plan
-from shardembed.planner.statistics import SAMPLE_COUNT, Statistics, collect_statistics
+from shardembed.planner.statistics import (
+    SAMPLE_COUNT,
+    Statistics,
+    collect_statistics,
+    list_vector_rates,
+)
+from shardembed.storage.arena import libc
+
+# The hosts of a larger cluster do not all connect to each other only for the measurement.
+LINK_MEASUREMENT_HOST_COUNT = 64
+LINK_STREAM_SECONDS = 0.25
+# A job with fewer lookups takes seconds, so a better plan would not repay the measurements.
+MIN_MEASURED_LOOKUP_COUNT = 10**7
 
 
 class Attachment(Struct, frozen=True):
@@ -28,6 +48,12 @@ class Attachment(Struct, frozen=True):
     # In the order of the host indices of the manifest's plan.
     disk_ids: tuple[str, ...]
     warm_start_report: tuple[str, ...]
+    kernel_times: dict[str, KernelTimes] = {}  # By disk ID.
+
+
+class Hardware(NamedTuple):
+    link: LinkDescription | None
+    kernel_times: dict[str, KernelTimes]  # By disk ID. Hosts that joined later have none.
 
 
 @dataclass(frozen=True)
@@ -43,12 +69,21 @@ class Placement:
         del fields["hosts"], fields["phase_bytes_per_sample"]
         return fields | {
             "link": self.cluster.link,
+            "kernel_times": self.cluster.hosts[0].kernel_times,
+            "core_count": self.cluster.hosts[0].core_count,
             "control_route": plan.control_route,
             "table_routes": sorted({table.route for table in plan.tables[:-1]}),
             "round_count": plan.round_count,
             "hot_row_count": sum(len(table.hot_rows) for table in plan.tables),
             "guest_row_count": plan.guest_row_count,
         }
+
+
+def release_heap_memory() -> None:
+    """Sampling and planning leave up to 500 MB in the allocators, which no plan accounts for."""
+    pyarrow.default_memory_pool().release_unused()
+    if malloc_trim := getattr(libc, "malloc_trim", None):  # Only glibc has it.
+        malloc_trim(0)
 
 
 class Planning:
@@ -71,10 +106,39 @@ class Planning:
                 "statistics", collect_statistics, job, listings.train
             )
 
+    def measure_hardware(
+        self,
+        members: Sequence[Heartbeat],
+        attachment: Attachment | None,
+        is_restart: bool,
+        run_command: Callable[[Command, Any], list[Any]],
+    ) -> Hardware:
+        """Measure the hosts at a start or restart. A recovery uses the earlier results."""
+        job, prepared = self._host.job, self._host.get_prepared_job()
+        link, kernel_times = None, {}
+        if attachment and not is_restart:
+            link, kernel_times = attachment.link, attachment.kernel_times
+        # This also waits for the sampling, which would disturb the measurements.
+        statistics = self._get_statistics(attachment)
+        lookup_count = sum(table.lookup_rate for table in statistics.tables)
+        lookup_count *= prepared.step_count * job.training.batch_size
+        is_long = lookup_count >= MIN_MEASURED_LOOKUP_COUNT
+        if is_long and (is_restart or not attachment):
+            results = run_command(MeasureKernels(list_vector_rates(job, statistics)), KernelTimes)
+            disk_ids = (heartbeat.member.disk_id for heartbeat in members)
+            kernel_times = dict(zip(disk_ids, results, strict=True))
+        if link is None and len(members) > 1:
+            host_count = min(len(members), LINK_MEASUREMENT_HOST_COUNT)
+            command = MeasureLink(host_count, LINK_STREAM_SECONDS * is_long)
+            link = run_command(command, LinkDescription | None)[0]
+        if link and (bytes_per_second := self._host.settings.link_bytes_per_second):
+            link = replace(link, bytes_per_second=bytes_per_second)
+        return Hardware(link, kernel_times)
+
     def choose_placement(
         self,
         members: Sequence[Heartbeat],
-        link: LinkDescription | None,
+        hardware: Hardware,
         manifest: Manifest | None,
         attachment: Attachment | None,
     ) -> Placement:
@@ -83,19 +147,16 @@ class Planning:
         cached, self._review, self._traffic = self._placement, None, []
         if cached and cached.agent_ids == agent_ids:
             return cached
-        # Other plan settings may need other statistics, and need not keep any shard in place.
-        if attachment and attachment.plan_settings != describe_plan_settings(job):
-            attachment = None
-        if source := cached or attachment:
-            statistics = source.statistics
-        else:
-            self.start_statistics()
-            assert self._initial_statistics
-            statistics = self._initial_statistics.result()
-        descriptions = tuple(member.description for member in members if member.description)
-        cluster = ClusterDescription(descriptions, link or LinkDescription())
+        statistics = self._get_statistics(attachment)
+        descriptions = tuple(
+            replace(beat.description, kernel_times=hardware.kernel_times.get(beat.member.disk_id))
+            for beat in members
+            if beat.description
+        )
+        cluster = ClusterDescription(descriptions, hardware.link or LinkDescription())
         previous_plan, previous_indices = None, []
-        if manifest and attachment:
+        # With other plan settings, no shard needs to stay in place.
+        if manifest and attachment and attachment.plan_settings == describe_plan_settings(job):
             indices = {disk_id: index for index, disk_id in enumerate(attachment.disk_ids)}
             previous_plan = manifest.plan
             previous_indices = [indices.get(heartbeat.member.disk_id) for heartbeat in members]
@@ -112,6 +173,8 @@ class Planning:
             total.add(*msgspec.structs.astuple(counters))
         # Frequent commits each have too few samples for a comparison.
         self._traffic = totals if totals[0].sample_count < SAMPLE_COUNT else []
+        if not self._traffic:
+            self._host.events.append("load_measured", step=step, **describe_imbalance(totals))
         placement = self._placement
         if (
             placement
@@ -132,6 +195,16 @@ class Planning:
         self._placement = review.result()
         return self._placement.result.plan != placement.result.plan
 
+    def _get_statistics(self, attachment: Attachment | None) -> Statistics:
+        if self._placement:
+            return self._placement.statistics
+        # Other plan settings may need other statistics.
+        if attachment and attachment.plan_settings == describe_plan_settings(self._host.job):
+            return attachment.statistics
+        self.start_statistics()
+        assert self._initial_statistics
+        return self._initial_statistics.result()
+
     def _propose_placement(self, placement: Placement, step: int) -> Placement:
         job, prepared = self._host.job, self._host.get_prepared_job()
         statistics = collect_statistics(job, prepared.listing, start_step=step)
@@ -143,4 +216,5 @@ class Planning:
             placement.result.plan,
             prepared.step_count - step,
         )
+        release_heap_memory()
         return Placement(placement.agent_ids, placement.cluster, statistics, result)

@@ -19,6 +19,7 @@ from shardembed.cluster.messages import (
     Evaluate,
     Export,
     Failure,
+    MeasureKernels,
     MeasureLink,
     ReportTotals,
     Restore,
@@ -39,6 +40,7 @@ from shardembed.export.writer import write_part
 from shardembed.faults import reach_fault_point
 from shardembed.planner.calibration import measure_link
 from shardembed.planner.cluster import LinkDescription
+from shardembed.training.calibration import measure_kernels
 from shardembed.training.host_trainer import HostTrainer
 from shardembed.transport.mesh import Mesh
 
@@ -184,8 +186,11 @@ class Session:
         match command:
             case Begin():
                 self._prepared.workers.pool.fence()
-            case MeasureLink(host_count):
-                return self._measure_link(host_count)
+            case MeasureLink(host_count, stream_seconds):
+                return self._measure_link(host_count, stream_seconds)
+            case MeasureKernels(vector_rates):
+                pool = self._prepared.workers.pool
+                return measure_kernels(self._host.job, pool, vector_rates, self._check_aborted)
             case Restore():
                 return self._restore_shards(command)
             case Train():
@@ -218,11 +223,12 @@ class Session:
         mesh.connect(self._host.timeouts.progress)
         return mesh
 
-    def _measure_link(self, host_count: int) -> LinkDescription | None:
+    def _measure_link(self, host_count: int, stream_seconds: float) -> LinkDescription | None:
         if self.host_index >= host_count:
             return None
         mesh = self._connect_mesh("link", host_count, {"host"})
-        return measure_link(mesh, self._prepared.workers.arena, self.host_index, host_count)
+        arena = self._prepared.workers.arena
+        return measure_link(mesh, arena, self.host_index, host_count, stream_seconds)
 
     def _restore_shards(self, command: Restore) -> RestoreResult:
         host, prepared, plan = self._host, self._prepared, command.plan

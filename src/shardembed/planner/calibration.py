@@ -1,7 +1,11 @@
 """Measurements of a host and of the links between hosts, for the cost model."""
 
+import math
+import os
 import shutil
 import time
+from collections import deque
+from concurrent.futures import Future
 from pathlib import Path
 
 import numpy as np
@@ -10,38 +14,21 @@ import psutil
 from shardembed.errors import PeerError
 from shardembed.planner.cluster import HostDescription, LinkDescription
 from shardembed.transport.frames import Buffer
-from shardembed.transport.mesh import Mesh
+from shardembed.transport.mesh import Mesh, Received
 from shardembed.transport.transfers import Allocator
 
-# The time per row of `measure_row_seconds` on the core for which KernelConstants are stated.
-REFERENCE_ROW_SECONDS = 70e-9
-# The probe is short and stays in the cache, so that other work on the host barely affects it.
-PROBE_ROW_COUNT = 2**9
-PROBE_REPEAT_COUNT = 400
-LATENCY_REPEAT_COUNT = 8
-# The bytes that each host sends in one all-to-all, until that takes MIN_TRANSFER_SECONDS.
-TRANSFER_BYTE_COUNTS = (2**18, 2**20, 2**22, 2**24)
-MIN_TRANSFER_SECONDS = 0.02
-TRANSFER_REPEAT_COUNT = 3
+LATENCY_REPEAT_COUNT = 16
+# The bytes that each host sends in one all-to-all of the bandwidth measurement, at least per peer.
+EXCHANGE_BYTES = 2**21
+MIN_MESSAGE_BYTES = 2**15
+# Like the rounds of a step, several are in flight, so that one late host leaves no link idle.
+CONCURRENT_EXCHANGE_COUNT = 3
+MAX_EXCHANGE_COUNT = 256
 EXCHANGE_TIMEOUT_SECONDS = 120
 MIN_MESSAGE_SECONDS = 10e-6
 # Left to the kernel and other processes, which took 450 to 610 MiB on machines of 4 GiB.
 SYSTEM_MEMORY_DIVISOR = 8
 MAX_SYSTEM_BYTES = 2**31
-
-
-def measure_row_seconds() -> float:
-    """Return the time of gathering and adding one row of 128 floats."""
-    table = np.ones((PROBE_ROW_COUNT, 128), np.float32)
-    rows = np.random.default_rng(0).permutation(PROBE_ROW_COUNT).reshape(-1, 128)
-    sums = np.zeros((rows.shape[1], 128))
-    durations = []
-    for _ in range(PROBE_REPEAT_COUNT):
-        start = time.perf_counter()
-        for chunk in rows:
-            sums += table[chunk]
-        durations.append(time.perf_counter() - start)
-    return min(durations) / PROBE_ROW_COUNT
 
 
 def read_memory_limit(
@@ -71,11 +58,14 @@ def describe_host(
     physical_bytes = psutil.virtual_memory().total
     system_bytes = min(physical_bytes // SYSTEM_MEMORY_DIVISOR, MAX_SYSTEM_BYTES)
     job_bytes = min(read_memory_limit(), physical_bytes - system_bytes)
+    cores = os.sched_getaffinity(0)
+    # Agents that their launcher has not pinned share its cores.
+    shares_cores = local_host_count > 1 and cores == os.sched_getaffinity(os.getppid())
     return HostDescription(
         worker_count=worker_count,
         memory_bytes=memory_bytes or job_bytes // local_host_count,
         disk_bytes=shutil.disk_usage(state_directory).free // local_host_count + used_bytes,
-        cpu_speed=REFERENCE_ROW_SECONDS / measure_row_seconds(),
+        core_count=len(cores) / (local_host_count if shares_cores else 1),
     )
 
 
@@ -89,15 +79,17 @@ class LinkProbe:
         self.host_count = host_count
         self.exchange_count = 0
 
-    def exchange_payload(
-        self, payload: bytes, is_ring: bool = False, copies_result: bool = False
-    ) -> bytes:
-        """Send `payload` to all hosts or the next. Return what arrives if `copies_result`."""
+    def start_exchange(self, payload: bytes, is_ring: bool = False) -> Future[Received]:
+        """Send `payload` to all hosts, or only to the next."""
         payloads: list[list[Buffer] | None] = [None if is_ring else [payload]] * self.host_count
         payloads[(self.host_index + 1) % self.host_count] = [payload]
         sources = [(self.host_index - 1) % self.host_count] if is_ring else None
         self.exchange_count += 1
-        future = self.mesh.exchange((0, 0, self.exchange_count), "host", payloads, 0, sources)
+        count = self.exchange_count
+        return self.mesh.exchange((0, 0, count), "host", payloads, count, sources)
+
+    def finish_exchange(self, future: Future[Received], copies_result: bool = False) -> bytes:
+        """Wait for an exchange and free its blocks. Return what arrived if `copies_result`."""
         try:
             received = future.result(EXCHANGE_TIMEOUT_SECONDS)
         except TimeoutError:
@@ -112,42 +104,58 @@ class LinkProbe:
             self.allocator.free(block)
         return values
 
-    def time_exchange(self, payload: bytes, repeat_count: int, is_ring: bool = False) -> float:
-        """Return the median over hosts of the fastest repetition. All hosts get the same value."""
+    def compute_host_medians(self, *values: float) -> list[float]:
+        """Return the median over hosts of each value. All hosts get the same result."""
+        own_values = np.array(values, np.float64).tobytes()
+        other_values = self.finish_exchange(self.start_exchange(own_values), copies_result=True)
+        table = np.frombuffer(own_values + other_values).reshape(self.host_count, -1)
+        return np.median(table, axis=0).tolist()
+
+    def time_empty_exchange(self, is_ring: bool) -> float:
         durations = []
-        # The first exchange opens TCP windows, maps pages and empties a traffic shaper's bucket.
-        for _ in range(1 + repeat_count):
-            start = time.perf_counter()
-            self.exchange_payload(payload, is_ring)
-            durations.append(time.perf_counter() - start)
-        own_values = np.array(durations[1:]).tobytes()
-        values = np.frombuffer(own_values + self.exchange_payload(own_values, copies_result=True))
-        # Other work on the hosts can only add time.
-        return float(np.median(values.reshape(self.host_count, -1), axis=0).min())
+        for _ in range(LATENCY_REPEAT_COUNT):
+            start_time = time.perf_counter()
+            self.finish_exchange(self.start_exchange(b"", is_ring))
+            durations.append(time.perf_counter() - start_time)
+        return self.compute_host_medians(float(np.median(durations)))[0]
+
+    def time_stream(self, payload: bytes, exchange_count: int) -> list[float]:
+        """Return the time and this process's CPU time per all-to-all of an overlapping series."""
+        start_time, start_cpu_seconds = time.perf_counter(), time.process_time()
+        futures: deque[Future[Received]] = deque()
+        for _ in range(exchange_count):
+            if len(futures) == CONCURRENT_EXCHANGE_COUNT:
+                self.finish_exchange(futures.popleft())
+            futures.append(self.start_exchange(payload))
+        for future in futures:
+            self.finish_exchange(future)
+        durations = time.perf_counter() - start_time, time.process_time() - start_cpu_seconds
+        return self.compute_host_medians(*(seconds / exchange_count for seconds in durations))
 
 
 def measure_link(
-    mesh: Mesh, allocator: Allocator, host_index: int, host_count: int
+    mesh: Mesh, allocator: Allocator, host_index: int, host_count: int, stream_seconds: float
 ) -> LinkDescription:
-    """Measure the links in about 0.3 s. All hosts call this, and all get the same result.
+    """Measure the links, under full load for `stream_seconds`. All hosts get the same result.
 
     `mesh` is connected for the route "host" and is not used for training.
     """
     if host_count == 1:
         return LinkDescription()
     probe, peer_count = LinkProbe(mesh, allocator, host_index, host_count), host_count - 1
-    empty_seconds = probe.time_exchange(b"", LATENCY_REPEAT_COUNT)
-    ring_seconds = probe.time_exchange(b"", LATENCY_REPEAT_COUNT, is_ring=True)
+    empty_seconds, ring_seconds = map(probe.time_empty_exchange, (False, True))
     message_seconds = max(empty_seconds - ring_seconds, 0) / max(peer_count - 1, 1)
     message_seconds = max(message_seconds, MIN_MESSAGE_SECONDS)
-    for byte_count in TRANSFER_BYTE_COUNTS:
-        payload = bytes(byte_count // peer_count)
-        seconds = probe.time_exchange(payload, TRANSFER_REPEAT_COUNT)
-        if seconds > MIN_TRANSFER_SECONDS + 3 * empty_seconds:
-            break
+    payload = bytes(max(EXCHANGE_BYTES // peer_count, MIN_MESSAGE_BYTES))
+    # The first series opens TCP windows, maps pages and empties a traffic shaper's bucket.
+    seconds, _ = probe.time_stream(payload, CONCURRENT_EXCHANGE_COUNT)
+    exchange_count = min(math.ceil(stream_seconds / seconds), MAX_EXCHANGE_COUNT)
+    seconds, cpu_seconds = probe.time_stream(payload, max(exchange_count, 1))
+    byte_count = len(payload) * peer_count
     return LinkDescription(
         # The cost of messages overlaps the transfer on a slow link, so it is not subtracted.
-        bytes_per_second=len(payload) * peer_count / seconds,
+        bytes_per_second=byte_count / seconds,
         latency_seconds=max(empty_seconds - message_seconds * peer_count, 0),
         message_seconds=message_seconds,
+        byte_cpu_seconds=cpu_seconds / (2 * byte_count),
     )

@@ -1,14 +1,42 @@
 """The description of the hardware that a plan is made for."""
 
 import re
+from typing import NamedTuple
 
 from msgspec import Struct
 
 from shardembed.errors import InvalidJobError
 
 MAX_HOST_COUNT = 2**13
+# The row widths at which kernels are timed.
+REFERENCE_WIDTH = 128
+NARROW_WIDTH = 32
 PREFIX_EXPONENTS = {"": 0, "k": 1, "m": 2, "g": 3, "t": 4}
 QUANTITY_PATTERN = re.compile(r"(\d+\.?\d*|\.\d+)\s*(?:([kmgt])(i?))?([a-z/]*)")
+
+
+class RowTimes(NamedTuple):
+    """Seconds per row or vector of one width."""
+
+    read_seconds: float  # Add a random row to a sum.
+    copy_seconds: float  # Write a random row to a message, without packing.
+    encode_seconds: float  # The same, with packing.
+    decode_seconds: float  # Write a packed vector to the model input.
+    update_seconds: float  # Apply a packed gradient to a random row.
+
+
+class KernelTimes(Struct, frozen=True):
+    """Of one worker while all workers of its host are busy. `training.calibration` measures them.
+
+    The defaults are those of an AMD EPYC (family 26), with row-wise Adagrad.
+    """
+
+    wide: RowTimes = RowTimes(45e-9, 60e-9, 85e-9, 35e-9, 120e-9)  # Of REFERENCE_WIDTH columns.
+    narrow: RowTimes = RowTimes(10e-9, 15e-9, 25e-9, 10e-9, 35e-9)  # Of NARROW_WIDTH columns.
+    # One iteration of a Python loop. Indexing, decoding and the step driver scale with it.
+    operation_seconds: float = 30e-9
+    # The dense model's passes over one micro-batch. None selects an estimate from its size.
+    model_seconds: float | None = None
 
 
 class HostDescription(Struct, frozen=True):
@@ -16,8 +44,10 @@ class HostDescription(Struct, frozen=True):
     memory_bytes: int = 2**36
     # The space that the job may use in the state directory. None means unlimited.
     disk_bytes: int | None = None
-    # Relative to the core on which the defaults of KernelConstants were measured.
-    cpu_speed: float = 1.0
+    # The cores that the workers and the agent share. None means one per worker.
+    core_count: float | None = None
+    # None selects the median of the other hosts, or the defaults.
+    kernel_times: KernelTimes | None = None
 
 
 class LinkDescription(Struct, frozen=True):
@@ -26,34 +56,55 @@ class LinkDescription(Struct, frozen=True):
     # The duration of an all-to-all of empty messages is latency + message_seconds * peer count.
     latency_seconds: float = 200e-6
     message_seconds: float = 20e-6
+    # The CPU time per byte sent or received.
+    byte_cpu_seconds: float = 0.3e-9
 
 
-class KernelConstants(Struct, frozen=True):
-    """Seconds on one core of a busy host. Costs per row or vector are for 128 columns."""
+class ModelConstants(Struct, frozen=True):
+    """Relate the costs of a step to KernelTimes. See journal/cost-model.md.
 
-    # The part of a cost per row or vector that does not shrink with its width.
-    width_independent_fraction: float = 0.2
-    read_seconds: float = 80e-9  # Add a row of a shard to a sum.
-    add_seconds: float = 65e-9  # Decode a reply or a gradient and add it to a sum.
-    encode_seconds: float = 65e-9
-    update_seconds: float = 220e-9
-    requester_index_seconds: float = 50e-9  # Per lookup.
-    owner_index_seconds: float = 50e-9  # Per requested row.
-    relocation_seconds: float = 280e-9  # Per request for a row of a relocated table.
-    input_seconds: float = 55e-9  # Decode and forward one ID.
-    model_vector_seconds: float = 140e-9  # Per vector that the dense model receives.
-    model_parameter_seconds: float = 60e-12  # Per dense parameter and sample.
+    A factor is a ratio of times. An operation takes `KernelTimes.operation_seconds`.
+    """
+
+    # A step's rows, messages and parameters are cached less often than those of the measurement.
+    encode_factor: float = 1.11
+    pooling_factor: float = 2.08
+    update_factor: float = 0.86
+    model_factor: float = 0.968
+    socket_factor: float = 1.79
+    dense_sum_factor: float = 0.3  # Per worker and dense row, relative to a read.
+    dense_update_factor: float = 0.332  # Relative to the update of an embedding row.
+    requester_index_operations: float = 1.15  # Per lookup.
+    owner_index_operations: float = 0.188  # Per requested row.
+    relocation_operations: float = 2.25  # Per request for a row of a relocated table.
+    input_id_operations: float = 0.363  # Decode and forward one ID.
+    input_bag_operations: float = 0.106
+    # The CPU time of the step driver.
+    step_operations: float = 22000.0
+    exchange_operations: float = 11400.0
+    message_operations: float = 877.0
+    task_operations: float = 993.0
+    # The delays on the critical path.
+    step_delay_operations: float = 17700.0
+    hop_delay_operations: float = 14900.0
+    straggler_factor: float = 0.254  # Per square root of the logarithm of the host count.
+    # The time that rounds do not overlap is exposure_factor / round_count**round_exponent.
+    exposure_factor: float = 0.493
+    round_exponent: float = 0.636
+    # Two resources that work concurrently take the p-norm of their times, with these p.
+    overlap_exponent: float = 11.4
+    final_exponent: float = 5.32
+    # The estimate for a dense model that was not measured.
+    model_vector_seconds: float = 140e-9  # Per vector of REFERENCE_WIDTH that it receives.
+    model_parameter_seconds: float = 60e-12  # Per parameter and sample.
     micro_batch_seconds: float = 150e-6
     pytorch_slowdown: float = 3.0  # Of the three above, for a model without compiled kernels.
-    socket_byte_seconds: float = 0.29e-9  # Per byte sent or received.
-    round_seconds: float = 600e-6  # In the step driver.
-    step_seconds: float = 1e-3  # In the step driver.
 
 
 class ClusterDescription(Struct, frozen=True):
     hosts: tuple[HostDescription, ...]
     link: LinkDescription = LinkDescription()
-    kernels: KernelConstants = KernelConstants()
+    constants: ModelConstants = ModelConstants()
 
     @property
     def host_count(self) -> int:

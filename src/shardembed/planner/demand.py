@@ -10,7 +10,13 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job, TableConfig
 from shardembed.config.tables import TableLayout
-from shardembed.planner.cluster import ClusterDescription
+from shardembed.planner.cluster import (
+    NARROW_WIDTH,
+    REFERENCE_WIDTH,
+    ClusterDescription,
+    KernelTimes,
+    RowTimes,
+)
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import TablePlan
 from shardembed.transport.tuning import MeshTuning
@@ -25,9 +31,8 @@ REQUESTS = 1  # Distinct pairs of a row and a requester.
 REPEATED_REQUESTS = 2  # Those with more than one lookup, whose gradient is a partial sum.
 UPDATES = 3  # Distinct rows.
 
-# The measured speed of one core varies by up to this factor with the load on its neighbors, so a
-# smaller difference between hosts, or from the reference core, is ignored.
-SPEED_NOISE_FACTOR = 1.7
+# The measured speeds of equal hosts differ by up to this factor, so less is ignored.
+SPEED_NOISE_FACTOR = 1.5
 
 
 def get_plan_setting(job: Job, table: TableConfig, name: str) -> Any:
@@ -96,18 +101,56 @@ class Demand:
         return np.array([host.worker_count for host in self.cluster.hosts])
 
     @cached_property
+    def core_counts(self) -> FloatArray:
+        return np.array(
+            [host.core_count or host.worker_count for host in self.cluster.hosts], float
+        )
+
+    @cached_property
+    def kernel_times(self) -> KernelTimes:
+        """The medians over the hosts that were measured."""
+        if not (
+            measured := [host.kernel_times for host in self.cluster.hosts if host.kernel_times]
+        ):
+            return KernelTimes()
+        model_times = [times.model_seconds for times in measured if times.model_seconds]
+        return KernelTimes(
+            RowTimes(*np.median([times.wide for times in measured], axis=0).tolist()),
+            RowTimes(*np.median([times.narrow for times in measured], axis=0).tolist()),
+            float(np.median([times.operation_seconds for times in measured])),
+            float(np.median(model_times)) if model_times else None,
+        )
+
+    @cached_property
     def cpu_speeds(self) -> FloatArray:
-        speeds = np.array([host.cpu_speed for host in self.cluster.hosts])
-        median, noise = np.median(speeds), np.log(SPEED_NOISE_FACTOR)
-        typical_speed = 1.0 if abs(np.log(median)) < noise else median
-        return np.where(np.abs(np.log(speeds / median)) < noise, typical_speed, speeds)
+        """The speed of each host's cores, relative to `kernel_times`."""
+        # The times of wide rows depend on the cache, and vary much more between equal hosts.
+        times = [self.kernel_times]
+        times += [host.kernel_times or self.kernel_times for host in self.cluster.hosts]
+        log_times = np.log([(*each.narrow, each.operation_seconds) for each in times])
+        log_speeds = np.median(log_times[0] - log_times[1:], axis=1)
+        # A host that is wrongly taken for fast would delay every step, so none counts as faster.
+        return np.exp(log_speeds * (log_speeds < -np.log(SPEED_NOISE_FACTOR)))
+
+    def get_row_times(self, widths: FloatArray) -> FloatArray:
+        """Return [field of RowTimes, entry of `widths`], linear in the width."""
+        wide, narrow = np.array(self.kernel_times.wide), np.array(self.kernel_times.narrow)
+        slopes = np.clip(
+            (wide - narrow) / (REFERENCE_WIDTH - NARROW_WIDTH), 0, wide / REFERENCE_WIDTH
+        )
+        return wide[:, None] + slopes[:, None] * (widths - REFERENCE_WIDTH)
+
+    @property
+    def byte_cpu_seconds(self) -> float:
+        """The CPU time of a byte between two hosts, on both together."""
+        return 2 * self.cluster.constants.socket_factor * self.cluster.link.byte_cpu_seconds
 
     @cached_property
     def link_rates(self) -> FloatArray:
         """The bytes per second and direction that each host's link and I/O threads can carry."""
+        link = self.cluster.link
         thread_counts = np.ceil(self.worker_counts / MeshTuning().workers_per_thread)
-        thread_rates = self.cpu_speeds / (2 * self.cluster.kernels.socket_byte_seconds)
-        return np.minimum(self.cluster.link.bytes_per_second, thread_counts * thread_rates)
+        return np.minimum(link.bytes_per_second, thread_counts / (2 * link.byte_cpu_seconds))
 
     @cached_property
     def row_counts(self) -> IntArray:

@@ -9,7 +9,7 @@ from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.demand import Demand
-from shardembed.planner.estimate import Estimate
+from shardembed.planner.estimate import Estimate, compute_imbalance
 from shardembed.planner.exchange_settings import PlanResult, estimate_plan
 from shardembed.planner.feasibility import InfeasiblePlanError
 from shardembed.planner.migration import compute_moved_bytes
@@ -49,6 +49,16 @@ class TrafficCounters(Struct):
         self.request_count += request_count
         self.served_row_count += served_row_count
         self.updated_row_count += updated_row_count
+
+
+def describe_imbalance(host_counters: Sequence[TrafficCounters]) -> dict[str, float]:
+    """Return the busiest host's counts relative to the mean, singly and as their sum."""
+    counts = np.array([[getattr(host, name) for name in COUNTER_NAMES] for host in host_counters])
+    columns = {**dict(zip(COUNTER_NAMES, counts.T, strict=True)), "total_count": counts.sum(axis=1)}
+    return {
+        name.replace("count", "imbalance"): compute_imbalance(values)
+        for name, values in columns.items()
+    }
 
 
 def has_traffic_drifted(estimate: Estimate, host_counters: Sequence[TrafficCounters]) -> bool:

@@ -1,20 +1,14 @@
 """The cost model: the predicted traffic, step time, memory and disk use of a plan."""
 
-import math
 from collections import defaultdict
 from dataclasses import dataclass
-from functools import cached_property
-from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
 
 from shardembed.planner import memory
-from shardembed.planner.demand import LOOKUPS, Demand, FloatArray
-from shardembed.planner.loads import (
-    REFERENCE_WIDTH,
-)
-from shardembed.planner.traffic import TrafficModel
+from shardembed.planner.demand import LOOKUPS, FloatArray
+from shardembed.planner.step_time import TimeModel, compute_dense_seconds
 
 COMMIT_INTERVAL_SECONDS = (10, 15, 20, 30, 45, 60, 90, 120, 180, 300, 450, 600)
 MAX_COMMIT_COST_FRACTION = 0.05
@@ -49,11 +43,11 @@ class HostEstimate(Struct, frozen=True):
 class Estimate(Struct, frozen=True):
     batch_size: int
     step_seconds: float
-    # The link and the workers overlap, so these four add up to more than `step_seconds`.
+    # The link and the workers overlap, so these four can add up to more than `step_seconds`.
     link_seconds: float
     compute_seconds: float
     overhead_seconds: float  # Latency and the step driver.
-    commit_seconds: float
+    commit_seconds: float  # The mean time that commits add to a step.
     commit_interval_seconds: float
     exchange_bytes_per_sample: float
     phase_bytes_per_sample: dict[str, float]
@@ -67,72 +61,13 @@ class Estimate(Struct, frozen=True):
     hosts: tuple[HostEstimate, ...]
 
 
-class StepTime(NamedTuple):
-    total_seconds: float
-    link_seconds: float
-    compute_seconds: float
-    overhead_seconds: float
-    message_count: int
-
-
 def compute_imbalance(values: FloatArray) -> float:
     return float(values.max() / values.mean()) if values.any() else 1.0
 
 
 @dataclass(frozen=True, eq=False)
-class CostModel(TrafficModel):
-    """Adds time, memory and disk space to the traffic of a plan."""
-
-    @cached_property
-    def embedding_seconds(self) -> FloatArray:
-        requester_seconds = self.loads.requester_seconds.sum() * self.demand.sample_shares
-        owner_seconds = self.sum_by_host(self.loads.owner_seconds)
-        return (owner_seconds + requester_seconds) / self.demand.cpu_speeds
-
-    def compute_step_time(self, round_count: int) -> StepTime:
-        demand, link, kernels = self.demand, self.demand.cluster.link, self.demand.cluster.kernels
-        link_seconds = message_count = 0.0
-        socket_bytes = np.zeros(demand.host_count)
-        overhead_seconds = kernels.step_seconds + kernels.round_seconds * round_count
-        for phase in self.phases:
-            sent_bytes, received_bytes = self.compute_link_bytes(phase, round_count)
-            socket_bytes += sent_bytes + received_bytes
-            phase_message_count = self.count_messages(phase, round_count)
-            message_count += phase_message_count
-            # One message is handled while another is on the link, so the larger cost dominates.
-            link_seconds += math.hypot(
-                float((np.maximum(sent_bytes, received_bytes) / demand.link_rates).max()),
-                phase_message_count * link.message_seconds,
-            )
-            if demand.host_count > 1 and phase.name not in ("samples", "ids"):
-                overhead_seconds += link.latency_seconds * (2 if phase.route == "grid" else 1)
-
-        worker_counts, micro_batch_counts = demand.worker_counts, demand.host_micro_batch_counts
-        # A micro-batch runs on one worker, so fewer micro-batches than workers leave some idle.
-        busy_counts = np.clip(micro_batch_counts, 1, worker_counts)
-        other_seconds = (
-            socket_bytes * kernels.socket_byte_seconds
-            + demand.access_counts[:, LOOKUPS].sum() * kernels.input_seconds / demand.host_count
-        ) / demand.cpu_speeds
-        dense_seconds = compute_dense_seconds(demand)
-        compute_seconds = float(
-            (
-                (self.embedding_seconds + other_seconds) / worker_counts
-                + dense_seconds / busy_counts
-            ).max()
-        )
-        # One round runs the link and the workers in turn. Many rounds overlap them, but imperfectly
-        # when both are busy, since the I/O threads and the workers share the cores.
-        overlapped_seconds = math.hypot(link_seconds, compute_seconds)
-        exposed_seconds = (link_seconds + compute_seconds - overlapped_seconds) / round_count
-        pipeline_seconds = overlapped_seconds + exposed_seconds
-        return StepTime(
-            pipeline_seconds + overhead_seconds,
-            link_seconds,
-            compute_seconds,
-            overhead_seconds,
-            round(message_count * demand.host_count),
-        )
+class CostModel(TimeModel):
+    """Adds commits, memory and disk space to the traffic and the step time of a plan."""
 
     def estimate_commits(self, step_seconds: float) -> tuple[float, FloatArray]:
         """Return the commit interval in steps, and each host's changed bytes per step."""
@@ -218,8 +153,8 @@ class CostModel(TrafficModel):
         commit_bytes += self.estimate_guest_returns(interval_steps) / demand.host_count
         # Commit traffic has a low priority and first uses the time in which the link is idle.
         commit_seconds = float(commit_bytes.max()) / demand.cluster.link.bytes_per_second
-        link_utilization = step_time.link_seconds / step_time.total_seconds
-        step_seconds = step_time.total_seconds + commit_seconds * link_utilization
+        commit_seconds *= step_time.link_seconds / step_time.total_seconds
+        step_seconds = step_time.total_seconds + commit_seconds
 
         phase_bytes: defaultdict[str, FloatArray] = defaultdict(
             lambda: np.zeros((2, demand.host_count))
@@ -270,18 +205,3 @@ class CostModel(TrafficModel):
                 HostEstimate(**dict(zip(columns, values, strict=True))) for values in host_values
             ),
         )
-
-
-def compute_dense_seconds(demand: Demand) -> FloatArray:
-    """Return the time of each host in the dense model, summed over its workers."""
-    kernels, layout = demand.cluster.kernels, demand.layouts[-1]
-    parameter_count = layout.row_count * layout.width
-    batch_seconds = (
-        kernels.model_vector_seconds * (demand.vector_counts @ demand.widths) / REFERENCE_WIDTH
-        + kernels.model_parameter_seconds * parameter_count * demand.batch_size
-    )
-    seconds = batch_seconds * demand.sample_shares
-    seconds += kernels.micro_batch_seconds * demand.host_micro_batch_counts
-    return (
-        seconds * (1 if demand.has_compiled_model else kernels.pytorch_slowdown) / demand.cpu_speeds
-    )

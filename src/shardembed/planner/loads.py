@@ -30,8 +30,6 @@ MOVED_STATE_BYTES = 6
 DIRECTORY_ENTRY_BYTES = 8
 # Dirty marks and digest terms, per row of each shard.
 BOOKKEEPING_BYTES = 16
-# The width for which KernelConstants are stated.
-REFERENCE_WIDTH = 128
 
 
 class ValueBits(NamedTuple):
@@ -74,8 +72,15 @@ class ShardLoads(NamedTuple):
     block_sum_bytes: FloatArray  # Sent to the owners of the other column blocks together.
     # All traffic between hosts for rows that move. It is spread like the samples.
     relocated_bytes: FloatArray
-    owner_seconds: FloatArray
-    requester_seconds: FloatArray
+    # The CPU time of the owner.
+    owner_index_seconds: FloatArray
+    reply_seconds: FloatArray
+    update_seconds: FloatArray
+    # The CPU time of the requesters.
+    requester_index_seconds: FloatArray
+    pooling_seconds: FloatArray
+    gradient_seconds: FloatArray
+    guest_update_seconds: FloatArray
     lookup_counts: FloatArray
     local_request_counts: FloatArray  # If the owner trained on all samples.
     request_counts: FloatArray
@@ -83,6 +88,15 @@ class ShardLoads(NamedTuple):
     updated_row_counts: FloatArray
     value_bytes: FloatArray  # Weights and optimizer state.
     stored_bytes: FloatArray  # The same, with bookkeeping.
+
+    @property
+    def owner_seconds(self) -> FloatArray:
+        return self.owner_index_seconds + self.reply_seconds + self.update_seconds
+
+    @property
+    def requester_seconds(self) -> FloatArray:
+        worker_seconds = self.pooling_seconds + self.gradient_seconds + self.guest_update_seconds
+        return self.requester_index_seconds + worker_seconds
 
 
 def get_value_bits(demand: Demand, is_packed: bool) -> ValueBits:
@@ -127,27 +141,26 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
         updates * peer_counts * BLOCK_SUM_BYTES * np.ceil(columns / COLUMN_BLOCK_WIDTH)
     )
 
-    kernels = demand.cluster.kernels
-    fixed_fraction = kernels.width_independent_fraction
-    width_factors = fixed_fraction + (1 - fixed_fraction) * columns / REFERENCE_WIDTH
+    constants, operation_seconds = demand.cluster.constants, demand.kernel_times.operation_seconds
+    read, copy, encode, decode, update = demand.get_row_times(columns)
+    encode = encode if is_packed else copy
     # A host reads its own rows directly, without requests or deduplication.
     remote_share = demand.remote_share
     lookups = sharded[:, LOOKUPS] + replicated[:, LOOKUPS]
     local_lookups = lookups * (1 - remote_share)
     indexed_rows = remote_share * requested_rows + local_lookups * is_trained
-    pass_counts = np.where(peer_counts > 0, 2, 1)
-    owner_seconds = kernels.owner_index_seconds * indexed_rows + width_factors * (
-        remote_share * (served_rows * kernels.read_seconds + reply_count * kernels.encode_seconds)
-        + indexed_rows * is_trained * pass_counts * kernels.add_seconds
-        + updates * kernels.update_seconds
-    )
     remote_addends = remote_share * (bag_requests + row_lookups + replicated[:, LOOKUPS])
-    requester_seconds = kernels.requester_index_seconds * lookups + width_factors * (
-        local_lookups * kernels.read_seconds
-        + remote_addends * (1 + is_trained) * kernels.add_seconds
-        + remote_share * gradient_count * kernels.encode_seconds
-        + replica_updates * demand.host_count * kernels.add_seconds
-    )
+    reply_seconds = remote_share * ((served_rows - reply_count) * read + reply_count * encode)
+    pooling_seconds = local_lookups * read + remote_addends * decode
+    gradient_seconds = remote_share * gradient_count * (encode - decode)
+    gradient_seconds += remote_addends * is_trained * decode
+    # Block sums need another pass over the gradients.
+    added_counts = indexed_rows * is_trained * np.where(peer_counts > 0, 2, 1) - updates
+    update_seconds = updates * update + np.maximum(added_counts, 0) * decode
+    update_seconds += replica_updates * read
+    requester_index_seconds = constants.requester_index_operations * operation_seconds * lookups
+    requester_index_seconds += replica_updates * demand.host_count * read
+    owner_index_seconds = constants.owner_index_operations * operation_seconds * indexed_rows
 
     # A row that k hosts need moves to one of them unless it is there, and serves the other k - 1.
     moving = shapes.relocated_fractions
@@ -159,9 +172,13 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
         + move_count * (weight + MOVED_STATE_BYTES + LOCATION_BYTES)
         + row_requests * remote_share * LOCATION_BYTES
     )
-    requester_seconds += moving * owner_seconds
-    owner_seconds *= 1 - moving
-    owner_seconds += (moving > 0) * row_requests * kernels.relocation_seconds
+    # The work for a row that moves is spread like the samples, apart from the directory.
+    moved_seconds = (shared_count * 2 + move_count) * encode + move_count * (decode + read)
+    gradient_seconds += moving * (moved_seconds - gradient_seconds)
+    requester_index_seconds += moving * owner_index_seconds
+    owner_index_seconds *= 1 - moving
+    directory_seconds = constants.relocation_operations * operation_seconds * row_requests
+    owner_index_seconds += (moving > 0) * directory_seconds
 
     # A host lists its own rows without deduplication, and by bag if it has the whole table.
     is_whole = shapes.row_counts == demand.row_counts[tables]
@@ -180,8 +197,13 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
         replica_update_bytes=replica_updates * (REPLICA_HEADER_BYTES + 4 * columns),
         block_sum_bytes=block_sum_bytes,
         relocated_bytes=relocated_bytes,
-        owner_seconds=owner_seconds,
-        requester_seconds=requester_seconds,
+        owner_index_seconds=owner_index_seconds,
+        reply_seconds=constants.encode_factor * reply_seconds * (1 - moving),
+        update_seconds=constants.update_factor * update_seconds * (1 - moving),
+        requester_index_seconds=requester_index_seconds,
+        pooling_seconds=constants.pooling_factor * pooling_seconds,
+        gradient_seconds=constants.encode_factor * gradient_seconds,
+        guest_update_seconds=constants.update_factor * update_seconds * moving,
         lookup_counts=lookups,
         local_request_counts=local_requests * is_trained,
         request_counts=request_counts,

@@ -13,9 +13,9 @@ from shardembed.config.tables import COLUMN_BLOCK_WIDTH
 from shardembed.errors import InvalidJobError
 from shardembed.kernels.rows import choose_row_multiplier
 from shardembed.planner.demand import BoolArray, Demand, FloatArray, IntArray, get_plan_setting
-from shardembed.planner.estimate import compute_dense_seconds
 from shardembed.planner.loads import ShardLoads, ShardShapes, compute_shard_loads
 from shardembed.planner.memory import compute_shard_capacities
+from shardembed.planner.step_time import compute_dense_seconds
 from shardembed.storage.plan import TablePlan
 
 UNASSIGNED = -1
@@ -35,6 +35,7 @@ LARGE_SHARD_FRACTION = 0.25
 SPLIT_OVERHEAD_FACTOR = 1.8
 SHARD_COUNT_WEIGHT = 1e-6
 LIMIT_WEIGHT = 1e3
+MIN_STEP_SECONDS = 1e-3
 # Memory affects the step time only through commits, which take about this share of it.
 MEMORY_WEIGHT = 0.03
 # The lowest weight of the link or of the workers, so that the idle resource is not wasted.
@@ -225,7 +226,7 @@ class OptionCosts:
         total_bytes = (self.link_bytes * self.shard_counts)[self.baseline].sum()
         link_seconds = total_bytes / demand.host_count / demand.link_rates.mean()
         work_seconds = (loads.owner_seconds + loads.requester_seconds).sum()
-        work_seconds += compute_dense_seconds(demand).sum()
+        work_seconds += compute_dense_seconds(demand).sum() + total_bytes * demand.byte_cpu_seconds
         weight = 1 / (1 + (work_seconds / demand.worker_counts.sum() / (link_seconds + 1e-30)) ** 2)
         return float(np.clip(weight, MIN_RESOURCE_WEIGHT, 1 - MIN_RESOURCE_WEIGHT))
 
@@ -235,10 +236,11 @@ class OptionCosts:
         link_costs = self.link_weight * self.link_bytes / demand.link_rates.mean()
         work_price = (1 - self.link_weight) / (demand.worker_counts * demand.cpu_speeds).mean()
         owner_costs = work_price * loads.owner_seconds
-        shard_costs = link_costs + owner_costs + work_price * loads.requester_seconds
+        other_seconds = loads.requester_seconds + self.link_bytes * demand.byte_cpu_seconds
+        shard_costs = link_costs + owner_costs + work_price * other_seconds
         costs = shard_costs * self.shard_counts / demand.host_count
         costs *= np.where(options.hot_row_counts == 0, 1, 1 + MIN_REPLICA_GAIN)
-        step_cost = costs[self.baseline].sum() + demand.cluster.kernels.step_seconds
+        step_cost = costs[self.baseline].sum() + MIN_STEP_SECONDS
         costs += SHARD_COUNT_WEIGHT * step_cost * self.shard_counts
         stored_bytes = self.baseline_loads.stored_bytes.sum()
         memory_costs = step_cost * loads.stored_bytes / (stored_bytes / demand.host_count)

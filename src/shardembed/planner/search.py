@@ -175,6 +175,10 @@ def list_incremental_plans(
     ]
 
 
+def count_empty_hosts(result: PlanResult) -> int:
+    return sum(host.shard_count == 0 for host in result.estimate.hosts)
+
+
 def create_plan(
     job: Job,
     layouts: Sequence[TableLayout],
@@ -201,5 +205,8 @@ def create_plan(
     best_seconds = min((result.estimate.step_seconds for result in results), default=np.inf)
     if best_seconds > MAX_INCREMENTAL_SLOWDOWN * fresh.estimate.step_seconds:
         return fresh
+    # A new host also takes shards for the sake of the commits and restores of the others.
+    if count_empty_hosts(results[0]) > count_empty_hosts(results[-1]):
+        return results[-1]
     limit = MAX_UNMOVED_SLOWDOWN * best_seconds
     return next(result for result in results if result.estimate.step_seconds <= limit)

@@ -1,6 +1,8 @@
 """Access statistics of each table, from a sample of the input. They serve any host count."""
 
 import itertools
+import math
+from collections import Counter
 
 import numpy as np
 from msgspec import Struct
@@ -80,6 +82,20 @@ def compute_statistics(job: Job, batch: SampleBatch, epoch_sample_count: int) ->
     )
     window_sizes = max(sample_count, 1) / window_counts
     return Statistics(epoch_sample_count, tuple(window_sizes.tolist()), tables)
+
+
+def list_vector_rates(job: Job, statistics: Statistics) -> tuple[float, ...]:
+    """Return the vectors per sample that the dense model receives from each feature.
+
+    The features of one table that have the same kind of input share its rate equally.
+    """
+    kinds = [(feature.table_index, feature.is_per_id) for feature in job.features]
+    feature_counts, rates = Counter(kinds), []
+    for feature, kind in zip(job.features, kinds, strict=True):
+        table = statistics.tables[feature.table_index]
+        rate = table.per_id_lookup_rate if feature.is_per_id else sum(table.bag_rates)
+        rates.append(min(rate / feature_counts[kind], feature.max_length or math.inf))
+    return tuple(rates)
 
 
 def get_forced_hot_row_count(job: Job, table: TableConfig) -> int | None:

@@ -138,10 +138,13 @@ class TrafficModel:
         if phase.name == "block_sums" and phase.route == "host":  # Among the owners of a row.
             pair_count = (self.shapes.column_block_counts - 1).sum()
             return min(self.demand.host_count - 1, pair_count / self.demand.host_count)
-        exchange_count = RELOCATION_EXCHANGE_COUNT if phase.name == "relocated_rows" else 1
-        return get_peer_count(self.demand, phase.route) * (
-            round_count if phase.has_rounds else exchange_count
-        )
+        return get_peer_count(self.demand, phase.route) * self.count_exchanges(phase, round_count)
+
+    def count_exchanges(self, phase: Phase, round_count: int) -> int:
+        """Return the all-to-alls of `phase`."""
+        if phase.name == "relocated_rows":
+            return RELOCATION_EXCHANGE_COUNT
+        return round_count if phase.has_rounds else 1
 
     def compute_link_bytes(self, phase: Phase, round_count: int) -> tuple[FloatArray, FloatArray]:
         """Return the bytes that each host's interface sends and receives in `phase`."""

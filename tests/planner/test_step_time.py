@@ -1,0 +1,80 @@
+import pytest
+from msgspec.structs import replace
+
+from shardembed.planner.cluster import HostDescription, KernelTimes, RowTimes
+from shardembed.planner.exchange_settings import estimate_plan
+from tests.support.planning import (
+    SMALL_TABLES,
+    build_cluster,
+    build_demand,
+    build_job,
+    create_checked_plan,
+    draw_statistics,
+    draw_workload,
+)
+
+JOB = build_job(SMALL_TABLES)
+MODEL_SECONDS = 2e-3
+
+
+def scale_times(factor, model_seconds=MODEL_SECONDS):
+    times = KernelTimes()
+    wide, narrow = (RowTimes(*(factor * x for x in row)) for row in (times.wide, times.narrow))
+    return KernelTimes(wide, narrow, factor * times.operation_seconds, factor * model_seconds)
+
+
+def build_measured_cluster(times, gigabits=100, worker_count=4, core_count=None):
+    hosts = (HostDescription(worker_count, core_count=core_count, kernel_times=t) for t in times)
+    return replace(build_cluster(len(times), gigabits=gigabits), hosts=tuple(hosts))
+
+
+def predict_step_seconds(cluster):
+    """Use one plan for all clusters of four hosts."""
+    statistics = draw_statistics(SMALL_TABLES)
+    plan = create_checked_plan(JOB, statistics, build_cluster(4)).plan
+    return estimate_plan(build_demand(JOB, statistics, cluster), plan).step_seconds
+
+
+def test_slower_cores_matter_only_where_the_link_is_not_the_limit():
+    fast_link, slow_link = (
+        predict_step_seconds(build_measured_cluster([scale_times(2)] * 4, gigabits))
+        / predict_step_seconds(build_measured_cluster([scale_times(1)] * 4, gigabits))
+        for gigabits in (100, 0.02)
+    )
+    assert 1.7 < fast_link <= 2
+    assert slow_link < 1.05
+
+
+def test_a_step_waits_for_the_slowest_host():
+    one_slow = build_measured_cluster([scale_times(1)] * 3 + [scale_times(3)])
+    all_slow = build_measured_cluster([scale_times(3)] * 4)
+    assert predict_step_seconds(one_slow) == pytest.approx(predict_step_seconds(all_slow), rel=0.15)
+
+
+def test_a_micro_batch_runs_on_one_worker():
+    """Each host has 16 micro-batches."""
+    seconds = {
+        count: predict_step_seconds(
+            build_measured_cluster([scale_times(1, 1.0)] * 4, worker_count=count)
+        )
+        for count in (8, 15, 16, 64)
+    }
+    assert seconds[15] == pytest.approx(seconds[8], rel=0.03)
+    assert seconds[16] == pytest.approx(seconds[8] / 2, rel=0.03)
+    assert seconds[64] == pytest.approx(seconds[16], rel=0.03)
+
+
+def test_the_agent_delays_the_workers_unless_it_has_its_own_cores():
+    shared, separate = (
+        predict_step_seconds(build_measured_cluster([scale_times(1)] * 4, core_count=count))
+        for count in (4, 8)
+    )
+    assert shared > 1.1 * separate
+
+
+@pytest.mark.parametrize(("factor", "is_relieved"), [(1.3, False), (3, True)])
+def test_only_a_clearly_slower_host_gets_less_work(factor, is_relieved):
+    job, statistics = draw_workload("marketplace", 16_000_000)
+    cluster = build_measured_cluster([scale_times(1), None, scale_times(1), scale_times(factor)])
+    *others, slow = create_checked_plan(job, statistics, cluster).estimate.hosts
+    assert (slow.served_row_count < 0.9 * others[0].served_row_count) == is_relieved
