@@ -5,7 +5,7 @@ import signal
 import time
 
 from benchmarks.campaign.record import Violation
-from benchmarks.campaign.testbed import ViolationError
+from benchmarks.campaign.testbed import ViolationError, send_signal
 
 REDUNDANT_HOST_COUNT = 3
 # A trigger that no process reaches within this time is disarmed, and is not counted as a fault.
@@ -66,8 +66,11 @@ class FaultInjector:
         self.testbed.wait_for_members(hosts, fault_time)
 
     def kill_hosts(self, kind, hosts, **details):
+        # The job can recover before `kill_nodes` returns, so the fault dates from the stop.
+        send_signal([host.process for host in hosts if host.process], signal.SIGSTOP)
+        fault_time = self.record_fault(kind, *hosts, **details)
         self.testbed.kill_nodes(hosts)
-        return self.record_fault(kind, *hosts, **details)
+        return fault_time
 
     def set_partition(self, links):
         """Drop the packets of each (sender, receiver) in `links`. No links heals the network."""

@@ -52,8 +52,9 @@ class Scenarios(FaultInjector):
     def kill_worker(self):
         (host,) = self.choose_members(1)
         workers = self.testbed.wait_until(lambda: self.testbed.list_workers(host), "workers")
+        fault_time = self.record_fault("kill_worker", host)
         send_signal([self.rng.choice(workers)], signal.SIGKILL)
-        self.testbed.wait_for_recovery(self.record_fault("kill_worker", host))
+        self.testbed.wait_for_recovery(fault_time)
 
     @register_scenario(3)
     def hang_worker(self, points=TASK_POINTS):
@@ -79,8 +80,9 @@ class Scenarios(FaultInjector):
     def kill_worker_template(self):
         (host,) = self.choose_members(1)
         workers = self.testbed.wait_until(lambda: self.testbed.list_workers(host), "workers")
-        send_signal(host.process.children(), signal.SIGKILL)
+        children = host.process.children()
         fault_time = self.record_fault("kill_worker_template", host, worker_count=len(workers))
+        send_signal(children, signal.SIGKILL)
         self.testbed.wait_for_recovery(fault_time)
 
     @register_scenario(2)
