@@ -10,6 +10,7 @@ DIRECTORY holds the generated workloads and one record per case. The suites are:
     accuracy   other workloads, clusters and plans, for the errors of the predictions
     choices    the automatic plan and forced plans, for the best plan of each job and cluster
     balance    16 hosts under skew
+    gains      each exchange choice by itself
 """
 
 import argparse
@@ -101,9 +102,25 @@ def list_choice_cases() -> list[Case]:
 
 def list_balance_cases() -> list[Case]:
     return [
-        Case(workload, bandwidth, host_count=16, worker_count=1, batch_size=8192)
+        Case(workload, bandwidth, (), 16, 1, row_count=16_000_000, batch_size=8192)
         for workload in ("marketplace", "sorted", "dominated")
         for bandwidth in ("1gbit", "5gbit")
+    ]
+
+
+def list_gain_cases() -> list[Case]:
+    stationary = ("", "scheme=dedup", "scheme=pooled", "route=direct", "hot_rows=64")
+    shardings = ("sharding=table_wise", "sharding=column_wise", "sharding=row_wise")
+    return [
+        *force_plans(
+            Case("marketplace", "1gbit", row_count=16_000_000),
+            *(f"relocation=false+{text}" for text in stationary),
+        ),
+        *force_plans(Case("long_bags", "1gbit", host_count=16, worker_count=1), "", *shardings),
+        *force_plans(
+            Case("multihot", "1gbit", host_count=16, worker_count=1),
+            *(f"sharding=row_wise+scheme=pooled+hot_rows={count}" for count in (0, 64)),
+        ),
     ]
 
 
@@ -112,6 +129,7 @@ SUITES = {
     "accuracy": list_accuracy_cases,
     "choices": list_choice_cases,
     "balance": list_balance_cases,
+    "gains": list_gain_cases,
 }
 
 

@@ -31,6 +31,8 @@ REQUESTS = 1  # Distinct pairs of a row and a requester.
 REPEATED_REQUESTS = 2  # Those with more than one lookup, whose gradient is a partial sum.
 UPDATES = 3  # Distinct rows.
 
+# The choices for `commit.interval_seconds = "auto"`.
+COMMIT_INTERVAL_SECONDS = (10, 15, 20, 30, 45, 60, 90, 120, 180, 300, 450, 600)
 # The measured speeds of equal hosts differ by up to this factor, so less is ignored.
 SPEED_NOISE_FACTOR = 1.5
 
@@ -278,8 +280,20 @@ class Demand:
         """The fraction of each table's rows that the whole job updates."""
         return self.compute_changed_fractions(self.step_count * self.batch_size)
 
+    @cached_property
+    def guest_fractions(self) -> FloatArray:
+        """The most that one commit interval uses of each table, if the link is the limit."""
+        config = self.job.commit
+        vector_counts = np.minimum(self.vector_counts, self.access_counts[:, REQUESTS])
+        # With relocation a vector crosses at least once, in at least 3 bytes per value.
+        host_bytes = 3 * (vector_counts @ self.widths) * self.remote_share / self.host_count
+        seconds = config.interval_seconds
+        seconds = COMMIT_INTERVAL_SECONDS[-1] if seconds == "auto" else seconds
+        step_count = config.interval_steps or seconds * self.link_rates.max() / (host_bytes + 1)
+        return self.compute_changed_fractions(min(step_count, self.step_count) * self.batch_size)
+
     def count_required_guests(self, tables: Sequence[TablePlan]) -> float:
         """Return the guest slots per host with which every used row of `tables` can move."""
-        used_rows = self.row_counts * self.trained_fractions
+        used_rows = self.row_counts * self.guest_fractions
         is_relocated = [table.is_relocated for table in tables]
         return float(used_rows[is_relocated].sum() * self.remote_share / self.host_count)

@@ -9,7 +9,7 @@ from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.demand import Demand
-from shardembed.planner.estimate import Estimate, compute_imbalance
+from shardembed.planner.estimate import COUNTER_NAMES, Estimate, compute_imbalance
 from shardembed.planner.exchange_settings import PlanResult, estimate_plan
 from shardembed.planner.feasibility import InfeasiblePlanError
 from shardembed.planner.migration import compute_moved_bytes
@@ -17,7 +17,6 @@ from shardembed.planner.search import list_incremental_plans, search_best_plan
 from shardembed.planner.statistics import SAMPLE_COUNT, Statistics
 from shardembed.storage.plan import Plan
 
-COUNTER_NAMES = ("lookup_count", "request_count", "served_row_count", "updated_row_count")
 # The deviation of a host's counter from its prediction, relative to the mean over hosts.
 DRIFT_THRESHOLD = 0.15
 # Smaller predicted gains are within the error of the cost model.

@@ -7,13 +7,15 @@ import numpy as np
 from msgspec import Struct
 
 from shardembed.planner import memory
-from shardembed.planner.demand import LOOKUPS, FloatArray
+from shardembed.planner.demand import COMMIT_INTERVAL_SECONDS, LOOKUPS, Demand, FloatArray
+from shardembed.planner.loads import ShardLoads, ShardShapes
 from shardembed.planner.step_time import TimeModel, compute_dense_seconds
 
-COMMIT_INTERVAL_SECONDS = (10, 15, 20, 30, 45, 60, 90, 120, 180, 300, 450, 600)
 MAX_COMMIT_COST_FRACTION = 0.05
 # While guests return, no row leaves its owner. That costs almost as much as the returns.
 GUEST_RETURN_FACTOR = 1.8
+# The fields of HostEstimate that running hosts count.
+COUNTER_NAMES = ("lookup_count", "request_count", "served_row_count", "updated_row_count")
 
 
 class HostEstimate(Struct, frozen=True):
@@ -65,6 +67,17 @@ def compute_imbalance(values: FloatArray) -> float:
     return float(values.max() / values.mean()) if values.any() else 1.0
 
 
+def estimate_guest_returns(
+    demand: Demand, shapes: ShardShapes, loads: ShardLoads, interval_steps: float
+) -> FloatArray:
+    """Return each shard's bytes per step for relocated rows that return to it for a commit."""
+    step_count = max(min(interval_steps, demand.step_count), 1)
+    fractions = demand.compute_changed_fractions(step_count * demand.batch_size)
+    guest_fractions = fractions[shapes.table_indices] * shapes.relocated_fractions
+    guest_bytes = loads.value_bytes * guest_fractions * demand.remote_share
+    return guest_bytes * memory.COMMIT_PACKING_FACTOR * GUEST_RETURN_FACTOR / step_count
+
+
 @dataclass(frozen=True, eq=False)
 class CostModel(TimeModel):
     """Adds commits, memory and disk space to the traffic and the step time of a plan."""
@@ -85,14 +98,6 @@ class CostModel(TimeModel):
             if changed_bytes.mean() * memory.get_commit_traffic_factor(demand) <= budget:
                 break
         return step_count, changed_bytes
-
-    def estimate_guest_returns(self, interval_steps: float) -> float:
-        """Return the bytes per step of relocated rows that return to their owners for a commit."""
-        demand, step_count = self.demand, max(min(interval_steps, self.demand.step_count), 1)
-        fractions = demand.compute_changed_fractions(step_count * demand.batch_size)
-        guest_fractions = fractions[self.shapes.table_indices] * self.shapes.relocated_fractions
-        guest_bytes = self.loads.value_bytes @ guest_fractions * demand.remote_share
-        return float(guest_bytes * memory.COMMIT_PACKING_FACTOR * GUEST_RETURN_FACTOR / step_count)
 
     def sum_table_fractions(self, fractions: FloatArray) -> FloatArray:
         """Return each host's weights and optimizer state, counting a fraction of each table."""
@@ -150,7 +155,8 @@ class CostModel(TimeModel):
         step_time = self.compute_step_time(round_count)
         interval_steps, changed_bytes = self.estimate_commits(step_time.total_seconds)
         commit_bytes = changed_bytes * memory.get_commit_traffic_factor(demand)
-        commit_bytes += self.estimate_guest_returns(interval_steps) / demand.host_count
+        return_bytes = estimate_guest_returns(demand, self.shapes, self.loads, interval_steps)
+        commit_bytes += return_bytes.sum() / demand.host_count
         # Commit traffic has a low priority and first uses the time in which the link is idle.
         commit_seconds = float(commit_bytes.max()) / demand.cluster.link.bytes_per_second
         commit_seconds *= step_time.link_seconds / step_time.total_seconds

@@ -58,7 +58,7 @@ class Placement:
         )
         self.max_capacity = max(self.free_bytes.max(), 1)
 
-        trained_rows = shapes.row_counts * demand.trained_fractions[self.table_indices]
+        trained_rows = shapes.row_counts * demand.guest_fractions[self.table_indices]
         sizes = np.stack(
             [
                 loads.reply_bytes + loads.replica_update_bytes * demand.host_count,
@@ -122,6 +122,7 @@ class Placement:
         tolerance: float,
         is_movable: BoolArray | bool = True,
         minimizes_movement: bool = False,
+        min_swap_count: int = MIN_SWAP_COUNT,
     ) -> None:
         """Move and swap shards until no host exceeds its share of a resource by `tolerance`."""
         host_count = len(self.totals)
@@ -129,7 +130,7 @@ class Placement:
         tolerances = np.full(len(self.resource_weights), tolerance)
         tolerances[3:] = np.inf if minimizes_movement else tolerance * SECONDARY_TOLERANCE_FACTOR
         is_stalled = np.zeros(host_count, bool)
-        for _ in range(MIN_SWAP_COUNT + SWAPS_PER_HOST * host_count):
+        for _ in range(min_swap_count + SWAPS_PER_HOST * host_count):
             deviations = self.totals - targets
             scores = (self.weights * np.maximum(deviations - tolerances, 0) ** 2).sum(axis=1)
             source = int(np.where(is_stalled, -1, scores).argmax())
@@ -158,8 +159,9 @@ class Placement:
             return None
         # A move is a swap with an empty shard. Those follow the incoming shards.
         hosts = np.concatenate([self.hosts[incoming], partners])
-        incoming_sizes = np.pad(self.sizes[incoming], ((0, len(partners)), (0, 0)))
-        incoming_bytes = np.pad(self.shard_bytes[incoming], (0, len(partners)))
+        empty_sizes = np.zeros((len(partners), self.sizes.shape[1]))
+        incoming_sizes = np.concatenate([self.sizes[incoming], empty_sizes])
+        incoming_bytes = np.concatenate([self.shard_bytes[incoming], empty_sizes[:, 0]])
         outgoing_sizes, outgoing_bytes = self.sizes[outgoing], self.shard_bytes[outgoing, None]
 
         # Sending d = outgoing - incoming to a host adds slope * d + curvature * d**2.

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from shardembed.config.tables import get_relocation_class
 from shardembed.planner import memory
 from shardembed.planner.demand import Demand, get_plan_setting
+from shardembed.planner.estimate import estimate_guest_returns
 from shardembed.planner.exchange_settings import PlanResult
 from shardembed.planner.loads import build_shard_shapes, compute_shard_loads
 from shardembed.storage.plan import TablePlan
@@ -18,10 +19,8 @@ from shardembed.storage.plan import TablePlan
 MAX_RELOCATION_HOST_COUNT = 128
 # Guests return to their owners before each commit, which costs more than it saves if that is often.
 MIN_COMMIT_INTERVAL_SECONDS = 20.0
-# With less idle CPU time, relocation was measured to be slower. See journal/exchange-choices.md.
-MIN_LINK_TO_COMPUTE_RATIO = 2.2
-# The share of a table's traffic that relocation must save.
-MIN_TABLE_GAIN = 0.02
+# The share of a table's traffic that relocation must save, to pay for its part of the guest pools.
+MIN_TABLE_GAIN = 0.08
 GUEST_MEMORY_FRACTION = 0.8
 # Each owner has an equal quota of every pool, but owners have unequal numbers of rows.
 GUEST_MARGIN_FACTOR = 1.1
@@ -52,25 +51,30 @@ def is_relocation_promising(demand: Demand, result: PlanResult) -> bool:
     if commit.interval_steps is not None or commit.interval_seconds != "auto":
         interval_seconds = min(interval_seconds, estimate.commit_interval_seconds)
     return (
-        estimate.link_seconds > MIN_LINK_TO_COMPUTE_RATIO * estimate.compute_seconds
+        estimate.link_seconds > estimate.compute_seconds
         and interval_seconds >= MIN_COMMIT_INTERVAL_SECONDS
     )
 
 
-def mark_relocated_tables(demand: Demand, tables: Sequence[TablePlan]) -> list[TablePlan]:
-    """Relocate the group of compatible tables that saves the most bytes."""
+def mark_relocated_tables(demand: Demand, result: PlanResult) -> list[TablePlan]:
+    """Relocate the group of compatible tables that saves the most bytes, including the returns.
+
+    A table gains only if its rows are used several times between two commits.
+    """
+    tables, estimate = result.plan.tables[:-1], result.estimate
     shapes = build_shard_shapes(demand, tables)
     stationary = compute_shard_loads(demand, shapes, True)
     moving_shapes = shapes._replace(relocated_fractions=np.ones(len(shapes.row_counts)))
     moving = compute_shard_loads(demand, moving_shapes, True)
     shard_bytes = demand.remote_share * (stationary.reply_bytes + stationary.gradient_bytes)
-    savings = np.bincount(
-        shapes.table_indices, (1 - MIN_TABLE_GAIN) * shard_bytes - moving.relocated_bytes
-    )
+    interval_steps = estimate.commit_interval_seconds / estimate.step_seconds
+    return_bytes = estimate_guest_returns(demand, moving_shapes, moving, interval_steps)
+    shard_savings = (1 - MIN_TABLE_GAIN) * shard_bytes - moving.relocated_bytes - return_bytes
+    savings = np.bincount(shapes.table_indices, shard_savings)
+    is_worthwhile = (savings > 0) | (demand.job.plan.relocation is True)
     groups: defaultdict[object, set[int]] = defaultdict(set)
     for index, (table, layout) in enumerate(zip(tables, demand.layouts, strict=False)):
-        is_worthwhile = savings[index] > 0 or demand.job.plan.relocation is True
-        if is_worthwhile and can_relocate(demand, index, table):
+        if is_worthwhile[index] and can_relocate(demand, index, table):
             groups[get_relocation_class(layout)].add(index)
     chosen = max(groups.values(), key=lambda group: savings[list(group)].sum(), default=set())
     return [replace(table, is_relocated=index in chosen) for index, table in enumerate(tables)]

@@ -9,6 +9,7 @@ from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.demand import Demand, IntArray
+from shardembed.planner.estimate import COUNTER_NAMES, compute_imbalance
 from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings
 from shardembed.planner.feasibility import (
     InfeasiblePlanError,
@@ -45,20 +46,22 @@ STRATEGIES = (
     Strategy(max_shard_fraction=2.0, allows_column_splits=False),
 )
 BALANCE_TOLERANCE = 0.001
+# The first swaps gain the most, and only the best candidate gets more.
+CANDIDATE_SWAP_COUNT = 20
 # Up to this host count a host has so few large shards that their exact sizes matter.
 MAX_REFINED_HOST_COUNT = 128
 MIN_LEFTOVER_FRACTIONS = (0.0, 0.4)
-DIVISION_COUNT = 4
+DIVISION_COUNT = 3
 DIVISION_TOLERANCE = 0.005
 # A host with much more work than the others is the first to delay a step when its cores are slower
 # than predicted, so that imbalance has a price even where the link hides it.
-ACCEPTED_IMBALANCE = 1.06
-IMBALANCE_WEIGHT = 0.25
-MAX_IMBALANCE_PENALTY = 0.04
+ACCEPTED_IMBALANCE = 1.03
+IMBALANCE_WEIGHT = 0.3
+MAX_IMBALANCE_PENALTY = 0.1
 # Of two plans with nearly the same step time, the one with less traffic disturbs commits less.
 TRAFFIC_EXPONENT = 0.1
 # Relocation must pay for its memory and for the error of its prediction.
-MIN_RELOCATION_SPEEDUP = 1.12
+MIN_RELOCATION_SPEEDUP = 1.08
 # Survivors move a few shards only for the first gain, and almost all of them only for the second.
 MAX_UNMOVED_SLOWDOWN = 1.05
 MAX_INCREMENTAL_SLOWDOWN = 1.2
@@ -67,8 +70,15 @@ MAX_INCREMENTAL_SLOWDOWN = 1.2
 def compute_score(result: PlanResult) -> float:
     """Return the step time, with small penalties for imbalance and for traffic. Lower is better."""
     estimate = result.estimate
-    imbalance = max(estimate.work_imbalance, estimate.reply_imbalance, estimate.gradient_imbalance)
-    penalty = min(IMBALANCE_WEIGHT * max(imbalance - ACCEPTED_IMBALANCE, 0), MAX_IMBALANCE_PENALTY)
+    row_counts = [sum(getattr(host, name) for name in COUNTER_NAMES) for host in estimate.hosts]
+    imbalance = max(
+        estimate.work_imbalance,
+        estimate.reply_imbalance,
+        estimate.gradient_imbalance,
+        compute_imbalance(np.array(row_counts)),
+    )
+    excess = IMBALANCE_WEIGHT * max(imbalance - ACCEPTED_IMBALANCE, 0)
+    penalty = MAX_IMBALANCE_PENALTY * np.tanh(excess / MAX_IMBALANCE_PENALTY)
     traffic_factor = (1 + estimate.exchange_bytes_per_sample) ** TRAFFIC_EXPONENT
     return estimate.step_seconds * (1 + penalty) * traffic_factor
 
@@ -78,7 +88,7 @@ def place_choices(costs: OptionCosts, choices: IntArray) -> PlanResult | Infeasi
     placement = place_shards(costs.demand, costs.build_tables(choices), costs.link_weight)
     if (placement.hosts == UNASSIGNED).any():
         return create_placement_error(costs, placement)
-    placement.improve(BALANCE_TOLERANCE)
+    placement.improve(BALANCE_TOLERANCE, min_swap_count=CANDIDATE_SWAP_COUNT)
     result = choose_exchange_settings(
         costs.demand, merge_row_blocks(costs.demand, placement.get_tables())
     )
@@ -86,11 +96,12 @@ def place_choices(costs: OptionCosts, choices: IntArray) -> PlanResult | Infeasi
 
 
 def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:
-    """Balance the traffic of `result` further by halving deduplicated shards, where that helps."""
+    """Balance `result` further by more swaps, and by halving deduplicated shards."""
     demand = costs.demand
     placement = Placement(demand, result.plan.tables[:-1], costs.link_weight)
-    for _ in range(DIVISION_COUNT):
-        if not (is_selected := placement.select_shards_to_divide(DIVISION_TOLERANCE)).any():
+    for division_index in range(1 + DIVISION_COUNT):
+        is_selected = placement.select_shards_to_divide(DIVISION_TOLERANCE) & (division_index > 0)
+        if division_index and not is_selected.any():
             break
         tables = bisect_shards(demand, placement.get_tables(), is_selected)
         placement = Placement(demand, tables, costs.link_weight)
@@ -112,7 +123,7 @@ def add_relocation(
     """
     if not is_relocation_promising(demand, result):
         return result
-    tables = mark_relocated_tables(demand, result.plan.tables[:-1])
+    tables = mark_relocated_tables(demand, result)
     if not (guest_row_count := choose_guest_row_count(demand, tables, result)):
         return result
     placement = Placement(demand, tables, link_weight, guest_row_count)
