@@ -121,6 +121,11 @@ class GenerationDriver:
             attachment = msgspec.msgpack.decode(manifest.attachment, type=Attachment)
             check_resumable(attachment.identity, prepared.identity)
         members = self.request.members
+        disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
+        if attachment and attachment.disk_ids != disk_ids:
+            # The search needs up to 200 MB on a host that the last plan may have filled.
+            prepared.store.arena.release_free_memory()
+            release_heap_memory()
         hardware = self._planning.measure_hardware(
             members, attachment, self.request.is_restart, self._run_command
         )
@@ -141,7 +146,6 @@ class GenerationDriver:
         self.start_step = progress.step
 
         self._enter_phase("training")
-        disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
         # The next recovery keeps the shards of the latest manifest's plan where they are.
         is_unchanged = (
             manifest and attachment and (manifest.plan, attachment.disk_ids) == (plan, disk_ids)
