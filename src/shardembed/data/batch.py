@@ -1,6 +1,6 @@
 """Decoded samples."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +12,8 @@ from shardembed.errors import InvalidInputError
 from shardembed.kernels.bags import append_bags, gather_bags, slice_bags
 
 MAX_IDS_PER_BATCH = 2**31 - 1
+
+Allocator = Callable[[DTypeLike, int], NDArray]
 
 
 class SampleBatch(NamedTuple):
@@ -45,13 +47,13 @@ def create_empty_batch(job: Job) -> SampleBatch:
     )
 
 
-def allocate_array(length: int, dtype: DTypeLike) -> NDArray:
+def allocate_array(dtype: DTypeLike, length: int) -> NDArray:
     """Return an uninitialized array from Arrow's memory pool, which reuses mapped pages."""
     return np.frombuffer(pa.allocate_buffer(length * np.dtype(dtype).itemsize), dtype)
 
 
 def allocate_bags(
-    bag_count: int, id_count: int, has_id_weights: bool
+    bag_count: int, id_count: int, has_id_weights: bool, allocate: Allocator = allocate_array
 ) -> tuple[NDArray[np.int32], NDArray[np.int64], NDArray[np.float32]]:
     """Return the uninitialized `offsets`, `ids` and `id_weights` of a batch."""
     if id_count > MAX_IDS_PER_BATCH:
@@ -60,9 +62,9 @@ def allocate_bags(
             "Reduce training.batch_size or data.shuffle_buffer_size, or set max_length."
         )
     return (
-        allocate_array(bag_count + 1, np.int32),
-        allocate_array(id_count, np.int64),
-        allocate_array(id_count if has_id_weights else 0, np.float32),
+        allocate(np.int32, bag_count + 1),
+        allocate(np.int64, id_count),
+        allocate(np.float32, id_count if has_id_weights else 0),
     )
 
 

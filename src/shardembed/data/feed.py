@@ -11,7 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
-from shardembed.data.batch import SampleBatch, permute_batch, rebatch_samples, slice_batch
+from shardembed.data.batch import (
+    Allocator,
+    SampleBatch,
+    allocate_array,
+    permute_batch,
+    rebatch_samples,
+    slice_batch,
+)
 from shardembed.data.listing import Listing, Split
 from shardembed.data.pieces import Buffer, PieceCodec
 from shardembed.data.schedule import Run, StepSchedule, draw_permutation
@@ -98,10 +105,15 @@ class HostFeed:
             for host_index, parts in pieces.items()
         }
 
-    def assemble_batch(self, step: int, pieces: Mapping[int, Buffer]) -> SampleBatch:
-        """Return a copy of this host's samples of `step`, from the pieces by source host."""
+    def assemble_batch(
+        self, step: int, pieces: Mapping[int, Buffer], allocate: Allocator = allocate_array
+    ) -> SampleBatch:
+        """Return a copy of this host's samples of `step`, from the pieces by source host.
+
+        `allocate` provides the memory of its bags.
+        """
         start, stop = self.schedule.get_host_range(step, self.host_index, self.host_count)
-        return self.codec.decode_pieces(pieces.values(), start, stop)
+        return self.codec.decode_pieces(pieces.values(), start, stop, allocate)
 
     def close(self) -> None:
         """Make `read_pieces` raise AbortedError. The thread ends after its current read."""

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
-from shardembed.data.batch import SampleBatch, allocate_array, allocate_bags
+from shardembed.data.batch import Allocator, SampleBatch, allocate_array, allocate_bags
 from shardembed.errors import PeerError
 from shardembed.kernels.fragments import measure_bags, pack_bags, unpack_bags
 
@@ -56,7 +56,7 @@ class PieceCodec:
         headers, bag_bytes, id_count = measure_bags(batch.offsets, *selection)
         prefix_bytes = self.get_prefix_bytes(stop - start)
         # A multiple of 8 bytes keeps the floats of the next fragment of a piece aligned.
-        content = allocate_array((prefix_bytes + bag_bytes + 7) & -8, np.uint8)
+        content = allocate_array(np.uint8, (prefix_bytes + bag_bytes + 7) & -8)
         output = content[prefix_bytes:]
         pack_bags(batch.offsets, batch.ids, batch.id_weights, *selection, headers, output)
         FRAGMENT_HEADER.pack_into(content.data, 0, len(content), position, stop - start, id_count)
@@ -78,7 +78,9 @@ class PieceCodec:
             yield Fragment(position, sample_count, id_count, content[:byte_count])
             content = content[byte_count:]
 
-    def decode_pieces(self, pieces: Iterable[Buffer], start: int, stop: int) -> SampleBatch:
+    def decode_pieces(
+        self, pieces: Iterable[Buffer], start: int, stop: int, allocate: Allocator
+    ) -> SampleBatch:
         """Return the samples of `pieces`, which must cover positions `start` to `stop` once."""
         fragments = [fragment for piece in pieces for fragment in self.split_piece(piece)]
         fragments.sort(key=lambda fragment: fragment.position)
@@ -93,6 +95,7 @@ class PieceCodec:
             len(self.id_widths) * (stop - start),
             sum(fragment.id_count for fragment in fragments),
             self.has_id_weights,
+            allocate,
         )
         floats = np.empty((stop - start, self.float_count), np.float32)
         addresses, sample_counts = np.empty((2, len(fragments)), np.int64)

@@ -20,6 +20,13 @@ from shardembed.transport.frames import Buffer
 from shardembed.transport.mesh import Mesh, Received
 
 Payloads = Sequence[Sequence[Buffer] | None]
+PendingSends = list[Future[None]]
+
+
+async def wait_until_sent(pending_sends: PendingSends) -> None:
+    for future in pending_sends:
+        if not future.done() or future.exception():
+            await asyncio.wrap_future(future)
 
 
 class Phase(enum.IntEnum):
@@ -64,8 +71,12 @@ class Links:
         index: int = 0,
         route_index: int = 0,
         sources: Collection[int] | None = None,
+        pending_sends: PendingSends | None = None,
     ) -> Received:
-        """Run one all-to-all. `index` tells apart those of one step, phase and route."""
+        """Run one all-to-all. `index` tells apart those of one step, phase and route.
+
+        With `pending_sends`, this returns on arrival, possibly before `payloads` have been sent.
+        """
         routing = self._routing
         tag = (step, self._first_phase + phase, index * len(routing.route_names) + route_index)
         due_step = step - PRIORITY_LEAD_STEPS.get(phase, 0)
@@ -80,7 +91,7 @@ class Links:
             with contextlib.suppress(RuntimeError):  # The loop has ended after a stop or a failure.
                 loop.call_soon_threadsafe(is_finished.set)
 
-        future = self._mesh.exchange(tag, route, payloads, priority, sources)
+        future = self._mesh.exchange(tag, route, payloads, priority, sources, pending_sends)
         is_immediate = future.done()
         future.add_done_callback(finish_exchange)
         if not is_immediate:
@@ -95,7 +106,7 @@ class Links:
         starts: NDArray[np.int64],
         stops: NDArray[np.int64],
         scope: Scope,
-        route_index: int = 0,
+        **options: Any,
     ) -> Received:
         """Send each host its range of the arena. The result includes this host's own range."""
         memory, host = self._arena.memory, self._routing.host_index
@@ -103,7 +114,7 @@ class Links:
             [memory[start:stop]]
             for start, stop in zip(starts.tolist(), stops.tolist(), strict=True)
         ]
-        received = await self.exchange(step, phase, payloads, scope, route_index=route_index)
+        received = await self.exchange(step, phase, payloads, scope, **options)
         received.offsets[host], received.lengths[host] = starts[host], stops[host] - starts[host]
         return received
 
@@ -115,11 +126,13 @@ class Links:
         return await self.exchange_ranges(step, phase, offsets[:-1], offsets[1:], scope)
 
     async def gather(
-        self, step: int, phase: Phase, payload: NDArray[np.uint8], scope: Scope
+        self, step: int, phase: Phase, payload: NDArray[np.uint8], scope: Scope, **options: Any
     ) -> Received:
         """Send the arena array `payload` to all hosts."""
         starts = np.full(self._routing.host_count, self._arena.get_offset(payload))
-        return await self.exchange_ranges(step, phase, starts, starts + len(payload), scope)
+        return await self.exchange_ranges(
+            step, phase, starts, starts + len(payload), scope, **options
+        )
 
     def get_payload(self, received: Received, host: int) -> memoryview:
         offset = received.offsets[host]
@@ -135,10 +148,9 @@ class Links:
         prefix: bytes,
     ) -> Payloads:
         """Return each peer's message, after `task_count` tasks have run `encode_sums`."""
-        memory, header_offset = self._arena.memory, self._arena.get_offset(headers)
-        bounds = (header_offset + 2 * peer_starts).tolist()
+        memory, bounds = self._arena.memory, peer_starts.tolist()
         payloads: list[list[Buffer]] = [
-            [prefix, memory[bounds[peer] : bounds[peer + 1]]] for peer in range(len(bounds) - 1)
+            [prefix, headers[bounds[peer] : bounds[peer + 1]]] for peer in range(len(bounds) - 1)
         ]
         for peer, start, stop in list_segments(sums, peer_starts, task_count, headers).tolist():
             payloads[peer].append(memory[buffer + start : buffer + stop])

@@ -1,6 +1,7 @@
 """The requesting side of a step: what this host's samples need, and where their gradients go."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,8 +23,7 @@ NO_QUERIES = RowQueries(
 )
 
 
-@dataclass(frozen=True)
-class MicroBatchInput:
+class MicroBatchInput(NamedTuple):
     """How to assemble the model input of one micro-batch."""
 
     round_index: int

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.errors import PeerError
-from shardembed.exchange.requests import create_hash_slots, create_incoming, create_outgoing
+from shardembed.exchange.requests import create_incoming, create_outgoing
 from shardembed.exchange.routing import Routing
 from shardembed.kernels import serving
 from shardembed.kernels.early_replies import split_replies
@@ -61,9 +61,9 @@ def build_owner_index(
     )
     check_message(invalid_channel, routing.host_count, "requests")
     with Scope(scope.arena) as temporary:
-        hash_slots = create_hash_slots(temporary, int(shard_starts.max()))
+        scratch = temporary.create_array(np.int64, int(shard_starts.max()))
         entries = serving.RowGradients(
-            temporary.create_array(np.int32, row_count),
+            temporary.create_array(np.int64, row_count),
             temporary.create_array(np.int8, row_count),
             temporary.create_array(np.int64, row_count),
             shard_starts,
@@ -71,10 +71,8 @@ def build_owner_index(
         serving.arrange_requests(
             *messages, local_gradients, reply_cursors, replies, gradients, entries
         )
-        distinct_rows = temporary.create_array(np.int32, row_count, 3)
-        serving.arrange_updates(
-            shards, entries, hash_slots, distinct_rows, updates, shard_row_counts
-        )
+        row_groups = temporary.create_array(np.uint8, row_count)
+        serving.arrange_updates(shards, entries, scratch, row_groups, updates, shard_row_counts)
     return OwnerIndex(replies, gradients, updates, shard_row_counts, row_count)
 
 

@@ -20,10 +20,10 @@ class Tracer:
         self._directory = os.environ.get(TRACE_DIRECTORY_VARIABLE)
         self._spans: deque[tuple[float, float, str, str]] = deque(maxlen=MAX_SPAN_COUNT)
 
-    def add_span(self, track: str, name: str, seconds: float) -> None:
-        """Record a span that has just ended."""
+    def add_span(self, track: str, name: str, seconds: float, start_time: float = 0.0) -> None:
+        """Record a span. Without a `start_time`, it has just ended."""
         if self._directory:
-            self._spans.append((time.time() - seconds, seconds, track, name))
+            self._spans.append((start_time or time.time() - seconds, seconds, track, name))
 
     @contextlib.contextmanager
     def measure_span(self, track: str, name: str) -> Iterator[None]:

@@ -3,6 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.kernels import simd
+from shardembed.kernels.codec import prefetch_range
 from shardembed.kernels.compilation import inline_kernel, kernel
 
 Bags = tuple[NDArray[np.int32], NDArray[np.int64], NDArray[np.float32]]
@@ -30,6 +32,8 @@ def slice_bags(
     id_count = 0
     for feature in range(feature_count):
         base = feature * sample_count
+        prefetch_range(simd.get_address(offsets) + 4 * (base + start), 4 * count)
+        simd.prefetch(simd.get_address(ids) + 8 * offsets[base + start])
         id_count += offsets[base + stop] - offsets[base + start]
     new_offsets = np.empty(feature_count * count + 1, np.int32)
     new_ids = np.empty(id_count, np.int64)

@@ -28,14 +28,19 @@ def hash_inlined_sources(path: Path) -> str:
     return xxhash.xxh3_64_hexdigest("".join([source, *hashes]).encode())
 
 
-def kernel(function: Function) -> Function:
+def kernel(function: Function, releases_gil: bool = True) -> Function:
     """Compile `function` with IEEE semantics, without the GIL, and cache it on disk."""
-    dispatcher: Any = numba.njit(nogil=True, cache=True, error_model="numpy")(function)
+    dispatcher: Any = numba.njit(nogil=releases_gil, cache=True, error_model="numpy")(function)
     # Numba compares only the kernel's own file, so after an upgrade it would load machine code that
     # inlines an old function or constant of another file. It has no public setting for this.
     index_file = dispatcher._cache._cache_file
     index_file._source_stamp = hash_inlined_sources(Path(function.__code__.co_filename))
     return cast(Function, dispatcher)
+
+
+def short_kernel(function: Function) -> Function:
+    """Compile a `function` that runs for less time than it would take to get the GIL back."""
+    return kernel(function, releases_gil=False)
 
 
 def inline_kernel(function: Callable[..., Any]) -> Callable[..., Any]:

@@ -74,13 +74,17 @@ def round_vector_gradients(
     """
     address, bit_count = simd.get_address(gradients), features.gradient_bit_count
     bound, table_bound, total = 0.0, 0.0, 0.0
+    lengths = np.empty(sample_count + 1, np.int32)
     for feature in range(len(features.widths)):
         if feature and features.table_indices[feature] != features.table_indices[feature - 1]:
             table_bound = 0.0
         width, is_per_id = features.widths[feature], features.is_per_id[feature]
-        for bag in range(feature * sample_count, (feature + 1) * sample_count):
-            length = offsets[bag + 1] - offsets[bag]
-            for _ in range(length if is_per_id else min(length, 1)):
+        bounds, bag_count = offsets[feature * sample_count :], 0
+        for sample in range(sample_count):  # Branch-free: presence is unpredictable.
+            lengths[np.uint64(bag_count)] = bounds[sample + 1] - bounds[sample]
+            bag_count += bounds[sample + 1] > bounds[sample]
+        for length in lengths[:bag_count]:
+            for _ in range(length if is_per_id else 1):
                 if width == WIDE_LANE_COUNT:
                     magnitude = np.float64(
                         round_vector(

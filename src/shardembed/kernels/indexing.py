@@ -5,7 +5,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.kernels.compilation import inline_kernel
+from shardembed.kernels.compilation import inline_kernel, kernel
+
+MAX_DIGIT_BITS = 11
 
 
 @inline_kernel
@@ -28,6 +30,34 @@ def convert_counts_to_starts(counts: NDArray[Any]) -> int:
         counts[index] = total
         total += count
     return total
+
+
+@kernel
+def sort_by_bits(
+    values: NDArray[np.int64], shift: int, limit: int, scratch: NDArray[np.int64]
+) -> None:
+    """Sort `values` by `value >> shift`, which is below `limit`, with a stable radix sort."""
+    bit_count, max_digit_bits = 1, 4
+    while (limit - 1) >> bit_count:
+        bit_count += 1
+    while max_digit_bits < MAX_DIGIT_BITS and len(values) >> max_digit_bits:
+        max_digit_bits += 1
+    pass_count = -(-bit_count // max_digit_bits)
+    digit_bits = -(-bit_count // pass_count)
+    counts, mask = np.empty(1 << digit_bits, np.uint32), (1 << digit_bits) - 1
+    source, target = values, scratch[: len(values)]
+    for _ in range(pass_count):
+        counts.fill(0)
+        for value in source:
+            counts[np.uint64(value >> shift & mask)] += 1
+        convert_counts_to_starts(counts)
+        for value in source:
+            digit = np.uint64(value >> shift & mask)
+            position = counts[digit]
+            target[position], counts[digit] = value, position + 1
+        source, target, shift = target, source, shift + digit_bits
+    for index in range(len(values) if pass_count & 1 else 0):
+        values[index] = source[index]
 
 
 @inline_kernel

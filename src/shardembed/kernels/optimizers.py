@@ -17,7 +17,7 @@ from shardembed.kernels.codec import (
     load_scratch,
     prefetch_range,
 )
-from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.compilation import inline_kernel, kernel, short_kernel
 from shardembed.kernels.simd import LANE_COUNT
 
 SGD, ADAGRAD, ROWWISE_ADAGRAD, ADAM, BUFFER_MEAN = range(5)
@@ -77,7 +77,7 @@ def raise_to_power(base: float, exponent: int) -> float:
     return result
 
 
-@kernel
+@short_kernel
 def set_step_sizes(rules: NDArray[Any], step: int, warmup_steps: int) -> None:
     """Apply the warm-up, and the bias corrections of `torch.optim.Adam` or `SparseAdam`."""
     for index in range(len(rules)):

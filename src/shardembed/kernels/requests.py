@@ -105,12 +105,14 @@ def count_pieces(
     source_counts: NDArray[np.int64],
 ) -> int:
     """Count the model input floats per micro-batch and feature, and the pieces and their lookups
-    per micro-batch. Return the most lookups of any table."""
+    per micro-batch. Return the most lookups that any table deduplicates."""
     largest_lookup_count = 0
     for table_index in range(len(routes.tables)):
         table = routes.tables[table_index]
         first_bag, last_bag = table.feature_start * sample_count, table.feature_stop * sample_count
-        largest_lookup_count = max(largest_lookup_count, offsets[last_bag] - offsets[first_bag])
+        is_per_id = features.is_per_id[table.feature_start : table.feature_stop]
+        if not table.is_pooled or table.replica >= 0 or is_per_id.any():
+            largest_lookup_count = max(largest_lookup_count, offsets[last_bag] - offsets[first_bag])
         for feature in range(table.feature_start, table.feature_stop):
             for micro_batch in range(len(piece_counts)):
                 start = feature * sample_count + micro_batch * micro_batch_size

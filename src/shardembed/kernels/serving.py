@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.kernels import simd
 from shardembed.kernels.codec import FLOAT32_HEADER
-from shardembed.kernels.compilation import inline_kernel, kernel
-from shardembed.kernels.indexing import convert_counts_to_starts, find_hash_slot, get_hash_mask
+from shardembed.kernels.compilation import inline_kernel, kernel, short_kernel
+from shardembed.kernels.indexing import convert_counts_to_starts, sort_by_bits
 from shardembed.kernels.request_messages import (
     LAST_ROW_FLAG,
     MESSAGE_HEADER_BYTES,
@@ -21,6 +21,9 @@ from shardembed.kernels.request_messages import (
 )
 from shardembed.kernels.requests import NO_ROUND
 from shardembed.kernels.sums import HEADER_BITS, ROW_MASK
+
+ENTRY_BITS = 32
+ENTRY_MASK = 2**ENTRY_BITS - 1
 
 OWNED_SHARD = np.dtype(
     [
@@ -42,7 +45,7 @@ OWNED_SHARD = np.dtype(
 class RowGradients(NamedTuple):
     """One entry per row of each request that has a gradient, grouped by shard."""
 
-    rows: NDArray[np.int32]
+    keys: NDArray[np.int64]  # `row << ENTRY_BITS | entry`
     rounds: NDArray[np.int8]
     sources: NDArray[np.int64]
     shard_starts: NDArray[np.int64]
@@ -53,7 +56,7 @@ def read_word(address: int) -> np.int64:
     return np.int64(simd.load_scalar(address, np.uint32))
 
 
-@kernel
+@short_kernel
 def count_requests(
     base: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64]
 ) -> tuple[int, int, int]:
@@ -143,7 +146,7 @@ def arrange_requests(
 ) -> None:
     """Fill in the last three arguments, whose starts hold the counts of `validate_requests`."""
     starts, sources, widths, targets = replies.sums
-    entry_rows, entry_rounds, entry_sources, shard_starts = entries
+    entry_keys, entry_rounds, entry_sources, shard_starts = entries
     gradient_widths = gradients.widths
     start_groups(reply_cursors, replies)
     convert_counts_to_starts(gradients.group_starts)
@@ -179,7 +182,10 @@ def arrange_requests(
                         address = shard.weights + 4 * row * width
                         sources[source + row_count] = address << HEADER_BITS | FLOAT32_HEADER
                     if gradient_round != NO_ROUND:
-                        entry_rows[entry], entry_rounds[entry] = row, gradient_round
+                        entry_keys[entry], entry_rounds[entry] = (
+                            row << ENTRY_BITS | entry,
+                            gradient_round,
+                        )
                         entry_sources[entry] = gradient
                         entry += 1
                     rows += 4
@@ -193,50 +199,50 @@ def arrange_requests(
 def arrange_updates(
     shards: NDArray[Any],
     entries: RowGradients,
-    hash_slots: NDArray[np.int64],
-    distinct_rows: NDArray[np.int32],
+    scratch: NDArray[np.int64],
+    row_groups: NDArray[np.uint8],
     updates: Outgoing,
     shard_row_counts: NDArray[np.int64],
 ) -> None:
     """List each distinct row once, with all its gradients, in the group of its last round.
 
-    Shards that need block sums have the last group. Their rows are in order of first request, which
-    is the same for every column block. `distinct_rows` is scratch space of shape [entries, 3].
+    Each group is sorted by shard and row. Shards that need block sums have the last group.
+    `scratch` and `row_groups` have room for all entries. No loop branches on whether a row repeats,
+    which is unpredictable.
     """
-    entry_rows, entry_rounds, entry_sources, shard_starts = entries
+    entry_keys, entry_rounds, entry_sources, shard_starts = entries
     starts, sources, widths, keys = updates.sums
     cursors = np.zeros((3, len(updates.group_starts)), np.int64)
-    distinct_count = 0
+    sum_cursors, source_cursors = cursors[0], cursors[1]
+    row_index = -1
     for shard_index in range(len(shards)):
-        start, stop = shard_starts[shard_index], shard_starts[shard_index + 1]
-        first_distinct, mask = distinct_count, get_hash_mask(stop - start)
-        first_group = len(updates.group_starts) - 2 if shards[shard_index].needs_block_sums else 0
-        for entry in range(start, stop):
-            row = np.int64(entry_rows[entry])
-            slot = find_hash_slot(hash_slots, mask, row, first_distinct)
-            if hash_slots[slot + 1] < first_distinct:
-                hash_slots[slot], hash_slots[slot + 1] = row, distinct_count
-                distinct_rows[distinct_count, 0] = row
-                distinct_rows[distinct_count, 1] = first_group
-                distinct_rows[distinct_count, 2] = 0
-                distinct_count += 1
-            entry_rows[entry] = index = hash_slots[slot + 1]
-            distinct_rows[index, 1] = max(distinct_rows[index, 1], entry_rounds[entry])
-            distinct_rows[index, 2] += 1
-        shard_row_counts[shard_index] = distinct_count - first_distinct
-    for index in range(distinct_count):
-        count_sum(cursors, np.int64(distinct_rows[index, 1]), np.int64(distinct_rows[index, 2]), 0)
+        shard = shards[shard_index]
+        shard_keys = entry_keys[shard_starts[shard_index] : shard_starts[shard_index + 1]]
+        sort_by_bits(shard_keys, ENTRY_BITS, shard.row_count, scratch)
+        first_group = len(updates.group_starts) - 2 if shard.needs_block_sums else 0
+        first_index, previous_row, group, count = row_index + 1, -1, 0, 0
+        for key in shard_keys:
+            is_new, previous_row = np.int64(key >> ENTRY_BITS != previous_row), key >> ENTRY_BITS
+            row_index += is_new
+            entry_round = max(np.int64(entry_rounds[np.uint64(key & ENTRY_MASK)]), first_group)
+            group, count = max(group & (is_new - 1), entry_round), (count & (is_new - 1)) + 1
+            row_groups[np.uint64(row_index)] = group
+            scratch[np.uint64(row_index - first_index)] = count
+        shard_row_counts[shard_index] = row_index + 1 - first_index
+        for index in range(shard_row_counts[shard_index]):
+            sum_cursors[row_groups[first_index + index]] += 1
+            source_cursors[row_groups[first_index + index]] += scratch[index]
     start_groups(cursors, updates)
-    first_distinct = 0
+    starts[0], row_index = 0, -1
     for shard_index in range(len(shards)):
-        for index in range(first_distinct, first_distinct + shard_row_counts[shard_index]):
-            group, count = np.int64(distinct_rows[index, 1]), np.int64(distinct_rows[index, 2])
-            position = cursors[0, group]
-            starts[position] = distinct_rows[index, 2] = cursors[1, group]
-            keys[position] = shard_index << ROW_KEY_BITS | distinct_rows[index, 0]
-            widths[position] = shards[shard_index].column_count
-            count_sum(cursors, group, count, 0)
-        first_distinct += shard_row_counts[shard_index]
-        for entry in range(shard_starts[shard_index], shard_starts[shard_index + 1]):
-            sources[distinct_rows[entry_rows[entry], 2]] = entry_sources[entry]
-            distinct_rows[entry_rows[entry], 2] += 1
+        width, previous_row = shards[shard_index].column_count, -1
+        for key in entry_keys[shard_starts[shard_index] : shard_starts[shard_index + 1]]:
+            is_new, previous_row = np.int64(key >> ENTRY_BITS != previous_row), key >> ENTRY_BITS
+            row_index += is_new
+            row_group = row_groups[np.uint64(row_index)]
+            sum_stop, source = sum_cursors[row_group] + is_new, source_cursors[row_group]
+            sum_cursors[row_group], source_cursors[row_group] = sum_stop, source + 1
+            sources[np.uint64(source)] = entry_sources[np.uint64(key & ENTRY_MASK)]
+            starts[np.uint64(sum_stop)] = source + 1
+            keys[np.uint64(sum_stop - 1)] = shard_index << ROW_KEY_BITS | previous_row
+            widths[np.uint64(sum_stop - 1)] = width

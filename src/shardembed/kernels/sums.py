@@ -23,7 +23,7 @@ from shardembed.kernels.codec import (
     read_block,
     write_float32,
 )
-from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.compilation import inline_kernel, kernel, short_kernel
 from shardembed.kernels.optimizers import (
     ROW_PREFETCH_DISTANCE,
     prefetch_row,
@@ -268,7 +268,7 @@ def encode_sums(
         target += get_encoded_size(header, width)
 
 
-@kernel
+@short_kernel
 def list_segments(
     sums: SumList, peer_starts: NDArray[np.int64], task_count: int, headers: NDArray[np.uint16]
 ) -> NDArray[np.int64]:
@@ -293,7 +293,7 @@ def list_segments(
     return segments[:segment_count]
 
 
-@kernel
+@short_kernel
 def locate_vectors(
     base: int,
     offsets: NDArray[np.int64],

@@ -34,7 +34,7 @@ async def evaluate_model(
         )
         own_metrics.add(logits, batch.labels, batch.sample_weights)
         prepared.scope.free()
-    await forward.replicas_ready
+    await wait_for_all(forward.replicas_ready, forward.buffers.wait_until_sent())
     payload = scope.copy_array(np.frombuffer(own_metrics.encode(), np.uint8))
     received = await forward.links.gather(0, Phase.METRICS, payload, scope)
     metrics = MetricAccumulator(label_names)

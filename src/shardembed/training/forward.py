@@ -6,9 +6,8 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
-from shardembed.exchange.links import Links, Phase
+from shardembed.exchange.links import Links, PendingSends, Phase, wait_until_sent
 from shardembed.exchange.replicas import CopyList, write_replica_message
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.serving import check_message
@@ -19,6 +18,7 @@ from shardembed.storage.arena import GrowingBuffer, Scope
 from shardembed.training import tasks
 from shardembed.training.prefetch import PreparedStep
 from shardembed.training.runtime import Runtime
+from shardembed.training.task_protocol import Shared
 from shardembed.transport.mesh import Received
 
 # About 0.3 ms of work, several times the cost of dispatching a task.
@@ -40,15 +40,27 @@ class Priority(enum.IntEnum):
     UPDATE = 7 * NO_ROUND
 
 
+class SendBuffer(GrowingBuffer):
+    """Encoded vectors. They may be overwritten only after `pending_sends` are done."""
+
+    def __init__(self, scope: Scope) -> None:
+        super().__init__(scope)
+        self.pending_sends: PendingSends = []
+
+
 class StepBuffers:
     """Memory that every step reuses."""
 
     def __init__(self, scope: Scope) -> None:
         self.vectors = GrowingBuffer(scope)  # The model's inputs, and then their gradients.
-        self.replies, self.gradients = GrowingBuffer(scope), GrowingBuffer(scope)  # To send.
-        self.late_moves = GrowingBuffer(scope)
+        self.replies, self.gradients = SendBuffer(scope), SendBuffer(scope)
+        self.late_moves = SendBuffer(scope)
         # Early moves or early replies. Those of two steps overlap.
-        self.early = [GrowingBuffer(scope), GrowingBuffer(scope)]
+        self.early = [SendBuffer(scope), SendBuffer(scope)]
+
+    async def wait_until_sent(self) -> None:
+        for buffer in (self.replies, self.gradients, self.late_moves, *self.early):
+            await wait_until_sent(buffer.pending_sends)
 
 
 def count_round_workers(worker_count: int, round_index: int, round_count: int) -> int:
@@ -60,12 +72,10 @@ def count_round_workers(worker_count: int, round_index: int, round_count: int) -
     return worker_count if not 0 < round_index < round_count - 1 else -(-worker_count // 4)
 
 
-def share_sums(
-    outgoing: Outgoing, references: NDArray[np.int64], start: int, stop: int, worker_count: int
-) -> tasks.SumRange:
+def share_sums(outgoing: Outgoing, start: int, stop: int, worker_count: int) -> tasks.SumRange:
     source_count = int(outgoing.sums.starts[stop] - outgoing.sums.starts[start])
     task_count = min(worker_count, source_count // MIN_SOURCES_PER_TASK + int(stop > start))
-    return tasks.SumRange(outgoing.sums, references, int(start), int(stop), task_count)
+    return int(start), int(stop), task_count
 
 
 class VectorExchange:
@@ -77,15 +87,19 @@ class VectorExchange:
         prepared: PreparedStep,
         outgoing: Outgoing,
         incoming: Incoming,
-        buffer: GrowingBuffer,
+        buffer: SendBuffer,
     ) -> None:
         self._runtime, self._links, self._routing = forward.runtime, forward.links, forward.routing
         self._step, self._scope = prepared.step, prepared.scope
         self._outgoing, self._incoming, self._buffer = outgoing, incoming, buffer
         sum_count = int(outgoing.group_starts[-1])
-        self._headers = prepared.scope.create_array(np.uint16, sum_count)
+        arena, vector_bytes = prepared.scope.arena, 8 * int(outgoing.sums.targets[sum_count])
+        buffer.grow(vector_bytes + 2 * sum_count)
+        self._headers = arena.get_array(buffer.offset + vector_bytes, np.uint16, sum_count)
+        self._input = Shared(arena, tasks.SumInput(outgoing.sums, incoming.references))
+        self._output = Shared(arena, (self._headers, buffer.offset, self._routing.plan.is_packed))
+        self._earlier_sends, buffer.pending_sends = buffer.pending_sends, []
         self.has_begun_sending = asyncio.Event()
-        buffer.grow(8 * int(outgoing.sums.targets[sum_count]))
 
     async def exchange_round(
         self, phase: Phase, round_index: int, index: int, priority: int
@@ -115,21 +129,23 @@ class VectorExchange:
         worker_count = count_round_workers(
             self._runtime.worker_count, round_index, routing.round_count
         )
-        work = share_sums(outgoing, self._incoming.references, starts[0], starts[-1], worker_count)
-        output = (self._headers, self._buffer.offset)
+        *_, task_count = work = share_sums(outgoing, starts[0], starts[-1], worker_count)
+        await wait_until_sent(self._earlier_sends)
         await self._runtime.scheduler.run_tasks(
-            tasks.encode_vectors,
-            work.task_count,
-            priority,
-            self._scope,
-            *(work, *output, routing.plan.is_packed),
+            tasks.encode_vectors, task_count, priority, self._scope, self._input, work, self._output
         )
         payloads = links.list_vector_payloads(
-            outgoing.sums, starts, work.task_count, *output, prefix
+            outgoing.sums, starts, task_count, self._headers, self._buffer.offset, prefix
         )
         self.has_begun_sending.set()
         received = await links.exchange(
-            self._step, phase, payloads, self._scope, index=index, route_index=route_index
+            self._step,
+            phase,
+            payloads,
+            self._scope,
+            index=index,
+            route_index=route_index,
+            pending_sends=self._buffer.pending_sends,
         )
         starts = routing.get_peer_starts(self._incoming.group_starts, round_index, route_index)
         links.locate_vectors(received, starts, self._incoming, len(prefix))
@@ -142,7 +158,7 @@ class ForwardPass:
     ) -> None:
         self.runtime, self.links, self.routing, self.buffers = runtime, links, routing, buffers
         self.replicas_ready: Awaitable[None]
-        self.model_rounds: list[asyncio.Task[list[Any]]] = []  # Of the current step.
+        self.model_rounds: list[asyncio.Task[None]] = []  # Of the current step.
         # The moves or early replies of the current step, which the model needs besides replies.
         self.other_inputs: list[asyncio.Task[None]] = []
 
@@ -191,27 +207,28 @@ class ForwardPass:
         replies: list[asyncio.Task[None]],
         task: Callable[..., Any],
         output: object,
-    ) -> list[asyncio.Task[list[Any]]]:
+    ) -> list[asyncio.Task[None]]:
         """Run `task` on each round's micro-batches once their vectors have arrived."""
         requester, replicas_ready = prepared.requester, self.replicas_ready
         other_inputs = self.other_inputs
         rounds = [micro_batch.round_index for micro_batch in requester.micro_batches]
         starts = np.searchsorted(rounds, range(len(replies) + 1)).tolist()
 
-        async def run_round(index: int) -> list[Any]:
+        source = tasks.ModelInput(
+            prepared.batch,
+            requester.micro_batches,
+            requester.pieces,
+            requester.replies.references,
+            self.buffers.vectors.offset,
+            self.routing.replica_offset,
+        )
+        arguments = [Shared(prepared.scope.arena, value) for value in (source, output)]
+
+        async def run_round(index: int) -> None:
             await wait_for_all(replicas_ready, *other_inputs, *replies[: index + 1])
-            source = tasks.ModelInput(
-                prepared.batch,
-                starts[index],
-                requester.micro_batches[starts[index] : starts[index + 1]],
-                requester.pieces,
-                requester.replies.references,
-                self.buffers.vectors.offset,
-                self.routing.replica_offset,
-            )
-            count, priority = len(source.micro_batches), Priority.MODEL + index
-            return await self.runtime.scheduler.run_tasks(
-                task, count, priority, prepared.scope, source, output
+            count, priority = starts[index + 1] - starts[index], Priority.MODEL + index
+            await self.runtime.scheduler.run_tasks(
+                task, count, priority, prepared.scope, starts[index], *arguments
             )
 
         start = self.runtime.start_coroutine

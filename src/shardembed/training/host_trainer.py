@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
@@ -105,12 +104,14 @@ class HostTrainer:
                 runtime.loop.call_soon_threadsafe(runtime.fail, AbortedError("training was paused"))
 
     def get_activity(self) -> Activity:
-        runtimes, now = self._runtimes[:], time.monotonic()
+        runtimes = self._runtimes[:]
         if not runtimes:
             return Activity(0, "the first step", 0.0)
-        counter = sum(each.finished_count + each.scheduler.finished_count for each in runtimes)
-        oldest_time = min(list(runtimes[-1].scheduler.dispatch_times.values()), default=now)
-        return Activity(counter, runtimes[-1].waiting_for, now - oldest_time)
+        counter = sum(
+            each.finished_count + each.scheduler.count_finished_tasks() for each in runtimes
+        )
+        latest = runtimes[-1]
+        return Activity(counter, latest.waiting_for, latest.scheduler.get_oldest_batch_seconds())
 
     def close(self) -> None:
         """Free all buffers. The pool must be fenced, the mesh closed and the hooks unblocked."""

@@ -13,7 +13,7 @@ from shardembed.exchange.moves import list_queries, read_locations
 from shardembed.exchange.requests import RequestBuilder
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.serving import build_owner_index, take_early_replies
-from shardembed.kernels import optimizers, sums
+from shardembed.kernels import optimizers, sums, task_queue
 from shardembed.kernels.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.kernels.replicas import install_replica_messages
 from shardembed.storage.arena import Arena, GrowingBuffer, Scope
@@ -32,6 +32,9 @@ NO_SUMS = sums.SumList(
 
 def load_task_kernels() -> None:
     """Call each kernel of a worker without any work."""
+    slots = np.zeros((1, task_queue.SLOT_WORDS), np.int64)
+    task_queue.claim_task(slots)
+    task_queue.finish_task(slots, 0)
     work = (0, 0, NO_SUMS, NO_INTEGERS, 0, 0)
     sums.write_sums(*work, 1, 0, 0)
     sums.encode_sums(*work, 1, 0, NO_HEADERS, 0, True)
@@ -73,4 +76,5 @@ def load_index_kernels(arena: Arena) -> None:
     install_replica_messages(0, NO_INTEGERS, NO_INTEGERS, NO_FLOATS, routing.running_checksum)
     sums.list_segments(NO_SUMS, NO_SUMS.targets, 0, NO_HEADERS)
     sums.locate_vectors(0, NO_INTEGERS, NO_INTEGERS, NO_INTEGERS, NO_SUMS.widths, NO_INTEGERS)
+    task_queue.add_batch(np.zeros(task_queue.SLOT_WORDS, np.int64), 0, 0, 0, 0, 0)
     optimizers.set_step_sizes(NO_RULES, 0, 0)

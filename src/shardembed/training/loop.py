@@ -113,6 +113,7 @@ class TrainingLoop:
                 break
         # After a stop, no worker task for the next step may outlast this loop.
         await wait_for_all(*self._forward.other_inputs, *filter(None, [self._mover.early_moves]))
+        await self._forward.buffers.wait_until_sent()
         return self._progress
 
     def _decide_snapshot(self, result: StepResult) -> bool:

@@ -76,9 +76,8 @@ class RowMover:
         await exchange.exchange_route(Phase.MOVES, 0, timing, priority, route_index=0)
         await wait_for_all(rows_prepared, *earlier_moves)
         installs, references = moves.installs, moves.received.references
-        work = share_sums(
-            installs, references, 0, installs.group_starts[-1], self._runtime.worker_count
-        )
+        work = share_sums(installs, 0, installs.group_starts[-1], self._runtime.worker_count)
+        source = tasks.SumInput(installs.sums, references)
         await self._runtime.scheduler.run_tasks(
-            tasks.install_rows, work.task_count, priority, prepared.scope, work
+            tasks.install_rows, work[-1], priority, prepared.scope, source, work
         )

@@ -22,9 +22,11 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.errors import WorkerError
+from shardembed.kernels.task_queue import SLOT_WORDS
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.layout import ModelDescription
 from shardembed.storage.arena import Arena
+from shardembed.training.task_protocol import SLOT_COUNT, get_task_slots
 
 FORK_TIMEOUT_SECONDS = 20.0
 
@@ -42,8 +44,11 @@ class WorkerPool:
         # A pidfd becomes readable when its process exits, and never refers to a reused PID.
         self.worker_descriptors: dict[int, int] = {}
         self.task_socket: socket.socket | None = None
-        # Tasks that were sent and not answered. A scheduler updates it.
-        self.running_task_count = 0
+        self._slot_offset = arena.allocate(8 * SLOT_COUNT * SLOT_WORDS)
+        self.task_slots = get_task_slots(arena, self._slot_offset)
+        self.task_slots.fill(0)
+        # The batches that were ever queued, and the unfinished ones. A scheduler updates them.
+        self.batch_count = self.running_batch_count = 0
         self._start_template()
 
     def describe_model(self) -> ModelDescription:
@@ -68,7 +73,7 @@ class WorkerPool:
             poller = select.poll()
             for descriptor in self.worker_descriptors.values():
                 poller.register(descriptor, select.POLLIN)
-            if self.running_task_count or poller.poll(0):
+            if self.running_batch_count or poller.poll(0):
                 self._kill_workers()
             try:
                 self.describe_model()
@@ -131,7 +136,7 @@ class WorkerPool:
         self.task_socket, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         try:
             with worker_end:
-                self._connection.send(self.worker_count)
+                self._connection.send((self.worker_count, self._slot_offset))
                 reduction.send_handle(self._connection, worker_end.fileno(), self._template.pid)
             for pid in self._receive(FORK_TIMEOUT_SECONDS):
                 self.worker_descriptors[pid] = os.pidfd_open(pid)
@@ -152,4 +157,5 @@ class WorkerPool:
             os.close(descriptor)
         if self.task_socket is not None:
             self.task_socket.close()
-        self.running_task_count = 0
+        self.task_slots.fill(0)
+        self.running_batch_count = 0

@@ -3,7 +3,6 @@
 import asyncio
 import time
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 
@@ -103,8 +102,8 @@ class Prefetcher:
         return scope, pieces
 
     def _assemble_batch(self, step: int, pieces: dict[int, Buffer], scope: Scope) -> SampleBatch:
-        arrays: tuple[Any, ...] = self._feed.assemble_batch(step, pieces)
-        return SampleBatch(*map(scope.copy_array, arrays))
+        batch = self._feed.assemble_batch(step, pieces, scope.create_array)
+        return SampleBatch(*map(scope.copy_array, batch[:3]), *batch[3:])
 
     async def _prepare(self, step: int) -> PreparedStep:
         routing, run_in_thread = self._builder.routing, self._runtime.run_in_thread
@@ -136,7 +135,9 @@ class Prefetcher:
         route_ranges = requester.message_ranges.reshape(-1, routing.host_count, 2)
         received = await asyncio.gather(
             *(
-                self._links.exchange_ranges(step, Phase.REQUESTS, starts, stops, scope, route_index)
+                self._links.exchange_ranges(
+                    step, Phase.REQUESTS, starts, stops, scope, route_index=route_index
+                )
                 for route_index, (starts, stops) in enumerate(route_ranges.swapaxes(1, 2))
             )
         )

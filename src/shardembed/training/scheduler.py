@@ -1,8 +1,7 @@
-"""Dispatches tasks to a host's workers in order of priority, from the event loop."""
+"""Queues tasks for a host's workers in order of priority, from the event loop."""
 
 import asyncio
 import heapq
-import itertools
 import pickle
 import socket
 import time
@@ -12,25 +11,25 @@ from typing import Any
 
 from shardembed.errors import WorkerError
 from shardembed.exchange.trace import Tracer
+from shardembed.kernels import task_queue
 from shardembed.storage.arena import Scope
 from shardembed.training.pool import WorkerPool
 from shardembed.training.task_protocol import (
     MAX_RESULT_BYTES,
     RESULT_HEADER,
-    TASK_MESSAGE,
-    serialize_call,
+    SLOT_COUNT,
+    TASK_TIMES,
+    WAKE_MESSAGE,
+    serialize_value,
 )
-
-# Tasks queued beyond one per worker hide the dispatch latency, but cannot be overtaken.
-MAX_QUEUED_TASK_COUNT = 32
 
 
 @dataclass
 class TaskBatch:
     name: str
-    call_range: tuple[int, int]
+    queue_time: float
+    times: memoryview  # TASK_TIMES of each task.
     results: list[Any]
-    unfinished_count: int
     future: asyncio.Future[list[Any]]
 
 
@@ -44,12 +43,9 @@ class TaskScheduler:
         self._pool, self._socket, self._tracer = pool, pool.task_socket, tracer
         self._on_failure = on_failure
         self._loop = asyncio.get_running_loop()
-        self._capacity = pool.worker_count + min(pool.worker_count, MAX_QUEUED_TASK_COUNT)
-        self._batch_ids = itertools.count()
+        self._free_slots = list(range(SLOT_COUNT))
         self._batches: dict[int, TaskBatch] = {}
-        self._queue: list[tuple[int, int, int]] = []
-        self.dispatch_times: dict[tuple[int, int], float] = {}
-        self.finished_count = 0
+        self._task_count = 0
         self.busy_seconds = 0.0
         self._descriptors = [self._socket.fileno(), *pool.worker_descriptors.values()]
         self._loop.add_reader(self._socket.fileno(), self._receive_results)
@@ -61,29 +57,48 @@ class TaskScheduler:
     ) -> asyncio.Future[list[Any]]:
         """Call `function(context, index, *arguments)` for each index below `count`.
 
-        Tasks with a lower `priority` value start first. The future has their results in order.
+        Tasks with a lower `priority` value start first. The future has the results that are not
+        None, in no particular order.
         """
-        future = self._loop.create_future()
+        future, pool, arena = self._loop.create_future(), self._pool, self._pool.arena
         if count == 0:
             future.set_result([])
+        if count == 0 or not self._descriptors:
             return future
-        arena = self._pool.arena
-        call = serialize_call(arena, (function, arguments))
-        start = arena.allocate(len(call))
+        call = serialize_value(arena, (function, arguments))
+        byte_count = len(call) + count * TASK_TIMES.size
+        start = arena.allocate(byte_count)
         scope.adopt([start])
-        arena.memory[start : start + len(call)] = call
-        batch_id = next(self._batch_ids)
-        call_range = (start, start + len(call))
-        self._batches[batch_id] = TaskBatch(
-            function.__name__, call_range, [None] * count, count, future
-        )
-        for index in range(count):
-            heapq.heappush(self._queue, (priority, batch_id, index))
-        self._dispatch_tasks()
+        stop = start + len(call)
+        arena.memory[start:stop] = call
+        times = arena.memory[stop : start + byte_count]
+        slot = heapq.heappop(self._free_slots)
+        self._batches[slot] = TaskBatch(function.__name__, time.monotonic(), times, [], future)
+        self._task_count += count
+        pool.batch_count += 1
+        pool.running_batch_count += 1
+        task_queue.add_batch(pool.task_slots[slot], pool.batch_count, priority, count, start, stop)
+        try:
+            for _ in range(min(count, pool.worker_count)):
+                self._socket.send(WAKE_MESSAGE, socket.MSG_DONTWAIT)
+        except BlockingIOError:  # The workers have unread wake-up messages.
+            pass
+        except ConnectionError:
+            self._fail("all worker processes exited")
         return future
 
+    def count_finished_tasks(self) -> int:
+        """Any thread may call this."""
+        return self._task_count - int(self._pool.task_slots[:, task_queue.UNFINISHED_COUNT].sum())
+
+    def get_oldest_batch_seconds(self) -> float:
+        """Any thread may call this."""
+        batches, now = list(self._batches.values()), time.monotonic()
+        return now - min((batch.queue_time for batch in batches), default=now)
+
     def close(self) -> None:
-        self._queue.clear()
+        """Cancel the tasks that have not started."""
+        self._pool.task_slots[:, task_queue.CLAIM] = 0
         while self._descriptors:
             self._loop.remove_reader(self._descriptors.pop())
 
@@ -91,42 +106,29 @@ class TaskScheduler:
         self.close()
         self._on_failure(WorkerError(message))
 
-    def _dispatch_tasks(self) -> None:
-        while self._queue and self._pool.running_task_count < self._capacity:
-            _, batch_id, index = heapq.heappop(self._queue)
-            self._pool.running_task_count += 1
-            self.dispatch_times[batch_id, index] = time.monotonic()
-            try:
-                self._socket.send(
-                    TASK_MESSAGE.pack(batch_id, index, *self._batches[batch_id].call_range)
-                )
-            except ConnectionError:
-                self._fail("all worker processes exited")
-
     def _receive_results(self) -> None:
         try:
-            while message := self._socket.recv(MAX_RESULT_BYTES, socket.MSG_DONTWAIT):
-                self._finish_task(message)
-        except BlockingIOError:
-            return
+            message = self._socket.recv(MAX_RESULT_BYTES, socket.MSG_DONTWAIT)
         except ConnectionError:
-            pass
-        self._fail("all worker processes exited")
-
-    def _finish_task(self, message: bytes) -> None:
-        batch_id, index, seconds = RESULT_HEADER.unpack_from(message)
-        self._pool.running_task_count -= 1
-        self._dispatch_tasks()
-        del self.dispatch_times[batch_id, index]
-        self.finished_count += 1
-        self.busy_seconds += seconds
-        batch = self._batches[batch_id]
-        self._tracer.add_span("workers", batch.name, seconds)
-        result = batch.results[index] = pickle.loads(message[RESULT_HEADER.size :])
-        batch.unfinished_count -= 1
-        if isinstance(result, Exception):
+            message = b""
+        if not message:
+            self._fail("all worker processes exited")
+            return
+        [slot] = RESULT_HEADER.unpack_from(message)
+        if len(message) == RESULT_HEADER.size:
+            self._finish_batch(slot)
+        elif isinstance(result := pickle.loads(message[RESULT_HEADER.size :]), Exception):
+            self.close()
             self._on_failure(result)
-        elif batch.unfinished_count == 0:
-            del self._batches[batch_id]
-            if not batch.future.done():
-                batch.future.set_result(batch.results)
+        else:
+            self._batches[slot].results.append(result)
+
+    def _finish_batch(self, slot: int) -> None:
+        batch = self._batches.pop(slot)
+        heapq.heappush(self._free_slots, slot)
+        self._pool.running_batch_count -= 1
+        for start_time, seconds in TASK_TIMES.iter_unpack(batch.times):
+            self.busy_seconds += seconds
+            self._tracer.add_span("workers", batch.name, seconds, start_time)
+        if not batch.future.done():
+            batch.future.set_result(batch.results)

@@ -73,6 +73,7 @@ class StepRunner:
         self._magnitudes = scope.create_array(
             np.float64, worker_count, 1 + len(dense_layout.tensors)
         )
+        self._loss_sums = scope.create_array(np.float64, worker_count)
         self.dense_sums.fill(0)
 
     async def run_step(
@@ -127,9 +128,10 @@ class StepRunner:
             step, routing.host_index, routing.host_count
         )
         self._magnitudes.fill(0)
+        self._loss_sums.fill(0)
         first_index = first_sample // self._micro_batch_size
         output = tasks.GradientOutput(
-            step, first_index, exponents, self.dense_sums, self._magnitudes
+            step, first_index, exponents, self.dense_sums, self._magnitudes, self._loss_sums
         )
         model_rounds = self._forward.start_model_rounds(
             prepared, replies, tasks.train_micro_batch, output
@@ -150,10 +152,9 @@ class StepRunner:
         ]
         runtime.waiting_for = "embedding vectors and the model"
         await wait_for_all(*model_rounds)
-        losses = [grid.round_loss(loss) for task in model_rounds for loss in task.result()]
         votes = structs.astuple(self._hooks.get_vote())
         summary = np.concatenate(
-            [[sum(losses), prepared.has_guests], votes, self._magnitudes.max(axis=0)]
+            [[self._loss_sums.sum(), prepared.has_guests], votes, self._magnitudes.max(axis=0)]
         )
         runtime.waiting_for = "dense gradients"
         received = await exchange.exchange_route(

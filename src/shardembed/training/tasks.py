@@ -17,6 +17,7 @@ from shardembed.kernels.codec import allocate_scratch
 from shardembed.kernels.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.kernels.sums import SumList
 from shardembed.storage.arena import Arena
+from shardembed.training.grid import round_loss
 
 if TYPE_CHECKING:  # The agent imports this module, but not torch.
     from shardembed.models.runner import DenseRunner
@@ -33,10 +34,9 @@ class WorkerContext:
 
 
 class ModelInput(NamedTuple):
-    """The micro-batches of one round. Task `i` takes `micro_batches[i]`."""
+    """The micro-batches of one host and step. Task `i` takes the one at `first_index + i`."""
 
     batch: SampleBatch  # All samples of the host.
-    first_index: int  # Among the host's micro-batches.
     micro_batches: list[MicroBatchInput]
     pieces: SumList
     references: NDArray[np.int64]
@@ -52,6 +52,7 @@ class GradientOutput(NamedTuple):
     exponents: tuple[int, ...]
     dense_sums: NDArray[np.float64]
     magnitudes: NDArray[np.float64]
+    loss_sums: NDArray[np.float64]
 
 
 def assemble_input(
@@ -76,16 +77,16 @@ def assemble_input(
         output=arena.address + source.vector_buffer,
     )
     size = runner.job.training.micro_batch_size
-    start = (source.first_index + index) * size
-    return slice_batch(source.batch, start, start + size), buffer[part.float_start :]
+    return slice_batch(source.batch, index * size, (index + 1) * size), buffer[part.float_start :]
 
 
 def train_micro_batch(
-    context: WorkerContext, index: int, source: ModelInput, output: GradientOutput
-) -> float:
-    """Replace a micro-batch's vectors by their rounded gradients, and return its loss."""
+    context: WorkerContext, index: int, first_index: int, source: ModelInput, output: GradientOutput
+) -> None:
+    """Replace a micro-batch's vectors by their rounded gradients."""
+    index += first_index
     batch, vectors = assemble_input(context, index, source)
-    global_index = output.host_first_index + source.first_index + index
+    global_index = output.host_first_index + index
     result = context.runner.train_micro_batch(batch, vectors, output.step, global_index, vectors)
     reach_fault_point("worker.gradients", step=output.step, gradients=vectors)
     magnitudes = output.magnitudes[context.worker_index]
@@ -96,14 +97,19 @@ def train_micro_batch(
     context.runner.accumulate_dense_gradients(
         result, output.exponents[1:], output.dense_sums[context.worker_index], magnitudes[1:]
     )
-    return result.loss_sum
+    output.loss_sums[context.worker_index] += round_loss(result.loss_sum)
 
 
 def predict_micro_batch(
-    context: WorkerContext, index: int, source: ModelInput, logits: NDArray[np.float32]
+    context: WorkerContext,
+    index: int,
+    first_index: int,
+    source: ModelInput,
+    logits: NDArray[np.float32],
 ) -> None:
+    index += first_index
     batch, vectors = assemble_input(context, index, source)
-    start = (source.first_index + index) * context.runner.job.training.micro_batch_size
+    start = index * context.runner.job.training.micro_batch_size
     logits[start : start + batch.sample_count] = context.runner.predict_logits(batch, vectors)
 
 
@@ -111,33 +117,38 @@ def clear_dense_sums(context: WorkerContext, index: int, sums: NDArray[np.float6
     sums[index] = 0
 
 
-class SumRange(NamedTuple):
-    """The sums in `[start, stop)`, shared among `task_count` tasks."""
-
+class SumInput(NamedTuple):
     sums: SumList
     references: NDArray[np.int64]
-    start: int
-    stop: int
-    task_count: int
 
 
-def encode_vectors(context: WorkerContext, index: int, work: SumRange, *arguments: Any) -> None:
-    sum_kernels.encode_sums(context.arena.address, context.scratch, *work, index, *arguments)
+# The sums in `[start, stop)`, and the number of tasks that share them.
+SumRange = tuple[int, int, int]
 
 
-def install_rows(context: WorkerContext, index: int, work: SumRange) -> None:
+def encode_vectors(
+    context: WorkerContext, index: int, source: SumInput, work: SumRange, output: tuple[Any, ...]
+) -> None:
+    sum_kernels.encode_sums(context.arena.address, context.scratch, *source, *work, index, *output)
+
+
+def install_rows(context: WorkerContext, index: int, source: SumInput, work: SumRange) -> None:
     """Copy received rows to their targets, which index the floats of the whole arena."""
     base = context.arena.address
-    sum_kernels.write_sums(base, context.scratch, *work, index, base)
+    sum_kernels.write_sums(base, context.scratch, *source, *work, index, base)
 
 
-def update_rows(context: WorkerContext, index: int, work: SumRange, *arguments: Any) -> int:
-    return sum_kernels.update_rows(context.arena.address, context.scratch, *work, index, *arguments)
+def update_rows(
+    context: WorkerContext, index: int, source: SumInput, work: SumRange, *arguments: Any
+) -> int | None:
+    """Return a shard whose result is out of range, if there is one."""
+    base, scratch = context.arena.address, context.scratch
+    failed_shard = sum_kernels.update_rows(base, scratch, *source, *work, index, *arguments)
+    return failed_shard if failed_shard >= 0 else None
 
 
 def write_block_squares(
-    context: WorkerContext, index: int, work: SumRange, *arguments: Any
+    context: WorkerContext, index: int, source: SumInput, work: SumRange, *arguments: Any
 ) -> None:
-    sum_kernels.write_block_squares(
-        context.arena.address, context.scratch, *work, index, *arguments
-    )
+    base, scratch = context.arena.address, context.scratch
+    sum_kernels.write_block_squares(base, scratch, *source, *work, index, *arguments)

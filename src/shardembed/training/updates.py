@@ -18,6 +18,10 @@ from shardembed.storage.arena import Scope
 from shardembed.training import tasks
 from shardembed.training.forward import ForwardPass, Priority, share_sums, wait_for_all
 from shardembed.training.prefetch import PreparedStep
+from shardembed.training.task_protocol import Shared
+
+# Small tasks let the other workers take over from one that is preempted.
+UPDATE_TASKS_PER_WORKER = 4
 
 
 def build_update_rules(
@@ -56,8 +60,10 @@ class RowUpdater:
             self._routing, dense_layout.buffer_row_start, progress.adam_step_offsets
         )
         self._rules = scope.copy_array(rules)
+        self._shared_rules = Shared(scope.arena, self._rules)
         self._block_sums = BlockSumLayout(self._routing)
-        self._no_square_sums = scope.create_array(np.float32, 0)
+        self._no_square_sums = Shared(scope.arena, scope.create_array(np.float32, 0))
+        self._input: Shared[tasks.SumInput]
         self._scales = (0.0, 0.0)
 
     def start_updates(
@@ -75,12 +81,22 @@ class RowUpdater:
         self._scales = (1 / sample_count, 1 / micro_batch_count)
         start, dense_group = self._runtime.start_coroutine, self._routing.round_count
 
-        async def update_round(index: int) -> None:
-            await wait_for_all(*gradient_rounds[: index + 1])
-            await self._update_group(prepared, index, Priority.UPDATE + index, self._no_square_sums)
+        owner = prepared.owner
+        source = tasks.SumInput(owner.updates.sums, owner.gradients.references)
+        self._input = Shared(prepared.scope.arena, source)
+
+        async def update_rounds() -> None:
+            """Update the rows of all rounds that have arrived in one batch."""
+            updates, first = [], 0
+            for index, gradients in enumerate(gradient_rounds, 1):
+                await gradients
+                if index == dense_group or not gradient_rounds[index].done():
+                    groups, first = range(first, index), index
+                    updates.append(start(self._update_groups(prepared, groups, Priority.UPDATE)))
+            await wait_for_all(*updates)
 
         async def update_all() -> None:
-            updates = [start(update_round(index)) for index in range(dense_group)]
+            rounds_updated = start(update_rounds())
             await dense_updated
             if not self._routing.has_replicated_embeddings:
                 bounds = prepared.owner.updates.group_starts[dense_group : dense_group + 2]
@@ -88,13 +104,12 @@ class RowUpdater:
             if self._block_sums.is_needed:
                 await wait_for_all(*gradient_rounds)
                 await self._update_split_rows(prepared)
-            await wait_for_all(*updates)
+            await rounds_updated
             if self._routing.has_replicated_embeddings:
                 self._publish_rows(prepared, prepared.owner.row_keys)
 
-        dense_updated = start(
-            self._update_group(prepared, dense_group, Priority.UPDATE_DENSE, self._no_square_sums)
-        )
+        groups = range(dense_group, dense_group + 1)
+        dense_updated = start(self._update_groups(prepared, groups, Priority.UPDATE_DENSE))
         return dense_updated, start(update_all())
 
     def _publish_rows(self, prepared: PreparedStep, row_keys: NDArray[np.int64]) -> None:
@@ -102,21 +117,28 @@ class RowUpdater:
         copy_list = list_copies(self._routing, row_keys, scope)
         self._forward.publish_replicas(prepared.step + 1, copy_list, scope)
 
-    def _share_group(self, prepared: PreparedStep, group: int) -> tasks.SumRange:
-        updates, references = prepared.owner.updates, prepared.owner.gradients.references
-        start, stop = updates.group_starts[group : group + 2]
-        return share_sums(updates, references, start, stop, self._runtime.worker_count)
+    def _share_groups(self, prepared: PreparedStep, groups: range) -> tasks.SumRange:
+        updates = prepared.owner.updates
+        start, stop = updates.group_starts[groups.start], updates.group_starts[groups.stop]
+        return share_sums(
+            updates, start, stop, UPDATE_TASKS_PER_WORKER * self._runtime.worker_count
+        )
 
-    async def _update_group(
-        self, prepared: PreparedStep, group: int, priority: int, square_sums: NDArray[np.float32]
+    async def _update_groups(
+        self,
+        prepared: PreparedStep,
+        groups: range,
+        priority: int,
+        square_sums: NDArray[np.float32] | None = None,
     ) -> None:
-        work = self._share_group(prepared, group)
+        work = self._share_groups(prepared, groups)
         failed_shards = await self._runtime.scheduler.run_tasks(
             tasks.update_rows,
-            work.task_count,
+            work[-1],
             priority,
             prepared.scope,
-            *(work, self._rules, self._scales, square_sums),
+            *(self._input, work, self._shared_rules, self._scales),
+            self._no_square_sums if square_sums is None else square_sums,
         )
         if (shard_index := max(failed_shards, default=-1)) >= 0:
             local = self._routing.held_shards[shard_index]
@@ -129,19 +151,19 @@ class RowUpdater:
             prepared.scope,
             prepared.owner.shard_row_counts,
         )
-        group = self._routing.round_count + 1
-        work = self._share_group(prepared, group)
+        groups = range(self._routing.round_count + 1, self._routing.round_count + 2)
+        work = self._share_groups(prepared, groups)
         output, output_starts = layout.create_output(row_counts, scope)
         await self._runtime.scheduler.run_tasks(
             tasks.write_block_squares,
-            work.task_count,
+            work[-1],
             Priority.UPDATE_DENSE,
             scope,
-            *(work, self._scales[0], output, output_starts),
+            *(self._input, work, self._scales[0], output, output_starts),
         )
         payloads = layout.list_payloads(output, row_counts)
         received = await self._forward.links.exchange(
             prepared.step, Phase.BLOCK_SUMS, payloads, scope, sources=layout.peers
         )
         square_sums = layout.add_block_sums(output, received, row_counts, scope)
-        await self._update_group(prepared, group, Priority.UPDATE, square_sums)
+        await self._update_groups(prepared, groups, Priority.UPDATE, square_sums)

@@ -14,10 +14,17 @@ from multiprocessing.connection import Connection
 
 from shardembed.errors import ShardembedError, WorkerError
 from shardembed.faults import reach_fault_point
+from shardembed.kernels.task_queue import claim_task, finish_task
 from shardembed.models.runner import DenseRunner
 from shardembed.storage.arena import Arena
 from shardembed.training.kernel_loading import load_task_kernels
-from shardembed.training.task_protocol import RESULT_HEADER, TASK_MESSAGE, worker_arenas
+from shardembed.training.task_protocol import (
+    RESULT_HEADER,
+    TASK_TIMES,
+    WAKE_MESSAGE,
+    get_task_slots,
+    worker_arenas,
+)
 from shardembed.training.tasks import WorkerContext
 
 PR_SET_PDEATHSIG = 1
@@ -26,26 +33,41 @@ MAX_ERROR_CHARACTERS = 8000
 NICENESS = 10
 
 
-def run_tasks(context: WorkerContext, task_socket: socket.socket) -> None:
-    """Run tasks from the socket that all workers of the host read, until the agent closes it."""
-    while message := task_socket.recv(TASK_MESSAGE.size):
-        start_time = time.perf_counter()
-        batch_id, task_index, start, stop = TASK_MESSAGE.unpack(message)
-        function, arguments = pickle.loads(context.arena.memory[start:stop])
-        reach_fault_point("worker.task", task=function.__name__, worker_index=context.worker_index)
-        try:
-            result = function(context, task_index, *arguments)
-        except ShardembedError as error:
-            result = type(error)(str(error)[:MAX_ERROR_CHARACTERS])
-        except MemoryError as error:
-            result = WorkerError(f"worker {os.getpid()} is out of memory: {error}")
-        except Exception:
-            result = ShardembedError(traceback.format_exc()[-MAX_ERROR_CHARACTERS:])
-        header = RESULT_HEADER.pack(batch_id, task_index, time.perf_counter() - start_time)
-        task_socket.send(header + pickle.dumps(result))
+def run_task(context: WorkerContext, index: int, call: memoryview) -> object:
+    """Return the task's result or error."""
+    function, arguments = pickle.loads(call)
+    reach_fault_point("worker.task", task=function.__name__, worker_index=context.worker_index)
+    try:
+        return function(context, index, *arguments)
+    except ShardembedError as error:
+        return type(error)(str(error)[:MAX_ERROR_CHARACTERS])
+    except MemoryError as error:
+        return WorkerError(f"worker {os.getpid()} is out of memory: {error}")
+    except Exception:
+        return ShardembedError(traceback.format_exc()[-MAX_ERROR_CHARACTERS:])
 
 
-def fork_worker(context: WorkerContext, index: int, descriptor: int, control: Connection) -> int:
+def run_tasks(context: WorkerContext, slot_offset: int, task_socket: socket.socket) -> None:
+    """Run the tasks of the queue that all workers share, until the agent closes `task_socket`."""
+    memory, slots = context.arena.memory, get_task_slots(context.arena, slot_offset)
+    while True:
+        slot, index, start, stop = claim_task(slots)
+        if slot < 0:
+            if not task_socket.recv(len(WAKE_MESSAGE)):
+                return
+            continue
+        start_time, start_counter = time.time(), time.perf_counter()
+        if (result := run_task(context, index, memory[start:stop])) is not None:
+            task_socket.send(RESULT_HEADER.pack(slot) + pickle.dumps(result))
+        seconds = time.perf_counter() - start_counter
+        TASK_TIMES.pack_into(memory, stop + index * TASK_TIMES.size, start_time, seconds)
+        if finish_task(slots, slot):
+            task_socket.send(RESULT_HEADER.pack(slot))
+
+
+def fork_worker(
+    context: WorkerContext, index: int, slot_offset: int, descriptor: int, control: Connection
+) -> int:
     template_pid = os.getpid()
     if pid := os.fork():
         return pid
@@ -56,7 +78,7 @@ def fork_worker(context: WorkerContext, index: int, descriptor: int, control: Co
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             os.nice(NICENESS)
             context.worker_index = index
-            run_tasks(context, socket.socket(fileno=descriptor))
+            run_tasks(context, slot_offset, socket.socket(fileno=descriptor))
     finally:
         os._exit(0)
 
@@ -76,9 +98,12 @@ def run_template(control: Connection, arena: Arena) -> None:
     gc.freeze()
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps exited workers.
     while True:
-        worker_count, descriptor = control.recv(), reduction.recv_handle(control)
+        (worker_count, slot_offset), descriptor = control.recv(), reduction.recv_handle(control)
         control.send(
-            [fork_worker(context, index, descriptor, control) for index in range(worker_count)]
+            [
+                fork_worker(context, index, slot_offset, descriptor, control)
+                for index in range(worker_count)
+            ]
         )
         os.close(descriptor)
 

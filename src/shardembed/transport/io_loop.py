@@ -1,4 +1,4 @@
-"""The threads that move the frames of a mesh."""
+"""The threads that move the frames of a mesh: each connection has a sender and a receiver."""
 
 import collections
 import functools
@@ -16,7 +16,7 @@ from shardembed.transport.tuning import MeshTuning, set_niceness, tune_connectio
 
 
 class PeerConnection:
-    """The send queue and the reader of one non-blocking socket. One thread uses it."""
+    """The send queue and the reader of one non-blocking socket. One thread uses each."""
 
     def __init__(
         self,
@@ -32,7 +32,6 @@ class PeerConnection:
         self.socket = connection
         self.sent_bytes = 0
         self.sent_message_count = 0
-        self.is_awaiting_write = False
         self._stream_id = stream_id
         self._table = table
         self._tuning = tuning
@@ -47,37 +46,38 @@ class PeerConnection:
         self._unsent_buffers: list[Buffer] = []
         self._current_message: OutgoingMessage
 
+    @property
+    def has_messages(self) -> bool:
+        return bool(self._unsent_buffers or self._queue)
+
     def add_message(self, priority: int, message: OutgoingMessage) -> None:
         heapq.heappush(self._queue, (priority, next(self._sequence), message))
 
-    def send_frames(self) -> bool:
-        """Send about one full frame, so that peers progress evenly. Return whether more remains."""
-        stop_bytes = self.sent_bytes + self._tuning.frame_bytes
-        while (self._unsent_buffers or self._queue) and self.sent_bytes < stop_bytes:
-            if not self._unsent_buffers:
-                message = self._current_message = self._queue[0][2]
-                frame_bytes = self._tuning.frame_bytes
-                self._unsent_buffers = message.encode_frame(self._stream_id, frame_bytes)
-                if message.is_encoded:
-                    heapq.heappop(self._queue)
-            try:
-                byte_count = self.socket.sendmsg(self._unsent_buffers, (), socket.MSG_NOSIGNAL)
-            except BlockingIOError:
-                break
-            self.sent_bytes += byte_count
-            self._unsent_buffers = skip_sent_bytes(self._unsent_buffers, byte_count)
-            if self._unsent_buffers:
-                break
-            if self._current_message.is_encoded:
-                self.sent_message_count += self._current_message.part_count
-                self._table.record_sent_message(self.peer, self._current_message.key)
-        return bool(self._unsent_buffers or self._queue)
+    def send_frame(self) -> bool:
+        """Send at most one frame, so that peers progress evenly. Return whether all of it fitted."""
+        if not self._unsent_buffers:
+            message = self._current_message = self._queue[0][2]
+            self._unsent_buffers = message.encode_frame(self._stream_id, self._tuning.frame_bytes)
+            if message.is_encoded:
+                heapq.heappop(self._queue)
+        try:
+            byte_count = self.socket.sendmsg(self._unsent_buffers, (), socket.MSG_NOSIGNAL)
+        except BlockingIOError:
+            return False
+        self.sent_bytes += byte_count
+        self._unsent_buffers = skip_sent_bytes(self._unsent_buffers, byte_count)
+        if not self._unsent_buffers and self._current_message.is_encoded:
+            self.sent_message_count += self._current_message.part_count
+            self._table.record_sent_message(self.peer, self._current_message.key)
+        return not self._unsent_buffers
 
     def receive_frames(self) -> None:
         try:
             self._reader.receive(self.socket)
+            if self._reader.missing_bytes:  # The payload usually arrives with its header.
+                self._reader.receive(self.socket)
         except BlockingIOError:
-            return
+            pass
         low_water_bytes = max(1, self._reader.missing_bytes)
         if self._tuning.wait_for_whole_frames and low_water_bytes != self._receive_low_water_bytes:
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water_bytes)
@@ -85,7 +85,7 @@ class PeerConnection:
 
 
 class IoLoop:
-    """Serves `connections` in one thread until `table` fails, and then closes them."""
+    """Serves one direction of `connections` in a thread, until `table` fails."""
 
     def __init__(
         self,
@@ -103,65 +103,77 @@ class IoLoop:
         # The file object closes the descriptor when no thread can write to it any more.
         self._wake_file = open(os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC), "r+b", buffering=0)  # noqa: SIM115
         self._wake_lock = threading.Lock()
-        self._poller = select.epoll()
-        for descriptor in (self._wake_file.fileno(), *self._connections):
-            self._poller.register(descriptor, select.EPOLLIN)
-        self.thread = threading.Thread(target=self._run_loop, name="mesh", daemon=True)
-
-    def add_message(
-        self, connection: PeerConnection, priority: int, message: OutgoingMessage
-    ) -> None:
-        """Thread-safe. The message is sent after the next call of `wake`."""
-        self._inbox.append((connection, priority, message))
+        self.thread = threading.Thread(target=self._run_thread, name="mesh", daemon=True)
 
     def wake(self) -> None:
         with self._wake_lock:
             if not self._wake_file.closed:
                 os.eventfd_write(self._wake_file.fileno(), 1)
 
-    def _run_loop(self) -> None:
+    def _run_thread(self) -> None:
         try:
             set_niceness(self._tuning.thread_nice)
-            while self._table.failure is None:
-                for descriptor, events in self._poller.poll():
-                    if connection := self._connections.get(descriptor):
-                        self._serve_connection(connection, events)
-                    elif descriptor == self._wake_file.fileno():
-                        os.eventfd_read(descriptor)
-                        self._start_messages()
+            self._serve_connections()
         except BaseException as error:
             self._table.fail(error)
         finally:
             with self._wake_lock:
                 self._wake_file.close()
-            self._poller.close()
             self._inbox.clear()
-            for connection in self._connections.values():
-                connection.socket.close()
             self._on_exit()
 
-    def _start_messages(self) -> None:
-        connections = {}
-        while self._inbox:
-            connection, priority, message = self._inbox.popleft()
-            connection.add_message(priority, message)
-            connections[connection.peer] = connection
-        for connection in connections.values():
-            if not connection.is_awaiting_write and connection.socket.fileno() >= 0:
-                self._serve_connection(connection, select.EPOLLOUT)
+    def _serve_connections(self) -> None:
+        raise NotImplementedError
 
-    def _serve_connection(self, connection: PeerConnection, events: int) -> None:
-        try:
-            if events & ~select.EPOLLOUT:
-                connection.receive_frames()
-            if events & select.EPOLLOUT:
-                has_unsent_frames = connection.send_frames()
-                if has_unsent_frames != connection.is_awaiting_write:
-                    connection.is_awaiting_write = has_unsent_frames
-                    mask = select.EPOLLIN | (select.EPOLLOUT if has_unsent_frames else 0)
-                    self._poller.modify(connection.socket, mask)
-        except OSError as error:
-            self._poller.unregister(connection.socket)
-            del self._connections[connection.socket.fileno()]
-            connection.socket.close()
-            self._table.record_disconnect(connection.peer, error)
+
+class ReceiveLoop(IoLoop):
+    def _serve_connections(self) -> None:
+        with select.epoll() as poller:
+            for descriptor in (self._wake_file.fileno(), *self._connections):
+                poller.register(descriptor, select.EPOLLIN)
+            while self._table.failure is None:
+                for descriptor, _ in poller.poll():
+                    if connection := self._connections.get(descriptor):
+                        try:
+                            connection.receive_frames()
+                        except OSError as error:
+                            poller.unregister(descriptor)
+                            self._table.record_receive_error(connection.peer, error)
+
+
+class SendLoop(IoLoop):
+    def add_message(
+        self, connection: PeerConnection, priority: int, message: OutgoingMessage
+    ) -> None:
+        """Thread-safe. The message is sent after the next call of `wake` at the latest."""
+        self._inbox.append((connection, priority, message))
+
+    def _serve_connections(self) -> None:
+        poller = select.poll()  # Unlike epoll, it changes its descriptors without a system call.
+        poller.register(self._wake_file, select.POLLIN)
+        writable: dict[PeerConnection, None] = {}  # In the order of their turns.
+        blocked_count = 0
+        while self._table.failure is None:
+            if blocked_count or not writable:
+                for descriptor, _ in poller.poll(0 if writable else None):
+                    if descriptor in self._connections:
+                        poller.unregister(descriptor)
+                        writable[self._connections[descriptor]] = None
+                        blocked_count -= 1
+                    else:
+                        os.eventfd_read(descriptor)
+            while self._inbox:
+                connection, priority, message = self._inbox.popleft()
+                if not connection.has_messages:
+                    writable[connection] = None
+                connection.add_message(priority, message)
+            for connection in list(writable):
+                del writable[connection]
+                try:
+                    if not connection.send_frame():
+                        poller.register(connection.socket, select.POLLOUT)
+                        blocked_count += 1
+                    elif connection.has_messages:
+                        writable[connection] = None
+                except OSError as error:
+                    self._table.fail(self._table.describe_peer_error(connection.peer, error))

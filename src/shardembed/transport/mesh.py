@@ -21,7 +21,7 @@ from shardembed.transport.frames import (
     get_byte_views,
 )
 from shardembed.transport.grid import Bundle, GridRelay, Messages
-from shardembed.transport.io_loop import IoLoop, PeerConnection
+from shardembed.transport.io_loop import IoLoop, PeerConnection, ReceiveLoop, SendLoop
 from shardembed.transport.server import Server
 from shardembed.transport.transfers import (
     MAX_MESSAGE_BYTES,
@@ -89,7 +89,7 @@ class Mesh:
         self._lock = threading.Lock()
         self._loops: list[IoLoop] = []
         self._running_loop_count = 0
-        self._connections: dict[int, tuple[PeerConnection, IoLoop]] = {}
+        self._connections: dict[int, tuple[PeerConnection, SendLoop]] = {}
         self._table = TransferTable(allocator, list(addresses), self._wake_loops)
         self._connector = Connector(server, generation, host_index, addresses, self._peers)
 
@@ -111,11 +111,13 @@ class Mesh:
         with self._lock:
             for index in range(loop_count):
                 loop_connections = connections[index::loop_count]
-                loop = IoLoop(loop_connections, self._table, self._tuning, self._record_loop_exit)
-                self._connections |= {entry.peer: (entry, loop) for entry in loop_connections}
-                self._loops.append(loop)
-                self._running_loop_count += 1
-                loop.thread.start()
+                arguments = (loop_connections, self._table, self._tuning, self._record_loop_exit)
+                sender = SendLoop(*arguments)
+                self._connections |= {entry.peer: (entry, sender) for entry in loop_connections}
+                for loop in (sender, ReceiveLoop(*arguments)):
+                    self._loops.append(loop)
+                    self._running_loop_count += 1
+                    loop.thread.start()
 
     def exchange(
         self,
@@ -124,6 +126,7 @@ class Mesh:
         payloads: Sequence[Sequence[Buffer] | None],
         priority: int,
         sources: Collection[int] | None = None,
+        pending_sends: list[Future[None]] | None = None,
     ) -> Future[Received]:
         """Send the concatenation of `payloads[h]` to each other host `h`, without blocking.
 
@@ -133,6 +136,9 @@ class Mesh:
 
         The buffers must not change until the future has a result, or until `close` returns. The
         future's callbacks run in an I/O thread and must not block.
+
+        With `pending_sends`, the result may be ready before this host's messages are sent. The
+        buffers must then not change until the futures that are appended to that list are done.
         """
         if len(payloads) != self.host_count or not all(0 <= value < 2**32 for value in tag):
             raise ValueError(f"{len(payloads)} payloads for {self.host_count} hosts, tag {tag}")
@@ -150,6 +156,10 @@ class Mesh:
         if route == "grid":
             self._start_row_hop(exchange)
         else:
+            on_sent = None
+            if pending_sends is not None and views:
+                pending_sends.append(sent := self._table.create_future())
+                on_sent = functools.partial(self._table.complete_future, sent, None, [])
             self._start_transfer(
                 (*tag, ONLY_HOP),
                 priority,
@@ -157,6 +167,7 @@ class Mesh:
                 source_set,
                 functools.partial(self._complete_only_hop, exchange),
                 part_count=self._worker_count**2 if route == "direct" else 1,
+                on_sent=on_sent,
             )
         return exchange.future
 
@@ -190,6 +201,8 @@ class Mesh:
         with self._lock:
             self._running_loop_count -= 1
             if not self._running_loop_count:
+                for connection, _ in self._connections.values():
+                    connection.socket.close()
                 self._table.free_blocks()
 
     def _start_transfer(
@@ -200,6 +213,7 @@ class Mesh:
         sources: Iterable[int],
         on_complete: Callable[[dict[int, Extent]], None],
         part_count: int = 1,
+        on_sent: Callable[[], None] | None = None,
     ) -> None:
         outgoing = {
             peer: OutgoingMessage(key, views, part_count) for peer, views in messages.items()
@@ -212,12 +226,17 @@ class Mesh:
                     f"{MAX_MESSAGE_BYTES}: reduce training.batch_size"
                 )
             )
-        transfer = Transfer(key, set(messages), set(sources) - {self.host_index}, on_complete)
-        if self._table.add_transfer(transfer) and messages:
+        awaited_peers = set(sources) - {self.host_index}
+        if self._table.add_transfer(
+            Transfer(key, set(messages), awaited_peers, on_complete, on_sent)
+        ):
+            senders = set()
             for peer, message in outgoing.items():
                 connection, loop = self._connections[peer]
                 loop.add_message(connection, priority, message)
-            self._wake_loops()
+                senders.add(loop)
+            for loop in senders:
+                loop.wake()
 
     def _complete_exchange(
         self,

@@ -32,7 +32,9 @@ class Transfer:
     key: MessageKey
     unsent_peers: set[int]
     awaited_peers: set[int]
-    on_complete: Callable[[dict[int, Extent]], None]
+    on_complete: Callable[[dict[int, Extent]], None] | None
+    # If this is set, `on_complete` does not wait for `unsent_peers`.
+    on_sent: Callable[[], None] | None = None
     extents: dict[int, Extent] = dataclasses.field(default_factory=dict)
 
 
@@ -82,13 +84,12 @@ class TransferTable:
             self._transfers[transfer.key] = transfer
             for peer, extent in self._early_messages.pop(transfer.key, {}).items():
                 self._claim_message(peer, transfer.key, extent)
-            is_complete = self._remove_if_complete(transfer)
-            failure = self._find_disconnected_peer(transfer)
+            failure = self._find_disconnected_peer(transfer.awaited_peers | transfer.unsent_peers)
         if failure:
             self.fail(failure)
-        elif is_complete:
-            transfer.on_complete(transfer.extents)
-        return not failure and not is_complete
+        else:
+            self._run_callbacks(transfer)
+        return not failure
 
     def allocate_message(self, peer: int, key: MessageKey, byte_count: int) -> memoryview:
         if byte_count > MAX_MESSAGE_BYTES:
@@ -114,25 +115,26 @@ class TransferTable:
     def record_received_message(self, peer: int, key: MessageKey) -> None:
         with self._lock:
             transfer = self._claim_message(peer, key, self._incomplete_messages[peer].pop(key))
-            if transfer is None or not self._remove_if_complete(transfer):
-                return
-        transfer.on_complete(transfer.extents)
+        if transfer is not None and not transfer.awaited_peers:
+            self._run_callbacks(transfer)
 
     def record_sent_message(self, peer: int, key: MessageKey) -> None:
         with self._lock:
             transfer = self._transfers[key]
             transfer.unsent_peers.remove(peer)
-            if not self._remove_if_complete(transfer):
-                return
-        transfer.on_complete(transfer.extents)
+        if not transfer.unsent_peers:
+            self._run_callbacks(transfer)
 
-    def record_disconnect(self, peer: int, reason: OSError) -> None:
-        """A peer that has finished may disconnect. That fails only a transfer that needs it."""
+    def record_receive_error(self, peer: int, reason: OSError) -> None:
+        """A peer that has finished may disconnect. That fails only a transfer that awaits it.
+
+        Its last message from this host may not be recorded as sent yet, so a transfer that only
+        sends to it fails when the sender gets an error.
+        """
         with self._lock:
             self._disconnect_reasons[peer] = reason
-            failures = map(self._find_disconnected_peer, self._transfers.values())
-            failure = next(filter(None, failures), None)
-        if failure or isinstance(reason, ProtocolError):
+            is_awaited = any(peer in each.awaited_peers for each in self._transfers.values())
+        if is_awaited or isinstance(reason, ProtocolError):
             self.fail(self.describe_peer_error(peer, reason))
 
     def describe_peer_error(self, peer: int, reason: object) -> PeerError:
@@ -169,14 +171,23 @@ class TransferTable:
         self._unclaimed_counts[peer] -= 1
         return transfer
 
-    def _remove_if_complete(self, transfer: Transfer) -> bool:
-        if transfer.awaited_peers or transfer.unsent_peers:
-            return False
-        del self._transfers[transfer.key]
-        return True
+    def _run_callbacks(self, transfer: Transfer) -> None:
+        """Call each callback once, when its condition holds. Several threads may call this."""
+        on_complete = on_sent = None
+        with self._lock:
+            if not transfer.awaited_peers and (transfer.on_sent or not transfer.unsent_peers):
+                on_complete, transfer.on_complete = transfer.on_complete, None
+            if not transfer.unsent_peers:
+                on_sent, transfer.on_sent = transfer.on_sent, None
+                if not transfer.awaited_peers:
+                    self._transfers.pop(transfer.key, None)
+        if on_sent:
+            on_sent()
+        if on_complete:
+            on_complete(transfer.extents)
 
-    def _find_disconnected_peer(self, transfer: Transfer) -> PeerError | None:
+    def _find_disconnected_peer(self, peers: set[int]) -> PeerError | None:
         for peer, reason in self._disconnect_reasons.items():
-            if peer in transfer.awaited_peers or peer in transfer.unsent_peers:
+            if peer in peers:
                 return self.describe_peer_error(peer, reason)
         return None

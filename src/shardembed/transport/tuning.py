@@ -30,6 +30,7 @@ class MeshTuning:
     # TCP_CONGESTION. None keeps the choice of `configure_socket`, which was faster on links without
     # loss. Try "bbr" on a network that drops packets at random.
     congestion_control: str | None = None
+    # A sending and a receiving thread serve this many workers.
     workers_per_thread: int = 4
     # The nice value of the I/O threads, where the process may lower it. At the workers' priority, a
     # thread waits for a core for longer than its sockets' buffers last.
