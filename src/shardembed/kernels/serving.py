@@ -222,9 +222,9 @@ def arrange_updates(
         first_group = len(updates.group_starts) - 2 if shard.needs_block_sums else 0
         first_index, previous_row, group, count = row_index + 1, -1, 0, 0
         for key in shard_keys:
-            is_new, previous_row = np.int64(key >> ENTRY_BITS != previous_row), key >> ENTRY_BITS
+            is_new, previous_row = int(key >> ENTRY_BITS != previous_row), key >> ENTRY_BITS
             row_index += is_new
-            entry_round = max(np.int64(entry_rounds[np.uint64(key & ENTRY_MASK)]), first_group)
+            entry_round = max(first_group, entry_rounds[np.uint64(key & ENTRY_MASK)])
             group, count = max(group & (is_new - 1), entry_round), (count & (is_new - 1)) + 1
             row_groups[np.uint64(row_index)] = group
             scratch[np.uint64(row_index - first_index)] = count
@@ -237,7 +237,7 @@ def arrange_updates(
     for shard_index in range(len(shards)):
         width, previous_row = shards[shard_index].column_count, -1
         for key in entry_keys[shard_starts[shard_index] : shard_starts[shard_index + 1]]:
-            is_new, previous_row = np.int64(key >> ENTRY_BITS != previous_row), key >> ENTRY_BITS
+            is_new, previous_row = int(key >> ENTRY_BITS != previous_row), key >> ENTRY_BITS
             row_index += is_new
             row_group = row_groups[np.uint64(row_index)]
             sum_stop, source = sum_cursors[row_group] + is_new, source_cursors[row_group]

@@ -103,7 +103,8 @@ class Prefetcher:
 
     def _assemble_batch(self, step: int, pieces: dict[int, Buffer], scope: Scope) -> SampleBatch:
         batch = self._feed.assemble_batch(step, pieces, scope.create_array)
-        return SampleBatch(*map(scope.copy_array, batch[:3]), *batch[3:])
+        labels, sample_weights, dense = map(scope.copy_array, batch[:3])
+        return batch._replace(labels=labels, sample_weights=sample_weights, dense=dense)
 
     async def _prepare(self, step: int) -> PreparedStep:
         routing, run_in_thread = self._builder.routing, self._runtime.run_in_thread

@@ -54,7 +54,7 @@ class PeerConnection:
         heapq.heappush(self._queue, (priority, next(self._sequence), message))
 
     def send_frame(self) -> bool:
-        """Send at most one frame, so that peers progress evenly. Return whether all of it fitted."""
+        """Send at most one frame, so that peers progress evenly. Return whether it fitted."""
         if not self._unsent_buffers:
             message = self._current_message = self._queue[0][2]
             self._unsent_buffers = message.encode_frame(self._stream_id, self._tuning.frame_bytes)
