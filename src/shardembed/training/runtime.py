@@ -24,6 +24,7 @@ class Runtime:
         self.waiting_for = "the first step"
         self.finished_count = 0
         self._executor = executor
+        self._has_ended = False
         self._failure: asyncio.Future[Exception] = self.loop.create_future()
         self._coroutines: set[asyncio.Task[Any]] = set()
 
@@ -37,6 +38,7 @@ class Runtime:
                 raise self._failure.result()
             return task.result()
         finally:
+            self._has_ended = True
             self.scheduler.close()
 
     def fail(self, error: Exception) -> None:
@@ -45,6 +47,8 @@ class Runtime:
 
     def start_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         task = self.loop.create_task(coroutine)
+        if self._has_ended:  # From a callback of a canceled task. The loop is about to close.
+            task.cancel()
         self._coroutines.add(task)
         task.add_done_callback(self._finish_coroutine)
         return task

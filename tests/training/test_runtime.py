@@ -1,0 +1,30 @@
+import asyncio
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+from shardembed.config.loader import load_job
+from shardembed.exchange.trace import Tracer
+from shardembed.storage.arena import Arena
+from shardembed.training.pool import WorkerPool
+from shardembed.training.runtime import Runtime
+from tests.support.jobs import write_job
+
+
+def test_coroutine_that_starts_during_the_shutdown_is_not_left_pending(tmp_path):
+    late_tasks = []
+
+    async def start_chain(runtime):
+        task = runtime.start_coroutine(asyncio.Event().wait())
+        task.add_done_callback(
+            lambda _: late_tasks.append(runtime.start_coroutine(asyncio.Event().wait()))
+        )
+
+    async def run(pool, executor):
+        runtime = Runtime(pool, executor, Tracer(0))
+        await runtime.run(start_chain(runtime))
+
+    pool = WorkerPool(load_job(write_job(tmp_path)), Arena(), 1, lambda _: None)
+    with contextlib.closing(pool), ThreadPoolExecutor(1) as executor:
+        pool.describe_model()
+        asyncio.run(run(pool, executor))
+    assert [task.cancelled() for task in late_tasks] == [True]
