@@ -170,7 +170,7 @@ class HostCheckpointer:
         tracker = RowTracker(store.shards, [item.name for item in view.segments], cancellation)
         shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
         budget = get_snapshot_budget(shard_bytes, self._buffer_fraction)
-        tracker.allocate_buffer(budget, previous.tracker.buffer if previous else None)
+        tracker.allocate_buffer(budget, previous.tracker.buffer_storage if previous else None)
         population = start_thread(tracker.populate_pages, "commit-prepare")
         RowLoader(
             tracker,

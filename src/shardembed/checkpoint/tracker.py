@@ -96,6 +96,7 @@ class RowTracker:
         self.versions = np.split(self.arrays.versions, row_offsets[1:-1])
         self.hashes = np.split(np.zeros(row_offsets[-1], np.uint64), row_offsets[1:-1])
         self.buffer: ByteArray = np.empty(0, np.uint8)
+        self.buffer_storage = self.buffer
         self._cancellation = cancellation
         self._lock = threading.Lock()
         self._snapshot_version = NO_SNAPSHOT
@@ -108,8 +109,9 @@ class RowTracker:
         counts = list(slot_counts.values())
         offsets = np.cumsum([0, *(size * count for size, count in slot_counts.items())])
         if reusable is None or len(reusable) < offsets[-1]:
-            reusable = np.empty(offsets[-1], np.uint8)
-        self.buffer = reusable
+            # The second half is never touched unless this host takes over the shards of another.
+            reusable = np.empty(2 * offsets[-1], np.uint8)
+        self.buffer_storage, self.buffer = reusable, reusable[: offsets[-1]]
         pools = np.zeros(len(counts), POOL_DTYPE)
         pools["address"] = self.buffer.ctypes.data + offsets[:-1]
         pools["stack_offset"] = np.cumsum([0, *counts])[:-1]

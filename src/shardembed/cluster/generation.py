@@ -124,7 +124,7 @@ class GenerationDriver:
         disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
         if attachment and attachment.disk_ids != disk_ids:
             # The search needs up to 200 MB on a host that the last plan may have filled.
-            prepared.store.arena.release_free_memory()
+            prepared.store.arena.release_free_memory(keeps_growing_buffers=True)
             release_heap_memory()
         hardware = self._planning.measure_hardware(
             members, attachment, self.request.is_restart, self._run_command

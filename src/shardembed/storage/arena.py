@@ -94,10 +94,14 @@ class Arena:
         with self._lock:
             self._free_blocks[self._block_sizes[offset]].append(offset)
 
-    def release_free_memory(self) -> None:
+    def release_free_memory(self, keeps_growing_buffers: bool = False) -> None:
         """Return the huge pages that lie inside free blocks to the operating system."""
         with self._lock:
             for block_size, offsets in self._free_blocks.items():
+                if keeps_growing_buffers and block_size == get_block_size(
+                    GrowingBuffer.VIRTUAL_BYTES
+                ):
+                    continue
                 for offset in offsets:
                     start = round_up(offset, HUGE_PAGE_BYTES)
                     pages = range(start, offset + block_size - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)

@@ -42,6 +42,12 @@ class LocalShard:
         self.state[start:stop] = 0
 
 
+def has_larger_steps(plan: Plan, previous: Plan) -> bool:
+    """Return whether a host needs at least the step buffers under `plan` that it had before."""
+    has_same_buffers = bool(plan.guest_row_count) == bool(previous.guest_row_count)
+    return has_same_buffers and plan.host_count < previous.host_count
+
+
 class ShardStore:
     """The authoritative weights and optimizer state of one host. Replicas are not stored here."""
 
@@ -64,12 +70,12 @@ class ShardStore:
         """
         if self._assignment == (plan, host_index):
             return  # The same plan reuses the free step buffers, which therefore stay resident.
-        self._assignment = None
+        previous, self._assignment = self._assignment, None
         owned = [shard for owner, shard in plan.iterate_shards() if owner == host_index]
         retained = {local.shard: local for local in self.shards}
         for shard in retained.keys() - set(owned):
             self.arena.free(self.arena.get_offset(retained.pop(shard).weights))
-        self.arena.release_free_memory()
+        self.arena.release_free_memory(previous is not None and has_larger_steps(plan, previous[0]))
         self.shards = [retained.get(shard) or self.allocate_shard(shard) for shard in owned]
         self._assignment = (plan, host_index)
 
