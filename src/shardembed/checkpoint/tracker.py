@@ -45,14 +45,19 @@ def hash_local_rows(
     return hash_rows(local.layout, shard.table_index, row_ids, shard.column_start, weights, state)
 
 
+def count_rows_by_size(shards: Sequence[LocalShard]) -> Counter[int]:
+    row_counts: Counter[int] = Counter()
+    for local in shards:
+        row_counts[get_shard_row_bytes(local)] += local.shard.row_count
+    return row_counts
+
+
 def divide_buffer(shards: Sequence[LocalShard], buffer_bytes: int) -> dict[int, int]:
     """Return the number of slots for each row size.
 
     An eighth of the buffer is divided equally, since small tables change fastest.
     """
-    row_counts: Counter[int] = Counter()
-    for local in shards:
-        row_counts[get_shard_row_bytes(local)] += local.shard.row_count
+    row_counts = count_rows_by_size(shards)
     total_bytes = sum(row_bytes * count for row_bytes, count in row_counts.items())
     slot_counts = {}
     for row_bytes, count in row_counts.items():
@@ -101,7 +106,8 @@ class RowTracker:
         self._lock = threading.Lock()
         self._snapshot_version = NO_SNAPSHOT
         self._sweep_count = 0
-        self._slot_counts = np.zeros(0, np.int64)
+        # The slot count of each pool that has fewer slots than rows.
+        self._limited_pools: dict[int, int] = {}
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
         """Create the pools of copied rows, in `reusable` if that is large enough."""
@@ -116,7 +122,12 @@ class RowTracker:
         pools["address"] = self.buffer.ctypes.data + offsets[:-1]
         pools["stack_offset"] = np.cumsum([0, *counts])[:-1]
         pools["free_count"] = counts
-        self._slot_counts = np.array(counts, np.int64)
+        row_counts = count_rows_by_size(self.shards)
+        self._limited_pools = {
+            index: count
+            for index, (row_bytes, count) in enumerate(slot_counts.items())
+            if count < row_counts[row_bytes]
+        }
         pool_indices = {row_bytes: index for index, row_bytes in enumerate(slot_counts)}
         self.arrays.shards["pool_index"] = [
             pool_indices[get_shard_row_bytes(local)] for local in self.shards
@@ -148,8 +159,9 @@ class RowTracker:
             self._cancellation.wait_until(lambda: self._sweep_count != sweep_count)  # noqa: B023
 
     def get_buffer_usage(self) -> float:
-        """Return the used fraction of the fullest pool."""
-        return 1 - (self.arrays.pools["free_count"] / self._slot_counts).min(initial=1.0)
+        """Return the highest used fraction among the pools that can run out of slots."""
+        free_counts, pools = self.arrays.pools["free_count"], self._limited_pools.items()
+        return max((1 - free_counts[index] / count for index, count in pools), default=0.0)
 
     def get_live_bytes(self) -> tuple[int, dict[str, int]]:
         """Return the size of the dirty rows, and of the current rows of each segment with any."""
