@@ -25,6 +25,9 @@ from shardembed.training.hooks import StepReport, Vote
 
 # A commit is sent over this part of the interval, so that no single step pays for it.
 PACED_INTERVAL_FRACTION = 2 / 3
+# No commit is requested within this part of the interval before the last step.
+AUTOMATIC_FINAL_FRACTION = 1 / 2
+FIXED_FINAL_FRACTION = 1 / 10
 
 # Receives the index of the commit in this generation and a function that waits for its part.
 CommitSubmitter = Callable[[int, Callable[[], CommitPart]], None]
@@ -145,7 +148,8 @@ class CommitHooks:
             return False
         # A commit just before the last step would only delay the final one.
         is_automatic = self._config.interval_seconds == "auto"
-        if is_automatic and self._estimate_remaining_seconds() < interval_seconds / 2:
+        fraction = AUTOMATIC_FINAL_FRACTION if is_automatic else FIXED_FINAL_FRACTION
+        if self._estimate_remaining_seconds() < fraction * interval_seconds:
             return False
         self._request_time = time.monotonic()
         return True
