@@ -93,8 +93,8 @@ def test_mutated_chunks_and_indices_are_refused_or_stay_in_bounds(width, density
                     decode_index(mutated, "file", len(content), layouts),
                 )
             for item in entries:
-                rows = decode_chunk(layouts[item.table_index], item, chunk, "file")
-                assert item.position_start <= rows.positions[0] <= rows.positions[-1] < 2000
+                rows = decode_chunk(layouts[item.region.table_index], item, chunk, "file")
+                assert item.region.position_start <= rows.positions[0] <= rows.positions[-1] < 2000
                 assert rows.weights.shape == (len(rows.positions), item.region.column_count)
         except CorruptFileError:
             refusal_count += 1

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from shardembed.checkpoint.errors import CorruptFileError
@@ -22,22 +23,17 @@ MAX_ENCODED_BYTES = 3 * MAX_CHUNK_BYTES
 
 
 class ChunkEntry(NamedTuple):
-    """An entry of the index. The first six fields are those of the `Shard` that the chunk spans."""
+    """An entry of the index. It is stored as the fields of `region`, followed by the others."""
 
-    table_index: int
-    position_start: int
-    position_stop: int
-    column_start: int
-    column_stop: int
-    row_multiplier: int
+    region: Shard
     row_count: int
     offset: int
     byte_count: int
     checksum: int
 
-    @property
-    def region(self) -> Shard:
-        return Shard(*self[:6])
+
+REGION_FIELD_COUNT = len(Shard.__struct_fields__)
+ENTRY_FIELD_COUNT = REGION_FIELD_COUNT + len(ChunkEntry._fields) - 1
 
 
 def get_row_bytes(layout: TableLayout, column_count: int) -> int:
@@ -52,18 +48,12 @@ def build_entry(
     shard: Shard, local_rows: NDArray[np.int64], offset: int, content: memoryview
 ) -> ChunkEntry:
     """Describe the chunk that has `local_rows` of `shard` and begins at `offset` of a segment."""
-    return ChunkEntry(
-        shard.table_index,
-        shard.position_start + int(local_rows[0]),
-        shard.position_start + int(local_rows[-1]) + 1,
-        shard.column_start,
-        shard.column_stop,
-        shard.row_multiplier,
-        len(local_rows),
-        offset,
-        len(content),
-        compute_checksum(content),
+    region = structs.replace(
+        shard,
+        position_start=shard.position_start + int(local_rows[0]),
+        position_stop=shard.position_start + int(local_rows[-1]) + 1,
     )
+    return ChunkEntry(region, len(local_rows), offset, len(content), compute_checksum(content))
 
 
 def decode_chunk(
@@ -79,25 +69,28 @@ def decode_chunk(
     )
     scratch = np.empty(width + LANE_COUNT, np.float64)
     if not decode_rows(
-        encoded, entry.position_start, span, is_packed(layout, width), scratch, rows
+        encoded, entry.region.position_start, span, is_packed(layout, width), scratch, rows
     ):
         raise CorruptFileError(f"the chunk at byte {entry.offset} of {file_name} is invalid")
     return rows
 
 
 def encode_index(entries: Sequence[ChunkEntry]) -> bytes:
-    return np.array(entries, "<u8").tobytes()
+    return np.array(
+        [(*structs.astuple(region), *rest) for region, *rest in entries], "<u8"
+    ).tobytes()
 
 
 def is_entry_valid(entry: ChunkEntry, layouts: Sequence[TableLayout], data_bytes: int) -> bool:
-    if entry.table_index >= len(layouts):
+    region = entry.region
+    if region.table_index >= len(layouts):
         return False
-    layout, region = layouts[entry.table_index], entry.region
+    layout = layouts[region.table_index]
     return (
-        entry.position_start < entry.position_stop <= layout.row_count
-        and entry.column_start < entry.column_stop <= layout.width
-        and 0 < entry.row_multiplier <= layout.row_count
-        and math.gcd(entry.row_multiplier, layout.row_count) == 1
+        region.position_start < region.position_stop <= layout.row_count
+        and region.column_start < region.column_stop <= layout.width
+        and 0 < region.row_multiplier <= layout.row_count
+        and math.gcd(region.row_multiplier, layout.row_count) == 1
         and 0 < entry.row_count <= region.row_count <= MAX_CHUNK_SPAN
         and entry.row_count * get_row_bytes(layout, region.column_count) <= MAX_CHUNK_BYTES
         and 0 < entry.byte_count <= min(MAX_ENCODED_BYTES, data_bytes - entry.offset)
@@ -107,11 +100,13 @@ def is_entry_valid(entry: ChunkEntry, layouts: Sequence[TableLayout], data_bytes
 def decode_index(
     content: memoryview, file_name: str, data_bytes: int, layouts: Sequence[TableLayout]
 ) -> list[ChunkEntry]:
-    field_count = len(ChunkEntry._fields)
-    if len(content) % (8 * field_count):
+    if len(content) % (8 * ENTRY_FIELD_COUNT):
         raise CorruptFileError(f"the index of {file_name} has {len(content)} bytes")
-    fields = np.frombuffer(content, "<u8").reshape(-1, field_count)
-    entries = [ChunkEntry(*values) for values in fields.tolist()]
+    fields = np.frombuffer(content, "<u8").reshape(-1, ENTRY_FIELD_COUNT)
+    entries = [
+        ChunkEntry(Shard(*values[:REGION_FIELD_COUNT]), *values[REGION_FIELD_COUNT:])
+        for values in fields.tolist()
+    ]
     for entry in entries:
         if not is_entry_valid(entry, layouts, data_bytes):
             raise CorruptFileError(f"the index of {file_name} has an invalid entry: {entry}")

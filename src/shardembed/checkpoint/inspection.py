@@ -124,7 +124,7 @@ def iterate_restored_shards(commit: StoredCommit) -> Iterator[list[LocalShard]]:
     def read_table_entries(segment: Segment) -> defaultdict[int, list[ChunkEntry]]:
         entries = defaultdict(list)
         for entry in read_index(commit.reader, segment, commit.layouts):
-            entries[entry.table_index].append(entry)
+            entries[entry.region.table_index].append(entry)
         return entries
 
     max_row_bytes = max(get_row_bytes(layout, layout.width) for layout in commit.layouts)

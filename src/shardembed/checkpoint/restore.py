@@ -138,9 +138,9 @@ class RowLoader:
         # A stale row that is not stored needs its seeded value. Most are stored, so resetting comes
         # last, except where a chunk may overwrite only some columns of a row.
         split_tables = {
-            entry.table_index
+            entry.region.table_index
             for entry in itertools.chain(*indices)
-            if entry.column_stop - entry.column_start < self._layouts[entry.table_index].width
+            if entry.region.column_count < self._layouts[entry.region.table_index].width
         }
         split = {i for i in self._retained if shards[i].shard.table_index in split_tables}
         self._process_ranges(self._reset_range, split)
@@ -246,7 +246,7 @@ class RowLoader:
             region = entry.region
             shard_indices = [
                 index
-                for index in self._shard_indices.get(entry.table_index, ())
+                for index in self._shard_indices.get(entry.region.table_index, ())
                 if may_overlap(region, self._tracker.shards[index].shard)
                 and (self._is_after_baseline(segment) or self._has_stale_rows(index, region))
             ]
@@ -262,24 +262,22 @@ class RowLoader:
 
     def _load_chunk(self, task: ChunkTask) -> None:
         segment, entry, shard_indices = task
-        chunk = read_chunk(self._reader, segment, entry, self._layouts[entry.table_index])
+        chunk = read_chunk(self._reader, segment, entry, self._layouts[entry.region.table_index])
         counts = self._uninitialized_counts
         self._cancellation.wait_until(lambda: not any(counts[index] for index in shard_indices))
         with self._cancellation.access_rows():
             for index in shard_indices:
-                self._copy_chunk(index, segment, entry, chunk)
+                self._copy_chunk(index, segment, entry.region, chunk)
         with self._lock:
             self._pending_chunk_counts.subtract(shard_indices)
         if any(map(self._is_loaded, shard_indices)):
             self._cancellation.notify()
         self._report_activity()
 
-    def _copy_chunk(
-        self, index: int, segment: Segment, entry: ChunkEntry, chunk: ChunkRows
-    ) -> None:
+    def _copy_chunk(self, index: int, segment: Segment, region: Shard, chunk: ChunkRows) -> None:
         local = self._tracker.shards[index]
         shard, row_count = local.shard, local.layout.row_count
-        multiplier = pow(entry.row_multiplier, -1, row_count) * shard.row_multiplier % row_count
+        multiplier = pow(region.row_multiplier, -1, row_count) * shard.row_multiplier % row_count
         target = ShardTarget(
             weights=local.weights,
             state=local.state,
@@ -288,12 +286,12 @@ class RowLoader:
             multiplier=multiplier,
             modulus=row_count,
             position_start=shard.position_start,
-            column_shift=shard.column_start - entry.column_start,
+            column_shift=shard.column_start - region.column_start,
             is_state_row_wise=local.layout.optimizer.name == "rowwise_adagrad",
         )
         # One version cannot name the several segments of a row that was stored in column shards.
         version = self._tracker.dirty_version
-        if entry.column_start <= shard.column_start and shard.column_stop <= entry.column_stop:
+        if region.column_start <= shard.column_start and shard.column_stop <= region.column_stop:
             version = self._tracker.segment_versions[segment.name]
         place_rows(chunk, target, version, not self._is_after_baseline(segment))
 
