@@ -201,7 +201,7 @@ class RedundantWriter:
             for offset, block in self._read_blocks(get_block_bytes(stripe_count)):
                 parts = encode_groups(block, stripe_count, len(pieces) > stripe_count)
                 for index, (sender, piece) in enumerate(zip(senders, pieces, strict=True)):
-                    self._wait_until_due(offset + len(block) * index // len(pieces), pace)
+                    self._wait_until_due(offset + len(block) * (index + 1) // len(pieces), pace)
                     sender.append(parts[index].data)
                     self._count_bytes(piece.address, len(parts[index]))
             for sender in senders:
