@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from shardembed.checkpoint import distribution, host
+from shardembed.checkpoint import committer, distribution, host
 from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.config.progress import TrainingProgress
 from shardembed.errors import AbortedError
@@ -133,3 +133,29 @@ def test_changes_are_kept_until_their_commit_is_confirmed(cluster, is_committed)
     assert cluster.step == 1 + is_committed
     cluster.train()
     cluster.begin_generation(range(3), is_full=True)
+
+
+@pytest.mark.parametrize("reason", ["expedite", "full buffer"])
+def test_paused_sweep_resumes_when_training_needs_it(tmp_path, monkeypatch, reason):
+    monkeypatch.setattr(committer, "MAX_SWEEP_CPU_FRACTION", 1e-12)
+    monkeypatch.setattr(host, "get_snapshot_budget", lambda *_: 2**20)
+    is_paused, wait_until = threading.Event(), Cancellation.wait_until
+
+    def record_pause(self, predicate, timeout=None):
+        if predicate.__name__ == "is_urgent":
+            is_paused.set()
+        wait_until(self, predicate, timeout)
+
+    monkeypatch.setattr(Cancellation, "wait_until", record_pause)
+    with CheckpointCluster(tmp_path, build_job(((20_000, 128),))) as cluster:
+        cluster.begin_generation([0])
+        cluster.update_rows(1.0)
+        cluster.take_snapshot(duration_seconds=1e6)
+        is_paused.wait()
+        assert not cluster.futures[0].done()
+        if reason == "full buffer":
+            cluster.update_rows(1.0)
+        cluster.members[0].checkpointer.expedite()
+        cluster.finish_commit()
+        cluster.begin_generation([0])
+        assert cluster.step == 1

@@ -21,10 +21,9 @@ from shardembed.checkpoint.stripes import get_piece_size
 from shardembed.checkpoint.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
 
-# The sweep of a paced commit uses at most this fraction of the host's cores, while the snapshot
-# buffer is no fuller than MAX_BUFFER_USAGE.
+# The sweep of a paced commit uses at most this fraction of the host's cores, unless the snapshot
+# buffer is low.
 MAX_SWEEP_CPU_FRACTION = 0.2
-MAX_BUFFER_USAGE = 0.5
 MIN_PAUSE_SECONDS = 0.02
 
 
@@ -150,7 +149,7 @@ class HostCommitter:
         start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
 
         def is_urgent() -> bool:
-            return not pace.duration_seconds or self.tracker.get_buffer_usage() > MAX_BUFFER_USAGE
+            return not pace.duration_seconds or self.tracker.is_buffer_low()
 
         for entry in chunks:
             yield entry

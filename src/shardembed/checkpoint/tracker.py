@@ -24,11 +24,16 @@ from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.kernels.digest import DIGEST_MODULUS, RowHasher, create_row_hasher, hash_rows
 from shardembed.kernels.snapshot import POOL_DTYPE, SHARD_DTYPE, SnapshotArrays, mark_rows
 from shardembed.kernels.sweep import ShardSweep, sweep_chunk
+from shardembed.planner.memory import SNAPSHOT_STEP_BYTES
 from shardembed.storage.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, libc
 from shardembed.storage.shards import LocalShard
 
 SEEDED_VERSION = 0
 NO_SNAPSHOT = -1
+# The lowest slots are used first, and the others only while the disk is slow. Besides the rows of
+# one step, this part of the buffer is populated in advance. See journal/commit-pipeline.md.
+RESIDENT_BUFFER_FRACTION = 1 / 3
+LOW_BUFFER_USAGE = 0.75
 
 
 def get_shard_row_bytes(local: LocalShard) -> int:
@@ -43,6 +48,11 @@ def hash_local_rows(
 ) -> NDArray[np.uint64]:
     shard, row_ids = local.shard, local.get_row_ids(rows)
     return hash_rows(local.layout, shard.table_index, row_ids, shard.column_start, weights, state)
+
+
+def get_resident_bytes(buffer_bytes: int) -> int:
+    step_bytes = min(buffer_bytes, SNAPSHOT_STEP_BYTES)
+    return step_bytes + int(RESIDENT_BUFFER_FRACTION * (buffer_bytes - step_bytes))
 
 
 def count_rows_by_size(shards: Sequence[LocalShard]) -> Counter[int]:
@@ -99,15 +109,17 @@ class RowTracker:
             live_bytes=np.zeros(self.dirty_version + 1, np.int64),
         )
         self.versions = np.split(self.arrays.versions, row_offsets[1:-1])
-        self.hashes = np.split(np.zeros(row_offsets[-1], np.uint64), row_offsets[1:-1])
+        hashes = np.zeros(row_offsets[-1], np.uint64)
+        self.hashes = np.split(hashes, row_offsets[1:-1])
         self.buffer: ByteArray = np.empty(0, np.uint8)
         self.buffer_storage = self.buffer
         self._cancellation = cancellation
         self._lock = threading.Lock()
         self._snapshot_version = NO_SNAPSHOT
         self._sweep_count = 0
-        # The slot count of each pool that has fewer slots than rows.
-        self._limited_pools: dict[int, int] = {}
+        self._resident_arrays: list[NDArray] = [self.arrays.versions, self.arrays.slots, hashes]
+        # The free count of each pool below which `is_buffer_low` is true.
+        self._low_free_counts = np.zeros(0, np.int64)
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
         """Create the pools of copied rows, in `reusable` if that is large enough."""
@@ -123,11 +135,12 @@ class RowTracker:
         pools["stack_offset"] = np.cumsum([0, *counts])[:-1]
         pools["free_count"] = counts
         row_counts = count_rows_by_size(self.shards)
-        self._limited_pools = {
-            index: count
-            for index, (row_bytes, count) in enumerate(slot_counts.items())
-            if count < row_counts[row_bytes]
-        }
+        resident_counts = divide_buffer(self.shards, get_resident_bytes(buffer_bytes))
+        self._low_free_counts = np.zeros(len(counts), np.int64)
+        for index, (row_bytes, count) in enumerate(resident_counts.items()):
+            self._resident_arrays.append(self.buffer[offsets[index] :][: count * row_bytes])
+            if count < row_counts[row_bytes]:
+                self._low_free_counts[index] = counts[index] - int(LOW_BUFFER_USAGE * count)
         pool_indices = {row_bytes: index for index, row_bytes in enumerate(slot_counts)}
         self.arrays.shards["pool_index"] = [
             pool_indices[get_shard_row_bytes(local)] for local in self.shards
@@ -137,7 +150,7 @@ class RowTracker:
 
     def populate_pages(self) -> None:
         """Take the page faults of the first snapshot ahead of it. The contents are unchanged."""
-        for array in (self.arrays.versions, self.arrays.slots, self.buffer):
+        for array in self._resident_arrays:
             start, stop = array.ctypes.data, array.ctypes.data + array.nbytes
             for address in range(start - start % HUGE_PAGE_BYTES, stop, HUGE_PAGE_BYTES):
                 page = max(address, start - start % mmap.PAGESIZE)
@@ -158,10 +171,9 @@ class RowTracker:
             keys = keys[count:]
             self._cancellation.wait_until(lambda: self._sweep_count != sweep_count)  # noqa: B023
 
-    def get_buffer_usage(self) -> float:
-        """Return the highest used fraction among the pools that can run out of slots."""
-        free_counts, pools = self.arrays.pools["free_count"], self._limited_pools.items()
-        return max((1 - free_counts[index] / count for index, count in pools), default=0.0)
+    def is_buffer_low(self) -> bool:
+        """Return whether a pool has used most of its resident slots."""
+        return bool((self.arrays.pools["free_count"] < self._low_free_counts).any())
 
     def get_live_bytes(self) -> tuple[int, dict[str, int]]:
         """Return the size of the dirty rows, and of the current rows of each segment with any."""
