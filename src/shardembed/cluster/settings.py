@@ -3,7 +3,8 @@
 from msgspec import Struct
 
 # An agent multiplies no matrices, and the threads of NumPy's BLAS would spin after its import.
-AGENT_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
+# Arrow's allocator would return its pages between two row groups, and fault them in again.
+AGENT_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MIMALLOC_PURGE_DELAY": "5000"}
 
 
 class Timeouts(Struct, frozen=True, kw_only=True):

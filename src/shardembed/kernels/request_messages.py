@@ -43,16 +43,16 @@ def get_message_size(run_count: int, request_count: int, row_count: int) -> int:
 
 
 @inline_kernel
-def count_sum(cursors: NDArray[np.int64], group: int, source_count: int, width: int) -> None:
-    """Advance a group's count of sums, sources and floats."""
+def count_sum(cursors: NDArray[np.int64], group: int, source_count: int, word_count: int) -> None:
+    """Advance a group's count of sums, sources and 4-byte words."""
     cursors[0, group] += 1
     cursors[1, group] += source_count
-    cursors[2, group] += width
+    cursors[2, group] += word_count
 
 
 @kernel
 def start_groups(cursors: NDArray[np.int64], outgoing: Outgoing) -> None:
-    """Convert the totals of `count_sum` to each group's first sum, source and float."""
+    """Convert the totals of `count_sum` to each group's first sum, source and word."""
     sum_count = convert_counts_to_starts(cursors[0])
     outgoing.sums.starts[sum_count] = convert_counts_to_starts(cursors[1])
     outgoing.sums.targets[sum_count] = convert_counts_to_starts(cursors[2])
@@ -149,6 +149,14 @@ def arrange_replies(
                 piece_sources[index] = ~reply_indices[~piece_sources[index]]
 
 
+@inline_kernel
+def count_gradient(
+    cursors: NDArray[np.int64], group: int, request: Any, width: int, dense_round: int
+) -> None:
+    is_float64 = (request.use_count > 1) | (request.gradient_round == dense_round)
+    count_sum(cursors, group, np.int64(request.use_count), width << is_float64)
+
+
 @kernel
 def arrange_gradients(
     shards: NDArray[Any],
@@ -162,6 +170,7 @@ def arrange_gradients(
     requests, _, use_requests, use_gradients, counts = request_list
     starts, sources, widths, targets = gradients.sums
     cursors = np.zeros((3, len(gradients.group_starts)), np.int64)
+    dense_round = len(gradients.group_starts[1:]) // channel_count - 1
     local_cursors = np.zeros(channel_count, np.int64)
     for index in range(counts[0]):
         request, shard = requests[index], shards[requests[index].shard]
@@ -169,7 +178,7 @@ def arrange_gradients(
             local_cursors[shard.channel] += 1
         elif request.gradient_round != NO_ROUND:
             group = request.gradient_round * channel_count + shard.channel
-            count_sum(cursors, group, np.int64(request.use_count), shard.column_count)
+            count_gradient(cursors, group, request, shard.column_count, dense_round)
     start_groups(cursors, gradients)
     convert_counts_to_starts(local_cursors)
     for index in range(counts[0]):
@@ -182,7 +191,7 @@ def arrange_gradients(
             position = cursors[0, group]
             starts[position] = source_cursors[index] = cursors[1, group]
             widths[position], targets[position] = shard.column_count, cursors[2, group]
-            count_sum(cursors, group, np.int64(request.use_count), shard.column_count)
+            count_gradient(cursors, group, request, shard.column_count, dense_round)
     for use in range(counts[2]):
         cursor = source_cursors[use_requests[use]]
         if cursor < 0:

@@ -83,6 +83,12 @@ def locate_sections(address: int) -> tuple[int, int, int, int]:
     return runs, rows, rounds, rounds + read_word(address + 4)
 
 
+@inline_kernel
+def count_reply(cursors: NDArray[np.int64], group: int, row_count: int, shard: Any) -> None:
+    is_float64 = (row_count > 1) & (shard.has_finished_sums == 0)
+    count_sum(cursors, group, row_count, shard.column_count << is_float64)
+
+
 @kernel
 def validate_requests(
     base: int,
@@ -122,7 +128,7 @@ def validate_requests(
                     if reply_round >= round_count:
                         return channel
                     group = reply_round * channel_count + channel
-                    count_sum(reply_cursors, group, row_count, shard.column_count)
+                    count_reply(reply_cursors, group, row_count, shard)
                 if gradient_round != NO_ROUND:
                     if gradient_round > round_count:
                         return channel
@@ -191,7 +197,7 @@ def arrange_requests(
                     rows += 4
                     row_count += 1
                 if reply_round != NO_ROUND:
-                    count_sum(reply_cursors, group, row_count, width)
+                    count_reply(reply_cursors, group, row_count, shard)
             shard_cursors[read_word(run)] = entry
 
 

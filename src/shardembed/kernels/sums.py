@@ -56,8 +56,8 @@ class SumList(NamedTuple):
     sources: NDArray[np.int64]
     # Negative if the sum is finished: no other host adds to it, so it is rounded to float32.
     widths: NDArray[np.int16]
-    # For model inputs, the index of the first output float. For messages, the total width of the
-    # earlier sums, with one more element. For updates, the row key.
+    # For model inputs, the index of the first output float. For messages, the most 4-byte words
+    # that the earlier sums can take, with one more element. For updates, the row key.
     targets: NDArray[np.int64]
 
 
@@ -249,12 +249,12 @@ def encode_sums(
     buffer: int,
     is_packed: bool,
 ) -> None:
-    """Encode one task's sums back to back, from where they would begin if all were float64."""
+    """Encode one task's sums back to back, from where they would begin at their largest sizes."""
     starts, _, widths, targets = sums
     task_start = get_task_start(starts, start, stop, task, task_count)
     task_stop = get_task_start(starts, start, stop, task + 1, task_count)
     sources = open_sources(base, sums, references, task_stop)
-    target = base + buffer + 8 * targets[task_start]
+    target = base + buffer + 4 * targets[task_start]
     for index in range(task_start, task_stop):
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
         width, rest = np.int64(abs(widths[index])), (scratch, target, widths[index] < 0, is_packed)
@@ -278,7 +278,7 @@ def list_segments(
     for task in range(task_count):
         task_start = get_task_start(sums.starts, start, stop, task, task_count)
         task_stop = get_task_start(sums.starts, start, stop, task + 1, task_count)
-        position = 8 * sums.targets[task_start]
+        position = 4 * sums.targets[task_start]
         for peer in range(len(peer_starts) - 1):
             segment_start = position
             first, last = max(task_start, peer_starts[peer]), min(task_stop, peer_starts[peer + 1])

@@ -93,7 +93,7 @@ class VectorExchange:
         self._step, self._scope = prepared.step, prepared.scope
         self._outgoing, self._incoming, self._buffer = outgoing, incoming, buffer
         sum_count = int(outgoing.group_starts[-1])
-        arena, vector_bytes = prepared.scope.arena, 8 * int(outgoing.sums.targets[sum_count])
+        arena, vector_bytes = prepared.scope.arena, 4 * int(outgoing.sums.targets[sum_count])
         buffer.grow(vector_bytes + 2 * sum_count)
         self._headers = arena.get_array(buffer.offset + vector_bytes, np.uint16, sum_count)
         self._input = Shared(arena, tasks.SumInput(outgoing.sums, incoming.references))
