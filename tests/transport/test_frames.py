@@ -18,6 +18,7 @@ from shardembed.transport.frames import (
     get_byte_views,
 )
 from shardembed.transport.handshake import Handshake, Hello
+from shardembed.transport.io_loop import hash_payload
 from shardembed.transport.mesh import ROW_HOP, Mesh
 from shardembed.transport.sockets import parse_address
 from tests.support.mesh import (
@@ -39,17 +40,17 @@ class FragmentingSocket:
         self._data = memoryview(data)
         self._generator = generator
 
-    def recv_into(self, buffer):
-        return self.recvmsg_into([buffer])[0]
-
-    def recvmsg_into(self, buffers):
+    def receive(self, reader):
+        """Fill both buffers of `reader` in one call, as the mesh does."""
         limit = self._generator.choice([1, 7, 56, 57, 1000, 10**6])
         byte_count = 0
-        for buffer in buffers:
+        for buffer in reader.get_buffers():
             length = min(len(buffer), len(self._data), limit - byte_count)
             buffer[:length], self._data = self._data[:length], self._data[length:]
             byte_count += length
-        return (byte_count,)
+        if not byte_count:
+            raise ConnectionResetError("the peer closed the connection")
+        reader.process_bytes(byte_count)
 
 
 def draw_stream(generator):
@@ -85,13 +86,21 @@ def parse_stream(stream, generator):
     connection = FragmentingSocket(stream, generator)
     with pytest.raises(ConnectionError) as raised:
         while True:
-            reader.receive(connection)
+            connection.receive(reader)
     return delivered, raised.value
 
 
-def encode_frame(payload=b"", stream_id=STREAM_ID, step=0, hop=0, is_last=True, **lengths):
+def encode_frame(
+    payload=b"",
+    stream_id=STREAM_ID,
+    step=0,
+    hop=0,
+    is_last=True,
+    hash_function=hash_payload,
+    **lengths,
+):
     fields = {"frame_bytes": len(payload), "message_bytes": len(payload), "offset": 0} | lengths
-    checksum = xxh3_64_intdigest(payload)
+    checksum = hash_function(bytearray(payload))
     return encode_header(stream_id, step, 0, 0, hop, is_last, *fields.values(), checksum) + payload
 
 
@@ -129,6 +138,7 @@ def test_random_lengths_with_valid_checksums_deliver_only_complete_messages():
             encode_frame(
                 b"\xff" * generator.choice(values[:3]),
                 is_last=generator.random() < 0.5,
+                hash_function=xxh3_64_intdigest,
                 message_bytes=generator.choice(values),
                 offset=generator.choice(values),
             )

@@ -29,6 +29,7 @@ from shardembed.planner.cluster import HostDescription
 from shardembed.storage.arena import Arena
 from shardembed.storage.shards import ShardStore
 from shardembed.training.kernel_loading import load_index_kernels
+from shardembed.transport.io_loop import load_socket_kernels
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
 
@@ -52,6 +53,7 @@ class PreparedJob:
 def load_kernels(arena: Arena) -> None:
     load_index_kernels(arena)
     load_checkpoint_kernels()
+    load_socket_kernels()
 
 
 class Host:

@@ -6,8 +6,8 @@ import numpy as np
 from numba import carray, types
 from numpy.typing import NDArray
 
-from shardembed.kernels.compilation import inline_kernel
-from shardembed.kernels.simd import CACHE_LINE_BYTES, intrinsic, load_scalar
+from shardembed.kernels.compilation import inline_kernel, short_kernel
+from shardembed.kernels.simd import CACHE_LINE_BYTES, get_address, intrinsic, load_scalar
 
 
 def allocate_aligned(byte_count: int, alignment: int = CACHE_LINE_BYTES) -> NDArray[np.uint8]:
@@ -25,6 +25,12 @@ def convert_to_pointer(typing_context: Any, address: Any) -> Any:
     return types.voidptr(types.int64), generate
 
 
+@short_kernel
+def get_array_address(array: NDArray[np.uint8]) -> int:
+    """Return `array.ctypes.data`, in a tenth of the time."""
+    return get_address(array)
+
+
 @inline_kernel
 def load_word(address: int) -> int:
     """Return the int64 at `address`, which need not be aligned."""
@@ -32,6 +38,6 @@ def load_word(address: int) -> int:
 
 
 @inline_kernel
-def view_memory(address: int, length: int, dtype: Any) -> NDArray:
+def view_memory(address: int, length: int | tuple[int, int], dtype: Any) -> NDArray:
     """Return an array at `address`. It does not keep the memory alive."""
     return carray(convert_to_pointer(address), length, dtype)

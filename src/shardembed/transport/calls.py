@@ -97,7 +97,7 @@ class CallChannel:
 
     def receive(self) -> tuple[Envelope, memoryview]:
         while self._complete_part_count < 2:
-            self.transferred_bytes += self._reader.receive(self.connection, waits_for_frame=True)
+            self.transferred_bytes += self._reader.receive(self.connection)
         envelope, payload = self._parts
         self._parts, self._complete_part_count = [], 0
         try:

@@ -12,10 +12,11 @@ Buffer: TypeAlias = Any
 # The step, phase and index of an exchange, and the hop of its route.
 MessageKey: TypeAlias = tuple[int, int, int, int]
 
-# Stream ID, message key, is_last, frame length, message length, offset, payload checksum.
-HEADER_FIELDS = struct.Struct("<QIIIH?xIQQQ")
-HEADER_CHECKSUM = struct.Struct("<I")
-HEADER_BYTES = HEADER_FIELDS.size + HEADER_CHECKSUM.size
+# Stream ID, message key, is_last, frame length, message length, offset.
+HEADER_FIELDS = struct.Struct("<QIIIH?xIQQ")
+# The checksums of those fields and of the payload.
+CHECKSUMS = struct.Struct("<IQ")
+HEADER_BYTES = HEADER_FIELDS.size + CHECKSUMS.size
 MAX_FRAME_BYTES = 2**22
 # Frames of short buffers are joined: one copy is faster than a hash call and an iovec for each.
 MIN_MEAN_BUFFER_BYTES = 2**13
@@ -40,9 +41,10 @@ def get_byte_views(buffers: Iterable[Buffer]) -> list[memoryview]:
     return views
 
 
-def encode_header(*fields: int) -> bytes:
-    header = HEADER_FIELDS.pack(*fields)
-    return header + HEADER_CHECKSUM.pack(xxh3_64_intdigest(header) & 0xFFFFFFFF)
+def encode_header(*fields: int) -> bytearray:
+    """`fields` are HEADER_FIELDS and the payload's checksum."""
+    header = bytearray(HEADER_FIELDS.pack(*fields[:-1]))
+    return header + CHECKSUMS.pack(xxh3_64_intdigest(header) & 0xFFFFFFFF, fields[-1])
 
 
 def skip_sent_bytes(buffers: list[Buffer], byte_count: int) -> list[Buffer]:
@@ -72,7 +74,16 @@ class OutgoingMessage:
         return self._part_index == self.part_count
 
     def encode_frame(self, stream_id: int, max_frame_bytes: int) -> list[Buffer]:
-        """Return the header and the payload buffers of the next frame."""
+        """Call `cut_frame`, and write the payload's XXH3 to the header."""
+        header, *buffers = self.cut_frame(stream_id, max_frame_bytes)
+        hasher = xxh3_64()
+        for buffer in buffers:
+            hasher.update(buffer)
+        header[-hasher.digest_size :] = hasher.intdigest().to_bytes(hasher.digest_size, "little")
+        return [header, *buffers]
+
+    def cut_frame(self, stream_id: int, max_frame_bytes: int) -> list[Buffer]:
+        """Return the next frame's header, without the payload's checksum, and payload buffers."""
         offset = self._offset
         part_stop = self.byte_count * (self._part_index + 1) // self.part_count
         frame_bytes = min(max_frame_bytes, part_stop - offset)
@@ -92,16 +103,8 @@ class OutgoingMessage:
             missing_bytes -= len(view)
         if len(buffers) > 1 and frame_bytes < len(buffers) * MIN_MEAN_BUFFER_BYTES:
             buffers = [b"".join(buffers)]
-        # Hashing loads the payload into the cache, from which the kernel then copies it.
-        if len(buffers) == 1:
-            checksum = xxh3_64_intdigest(buffers[0])
-        else:
-            hasher = xxh3_64()
-            for buffer in buffers:
-                hasher.update(buffer)
-            checksum = hasher.intdigest()
         lengths = (frame_bytes, self.byte_count, offset)
-        return [encode_header(stream_id, *self.key, self.is_encoded, *lengths, checksum), *buffers]
+        return [encode_header(stream_id, *self.key, self.is_encoded, *lengths, 0), *buffers]
 
 
 class MessageReader:
@@ -116,8 +119,10 @@ class MessageReader:
         stream_id: int,
         allocate: Callable[[MessageKey, int], memoryview],
         deliver: Callable[[MessageKey], None],
+        hash_payload: Callable[[Buffer], int] = xxh3_64_intdigest,
     ) -> None:
         self._stream_id = stream_id
+        self._hash_payload = hash_payload
         self._allocate = allocate
         self._deliver = deliver
         self._staging = memoryview(bytearray(STAGING_BYTES))
@@ -128,26 +133,29 @@ class MessageReader:
         self._frame: tuple[MessageKey, memoryview, int, bool]
         self.missing_bytes = 0
 
-    def receive(self, connection: socket.socket, waits_for_frame: bool = False) -> int:
-        """Process the bytes of one receive call and return their count. Raise OSError at EOF."""
+    def get_buffers(self) -> tuple[memoryview, memoryview]:
+        """Return where the next bytes go: the rest of the current payload, then a staging area."""
         if self.missing_bytes:
-            # The payload goes directly to its destination, and the next header to the staging area.
-            payload = self._frame[1][-self.missing_bytes :]
-            if waits_for_frame:
-                byte_count = connection.recv_into(payload, 0, socket.MSG_WAITALL)
-            else:
-                byte_count = connection.recvmsg_into([payload, self._staging[:HEADER_BYTES]])[0]
-            self._staged_bytes = max(0, byte_count - self.missing_bytes)
-            self.missing_bytes -= byte_count - self._staged_bytes
-            if not self.missing_bytes:
-                self._finish_frame()
-        else:
-            byte_count = connection.recv_into(self._staging[self._staged_bytes :])
-            self._staged_bytes += byte_count
-        if not byte_count:
-            raise ConnectionResetError("the peer closed the connection")
+            return self._frame[1][-self.missing_bytes :], self._staging[:HEADER_BYTES]
+        return self._staging[:0], self._staging[self._staged_bytes :]
+
+    def process_bytes(self, byte_count: int) -> None:
+        """Process the first `byte_count` bytes of the buffers of `get_buffers`."""
+        payload_bytes = min(byte_count, self.missing_bytes)
+        self._staged_bytes += byte_count - payload_bytes
+        self.missing_bytes -= payload_bytes
+        if payload_bytes and not self.missing_bytes:
+            self._finish_frame()
         if self._staged_bytes >= HEADER_BYTES:
             self._parse_staged_bytes()
+
+    def receive(self, connection: socket.socket) -> int:
+        """Wait for a whole payload or any other bytes, and return their count. EOF is an OSError."""
+        payload, staging = self.get_buffers()
+        flags = socket.MSG_WAITALL if payload else 0
+        if not (byte_count := connection.recv_into(payload or staging, 0, flags)):
+            raise ConnectionResetError("the peer closed the connection")
+        self.process_bytes(byte_count)
         return byte_count
 
     def _parse_staged_bytes(self) -> None:
@@ -166,11 +174,12 @@ class MessageReader:
 
     def _start_frame(self, header: memoryview) -> memoryview:
         header_checksum = xxh3_64_intdigest(header[: HEADER_FIELDS.size]) & 0xFFFFFFFF
-        if header_checksum != HEADER_CHECKSUM.unpack_from(header, HEADER_FIELDS.size)[0]:
+        expected_checksum, checksum = CHECKSUMS.unpack_from(header, HEADER_FIELDS.size)
+        if header_checksum != expected_checksum:
             raise ProtocolError("the checksum of a frame header is wrong")
         fields = HEADER_FIELDS.unpack_from(header)
         key: Any = fields[1:5]
-        is_last, frame_bytes, message_bytes, offset, checksum = fields[5:]
+        is_last, frame_bytes, message_bytes, offset = fields[5:]
         if fields[0] != self._stream_id:
             raise ProtocolError(f"a frame of message {key} is from another job or generation")
         stop = offset + frame_bytes
@@ -197,7 +206,7 @@ class MessageReader:
     def _finish_frame(self) -> None:
         key, payload, checksum, is_last = self._frame
         del self._frame
-        if xxh3_64_intdigest(payload) != checksum:
+        if self._hash_payload(payload) != checksum:
             raise ProtocolError(f"the checksum of a frame of message {key} is wrong")
         if is_last:
             self._deliver(key)

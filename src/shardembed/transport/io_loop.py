@@ -1,114 +1,103 @@
-"""The threads that move the frames of a mesh: each connection has a sender and a receiver."""
+"""The threads that move the frames of a mesh: each connection has a sender and a receiver.
+
+They run in kernels, and take the GIL only to begin a message or to process a received frame.
+"""
 
 import collections
 import functools
 import heapq
 import itertools
 import os
-import select
 import socket
 import threading
 from collections.abc import Callable
+from typing import Any
 
-from shardembed.transport.frames import Buffer, MessageReader, OutgoingMessage, skip_sent_bytes
+import numpy as np
+
+from shardembed.kernels import sockets
+from shardembed.kernels.addresses import get_array_address
+from shardembed.kernels.frame_checksum import hash_bytes
+from shardembed.transport.frames import Buffer, MessageReader, OutgoingMessage
 from shardembed.transport.transfers import TransferTable
-from shardembed.transport.tuning import MeshTuning, set_niceness, tune_connection
+from shardembed.transport.tuning import MeshTuning, set_niceness
 
 
-class PeerConnection:
-    """The send queue and the reader of one non-blocking socket. One thread uses each."""
+def get_buffer_address(buffer: Buffer) -> int:
+    return get_array_address(np.frombuffer(buffer, np.uint8))
 
-    def __init__(
-        self,
-        peer: int,
-        connection: socket.socket,
-        stream_id: int,
-        table: TransferTable,
-        tuning: MeshTuning,
-    ) -> None:
-        connection.setblocking(False)
-        tune_connection(connection, tuning)
-        self.peer = peer
-        self.socket = connection
-        self.sent_bytes = 0
-        self.sent_message_count = 0
-        self._stream_id = stream_id
-        self._table = table
-        self._tuning = tuning
-        self._reader = MessageReader(
-            stream_id,
-            functools.partial(table.allocate_message, peer),
-            functools.partial(table.record_received_message, peer),
-        )
-        self._receive_low_water_bytes = 1
-        self._queue: list[tuple[int, int, OutgoingMessage]] = []
-        self._sequence = itertools.count()
-        self._unsent_buffers: list[Buffer] = []
-        self._current_message: OutgoingMessage
 
-    @property
-    def has_messages(self) -> bool:
-        return bool(self._unsent_buffers or self._queue)
+def hash_payload(payload: Buffer) -> int:
+    return int(hash_bytes(np.frombuffer(payload, np.uint8)))
 
-    def add_message(self, priority: int, message: OutgoingMessage) -> None:
-        heapq.heappush(self._queue, (priority, next(self._sequence), message))
 
-    def send_frame(self) -> bool:
-        """Send at most one frame, so that peers progress evenly. Return whether it fitted."""
-        if not self._unsent_buffers:
-            message = self._current_message = self._queue[0][2]
-            self._unsent_buffers = message.encode_frame(self._stream_id, self._tuning.frame_bytes)
-            if message.is_encoded:
-                heapq.heappop(self._queue)
-        try:
-            byte_count = self.socket.sendmsg(self._unsent_buffers, (), socket.MSG_NOSIGNAL)
-        except BlockingIOError:
-            return False
-        self.sent_bytes += byte_count
-        self._unsent_buffers = skip_sent_bytes(self._unsent_buffers, byte_count)
-        if not self._unsent_buffers and self._current_message.is_encoded:
-            self.sent_message_count += self._current_message.part_count
-            self._table.record_sent_message(self.peer, self._current_message.key)
-        return not self._unsent_buffers
+def create_socket_error(code: int) -> OSError:
+    if code == sockets.END_OF_STREAM:
+        return ConnectionResetError("the peer closed the connection")
+    return OSError(code, os.strerror(code))
 
-    def receive_frames(self) -> None:
-        try:
-            self._reader.receive(self.socket)
-            if self._reader.missing_bytes:  # The payload usually arrives with its header.
-                self._reader.receive(self.socket)
-        except BlockingIOError:
-            pass
-        low_water_bytes = max(1, self._reader.missing_bytes)
-        if self._tuning.wait_for_whole_frames and low_water_bytes != self._receive_low_water_bytes:
-            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water_bytes)
-            self._receive_low_water_bytes = low_water_bytes
+
+def load_socket_kernels() -> None:
+    """Compile or load the kernels, so that no timeout of a mesh covers the delay."""
+    with open(os.eventfd(1), "rb", buffering=0) as file:
+        polls = np.array([(file.fileno(), sockets.POLLIN, 0)], sockets.POLL)
+        words = np.zeros(sockets.MESSAGE_WORD_COUNT, np.int64)
+        sockets.send_frames(np.empty(0, sockets.SEND_STATE), polls, words)
+        sockets.signal_event(file.fileno())
+        sockets.receive_frames(np.empty(0, sockets.RECEIVE_STATE), polls, False, words)
+    for buffer in (bytes(1), bytearray(1)):
+        get_buffer_address(buffer)
+    hash_payload(bytearray(1))
+
+
+class FrameTable:
+    """The frames of one message, as `sockets.send_frames` reads them."""
+
+    def __init__(self, message: OutgoingMessage, stream_id: int, frame_bytes: int) -> None:
+        self.message = message
+        self._buffers: list[Buffer] = []  # They own the memory that the table refers to.
+        words: list[int] = []
+        while not message.is_encoded:
+            buffers = message.cut_frame(stream_id, frame_bytes)
+            self._buffers += buffers
+            words += len(buffers), False
+            for buffer in buffers:
+                words += get_buffer_address(buffer), len(buffer)
+        self._words = np.array(words, np.int64)
+        self._start = self.frame = get_buffer_address(self._words)
+        self.stop = self._start + self._words.nbytes
+
+    def get_frame_stop(self, frame: int) -> int:
+        """Return the address after the frame at the address `frame`."""
+        return frame + sockets.PAIR_BYTES * (1 + int(self._words[(frame - self._start) // 8]))
 
 
 class IoLoop:
-    """Serves one direction of `connections` in a thread, until `table` fails."""
+    """Serves one direction of `connections`, by peer, in a thread until `table` fails."""
 
     def __init__(
         self,
-        connections: list[PeerConnection],
+        connections: dict[int, socket.socket],
+        stream_id: int,
         table: TransferTable,
         tuning: MeshTuning,
         on_exit: Callable[[], None],
     ) -> None:
-        self._tuning = tuning
-        self._table = table
+        self._stream_id, self._table, self._tuning = stream_id, table, tuning
         self._on_exit = on_exit
-        self._connections = {connection.socket.fileno(): connection for connection in connections}
-        self._inbox: collections.deque[tuple[PeerConnection, int, OutgoingMessage]]
-        self._inbox = collections.deque()
+        self._peers = list(connections)
+        self._descriptors = [connection.fileno() for connection in connections.values()]
         # The file object closes the descriptor when no thread can write to it any more.
         self._wake_file = open(os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC), "r+b", buffering=0)  # noqa: SIM115
         self._wake_lock = threading.Lock()
+        self._polls = np.zeros(len(connections) + 1, sockets.POLL)
+        self._polls[-1] = self._wake_file.fileno(), sockets.POLLIN, 0
         self.thread = threading.Thread(target=self._run_thread, name="mesh", daemon=True)
 
     def wake(self) -> None:
         with self._wake_lock:
             if not self._wake_file.closed:
-                os.eventfd_write(self._wake_file.fileno(), 1)
+                sockets.signal_event(self._wake_file.fileno())
 
     def _run_thread(self) -> None:
         try:
@@ -119,7 +108,6 @@ class IoLoop:
         finally:
             with self._wake_lock:
                 self._wake_file.close()
-            self._inbox.clear()
             self._on_exit()
 
     def _serve_connections(self) -> None:
@@ -128,52 +116,88 @@ class IoLoop:
 
 class ReceiveLoop(IoLoop):
     def _serve_connections(self) -> None:
-        with select.epoll() as poller:
-            for descriptor in (self._wake_file.fileno(), *self._connections):
-                poller.register(descriptor, select.EPOLLIN)
-            while self._table.failure is None:
-                for descriptor, _ in poller.poll():
-                    if connection := self._connections.get(descriptor):
-                        try:
-                            connection.receive_frames()
-                        except OSError as error:
-                            poller.unregister(descriptor)
-                            self._table.record_receive_error(connection.peer, error)
+        table, polls = self._table, self._polls
+        polls["descriptor"][:-1], polls["events"] = self._descriptors, sockets.POLLIN
+        readers = [
+            MessageReader(
+                self._stream_id,
+                functools.partial(table.allocate_message, peer),
+                functools.partial(table.record_received_message, peer),
+                hash_payload,
+            )
+            for peer in self._peers
+        ]
+        states = np.zeros(len(readers), sockets.RECEIVE_STATE)
+        finished, count = np.arange(len(readers) + 1), len(readers)
+        while table.failure is None:
+            for index in finished[:count].tolist():
+                *_, byte_count, low_water, error_code = states.item(index)
+                try:
+                    if error_code:
+                        raise create_socket_error(error_code)
+                    if byte_count:
+                        readers[index].process_bytes(byte_count)
+                except OSError as error:
+                    polls["descriptor"][index] = -1
+                    table.record_receive_error(self._peers[index], error)
+                payload, staging = readers[index].get_buffers()
+                payload_segment = get_buffer_address(payload), len(payload)
+                staging_segment = get_buffer_address(staging), len(staging)
+                states[index] = *payload_segment, *staging_segment, 0, low_water, 0
+            if table.failure is None:
+                waits_for_frames = self._tuning.wait_for_whole_frames
+                count = sockets.receive_frames(states, polls, waits_for_frames, finished)
 
 
 class SendLoop(IoLoop):
-    def add_message(
-        self, connection: PeerConnection, priority: int, message: OutgoingMessage
-    ) -> None:
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self.sent_message_count = 0
+        self._indices = {peer: index for index, peer in enumerate(self._peers)}
+        self._inbox: collections.deque[tuple[int, int, OutgoingMessage]] = collections.deque()
+        self._states = np.zeros(len(self._peers), sockets.SEND_STATE)
+        self._states["descriptor"] = self._descriptors
+        self._polls[:-1] = -1, sockets.POLLOUT, 0
+
+    def add_message(self, peer: int, priority: int, message: OutgoingMessage) -> None:
         """Thread-safe. The message is sent after the next call of `wake` at the latest."""
-        self._inbox.append((connection, priority, message))
+        self._inbox.append((self._indices[peer], priority, message))
+
+    def count_sent_bytes(self) -> int:
+        return int(self._states["sent_bytes"].sum())
 
     def _serve_connections(self) -> None:
-        poller = select.poll()  # Unlike epoll, it changes its descriptors without a system call.
-        poller.register(self._wake_file, select.POLLIN)
-        writable: dict[PeerConnection, None] = {}  # In the order of their turns.
-        blocked_count = 0
+        frames, stops, errors = (self._states[name] for name in ("frame", "stop", "error"))
+        queues: list[list[tuple[int, int, FrameTable]]] = [[] for _ in self._peers]
+        # The entry of `queues` that each busy connection has taken.
+        current: dict[int, tuple[int, int, FrameTable]] = {}
+        sequence, scratch = itertools.count(), np.zeros(sockets.MESSAGE_WORD_COUNT, np.int64)
         while self._table.failure is None:
-            if blocked_count or not writable:
-                for descriptor, _ in poller.poll(0 if writable else None):
-                    if descriptor in self._connections:
-                        poller.unregister(descriptor)
-                        writable[self._connections[descriptor]] = None
-                        blocked_count -= 1
+            idle = []
+            for index, entry in list(current.items()):
+                if errors[index]:
+                    error = create_socket_error(int(errors[index]))
+                    raise self._table.describe_peer_error(self._peers[index], error)
+                if frames[index] == stops[index]:
+                    table = current.pop(index)[-1]
+                    table.frame = int(frames[index])
+                    idle.append(index)
+                    if table.frame == table.stop:
+                        self.sent_message_count += table.message.part_count
+                        self._table.record_sent_message(self._peers[index], table.message.key)
                     else:
-                        os.eventfd_read(descriptor)
+                        heapq.heappush(queues[index], entry)
             while self._inbox:
-                connection, priority, message = self._inbox.popleft()
-                if not connection.has_messages:
-                    writable[connection] = None
-                connection.add_message(priority, message)
-            for connection in list(writable):
-                del writable[connection]
-                try:
-                    if not connection.send_frame():
-                        poller.register(connection.socket, select.POLLOUT)
-                        blocked_count += 1
-                    elif connection.has_messages:
-                        writable[connection] = None
-                except OSError as error:
-                    self._table.fail(self._table.describe_peer_error(connection.peer, error))
+                index, priority, message = self._inbox.popleft()
+                table = FrameTable(message, self._stream_id, self._tuning.frame_bytes)
+                heapq.heappush(queues[index], (priority, next(sequence), table))
+                if index not in current:
+                    idle.append(index)
+                elif priority < current[index][0]:
+                    stops[index] = current[index][-1].get_frame_stop(int(frames[index]))
+            for index in idle:
+                if queues[index] and index not in current:
+                    *_, table = current[index] = heapq.heappop(queues[index])
+                    frames[index], stops[index] = table.frame, table.stop
+            if self._table.failure is None:
+                sockets.send_frames(self._states, self._polls, scratch)

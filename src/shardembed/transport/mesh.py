@@ -1,6 +1,7 @@
 """Asynchronous all-to-all exchanges between the hosts of one generation."""
 
 import functools
+import socket
 import threading
 from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import Future
@@ -21,7 +22,7 @@ from shardembed.transport.frames import (
     get_byte_views,
 )
 from shardembed.transport.grid import Bundle, GridRelay, Messages
-from shardembed.transport.io_loop import IoLoop, PeerConnection, ReceiveLoop, SendLoop
+from shardembed.transport.io_loop import IoLoop, ReceiveLoop, SendLoop, load_socket_kernels
 from shardembed.transport.server import Server
 from shardembed.transport.transfers import (
     MAX_MESSAGE_BYTES,
@@ -30,7 +31,7 @@ from shardembed.transport.transfers import (
     Transfer,
     TransferTable,
 )
-from shardembed.transport.tuning import MeshTuning
+from shardembed.transport.tuning import MeshTuning, tune_connection
 
 Tag = tuple[int, int, int]
 
@@ -75,6 +76,7 @@ class Mesh:
         allocator: Allocator,
         tuning: MeshTuning = DEFAULT_TUNING,
     ) -> None:
+        load_socket_kernels()
         self.host_index = host_index
         self.host_count = len(addresses)
         self._generation = generation
@@ -89,7 +91,8 @@ class Mesh:
         self._lock = threading.Lock()
         self._loops: list[IoLoop] = []
         self._running_loop_count = 0
-        self._connections: dict[int, tuple[PeerConnection, SendLoop]] = {}
+        self._sockets: list[socket.socket] = []
+        self._senders: dict[int, SendLoop] = {}
         self._table = TransferTable(allocator, list(addresses), self._wake_loops)
         self._connector = Connector(server, generation, host_index, addresses, self._peers)
 
@@ -102,19 +105,19 @@ class Mesh:
             raise
         finally:
             self._connector.close()
-        connections = [
-            PeerConnection(peer, sockets[peer], self._stream_id, self._table, self._tuning)
-            for peer in self._other_hosts
-            if peer in sockets
-        ]
+        peers = [peer for peer in self._other_hosts if peer in sockets]
+        for connection in sockets.values():
+            connection.setblocking(False)
+            tune_connection(connection, self._tuning)
         loop_count = min(len(sockets), -(-self._worker_count // self._tuning.workers_per_thread))
+        arguments = (self._stream_id, self._table, self._tuning, self._record_loop_exit)
         with self._lock:
+            self._sockets += sockets.values()
             for index in range(loop_count):
-                loop_connections = connections[index::loop_count]
-                arguments = (loop_connections, self._table, self._tuning, self._record_loop_exit)
-                sender = SendLoop(*arguments)
-                self._connections |= {entry.peer: (entry, sender) for entry in loop_connections}
-                for loop in (sender, ReceiveLoop(*arguments)):
+                connections = {peer: sockets[peer] for peer in peers[index::loop_count]}
+                sender = SendLoop(connections, *arguments)
+                self._senders |= dict.fromkeys(connections, sender)
+                for loop in (sender, ReceiveLoop(connections, *arguments)):
                     self._loops.append(loop)
                     self._running_loop_count += 1
                     loop.thread.start()
@@ -143,7 +146,7 @@ class Mesh:
         if len(payloads) != self.host_count or not all(0 <= value < 2**32 for value in tag):
             raise ValueError(f"{len(payloads)} payloads for {self.host_count} hosts, tag {tag}")
         required_count = len(self._peers) if route == "grid" else self.host_count - 1
-        if len(self._connections) < required_count and self._table.failure is None:
+        if len(self._senders) < required_count and self._table.failure is None:
             raise ValueError(f"the mesh is not connected for the route {route}")
         views = {
             host: get_byte_views(buffers or ())
@@ -173,10 +176,10 @@ class Mesh:
 
     def get_counters(self) -> MeshCounters:
         with self._lock:
-            connections = [connection for connection, _ in self._connections.values()]
+            senders = set(self._senders.values())
         return MeshCounters(
-            sum(connection.sent_bytes for connection in connections),
-            sum(connection.sent_message_count for connection in connections),
+            sum(sender.count_sent_bytes() for sender in senders),
+            sum(sender.sent_message_count for sender in senders),
         )
 
     def get_pending_peers(self) -> list[int]:
@@ -201,8 +204,8 @@ class Mesh:
         with self._lock:
             self._running_loop_count -= 1
             if not self._running_loop_count:
-                for connection, _ in self._connections.values():
-                    connection.socket.close()
+                for connection in self._sockets:
+                    connection.close()
                 self._table.free_blocks()
 
     def _start_transfer(
@@ -230,13 +233,10 @@ class Mesh:
         if self._table.add_transfer(
             Transfer(key, set(messages), awaited_peers, on_complete, on_sent)
         ):
-            senders = set()
             for peer, message in outgoing.items():
-                connection, loop = self._connections[peer]
-                loop.add_message(connection, priority, message)
-                senders.add(loop)
-            for loop in senders:
-                loop.wake()
+                self._senders[peer].add_message(peer, priority, message)
+            for sender in {self._senders[peer] for peer in outgoing}:
+                sender.wake()
 
     def _complete_exchange(
         self,
