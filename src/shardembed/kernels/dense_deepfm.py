@@ -7,9 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.kernels import simd
-from shardembed.kernels.codec import STREAM_PREFETCH_BYTES, prefetch_range
-from shardembed.kernels.compilation import kernel
-from shardembed.kernels.simd import LANE_COUNT
+from shardembed.kernels.codec import STREAM_PREFETCH_BYTES, load_floats, prefetch_range
+from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.gradients import round_vector
+from shardembed.kernels.simd import LANE_COUNT, WIDE_LANE_COUNT
 
 
 @kernel
@@ -56,6 +57,26 @@ def sum_feature_groups(
         interactions[sample] = 0.5 * simd.reduce_sum(difference)
 
 
+@inline_kernel
+def write_vector_gradient(
+    lanes: simd.Vector,
+    width: int,
+    addresses: tuple[int, int, int, int],
+    factor: np.float32,
+    rounding: tuple[int, int],
+) -> float:
+    """Return the result of `round_vector`, or 0 without rounding."""
+    source, shared, total, target = addresses
+    prefetch_range(source + STREAM_PREFETCH_BYTES, 4 * width)
+    for column in range(0, width, simd.count_lanes(lanes)):
+        others = load_floats(lanes, total, column, width) - load_floats(
+            lanes, source, column, width
+        )
+        gradient = load_floats(lanes, shared, column, width) + others * factor
+        simd.store_prefix(target + 4 * column, gradient, width - column)
+    return round_vector(lanes, target, width, *rounding) if rounding[1] else np.float32(0)
+
+
 @kernel
 def compute_vector_gradients(
     values: NDArray[np.float32],
@@ -65,23 +86,30 @@ def compute_vector_gradients(
     totals: NDArray[np.float32],
     interaction_gradients: NDArray[np.float32],
     gradients: NDArray[np.float32],
-) -> None:
-    """Write the gradient of each vector to `gradients`, which may be `values` itself."""
+    rounding: tuple[int, int],
+) -> NDArray[np.float32]:
+    """Write the gradient of each vector to `gradients`, which may be `values` itself.
+
+    `rounding` has the exponent and the bit count for `round_vector`, which saves a pass over memory
+    here. Return its results, or none if the bit count is 0.
+    """
     group_count, sample_count, width = group_gradients.shape
-    row_bytes = 4 * width
+    row_bytes, magnitudes = 4 * width, np.empty(len(sample_indices), np.float32)
     for feature in range(len(vector_starts) - 1):
         group_offset = feature % group_count * sample_count * row_bytes
         for index in range(vector_starts[feature], vector_starts[feature + 1]):
             sample = sample_indices[index]
-            source = simd.get_address(values) + index * row_bytes
-            prefetch_range(source + STREAM_PREFETCH_BYTES, row_bytes)
-            target = simd.get_address(gradients) + index * row_bytes
-            shared = simd.get_address(group_gradients) + group_offset + sample * row_bytes
-            total = simd.get_address(totals) + sample * row_bytes
-            factor = interaction_gradients[sample]
-            for column in range(0, width, LANE_COUNT):
-                count = width - column
-                others = simd.load_prefix(total + 4 * column, np.float32, count)
-                others -= simd.load_prefix(source + 4 * column, np.float32, count)
-                gradient = simd.load_prefix(shared + 4 * column, np.float32, count)
-                simd.store_prefix(target + 4 * column, gradient + others * factor, count)
+            addresses = (
+                simd.get_address(values) + index * row_bytes,
+                simd.get_address(group_gradients) + group_offset + sample * row_bytes,
+                simd.get_address(totals) + sample * row_bytes,
+                simd.get_address(gradients) + index * row_bytes,
+            )
+            rest = (addresses, interaction_gradients[sample], rounding)
+            if width == WIDE_LANE_COUNT:
+                magnitudes[index] = write_vector_gradient(
+                    simd.get_wide_lanes(), WIDE_LANE_COUNT, *rest
+                )
+            else:
+                magnitudes[index] = write_vector_gradient(simd.get_narrow_lanes(), width, *rest)
+    return magnitudes if rounding[1] else magnitudes[:0]

@@ -22,6 +22,8 @@ from shardembed.kernels.simd import WIDE_LANE_COUNT
 MIN_GRID_EXPONENT = -126
 MAX_GRID_EXPONENT = 126
 
+NO_MAGNITUDES = np.empty(0, np.float32)
+
 
 class FeatureArrays(NamedTuple):
     """Each array has one element per feature of `job.features`."""
@@ -66,14 +68,16 @@ def round_vector_gradients(
     sample_count: int,
     features: FeatureArrays,
     exponent: int,
+    magnitudes: NDArray[np.float32],
 ) -> float:
     """Round each vector of a micro-batch to its bit count, and to a multiple of `2**exponent`.
 
     Return a bound on what this micro-batch adds to any one value of any row: the maximum over
     tables of the sum of each lookup's largest magnitude. It is infinite if a value is not finite.
+    `magnitudes` is empty, or has the results of `round_vector` if the model has already called it.
     """
     address, bit_count = simd.get_address(gradients), features.gradient_bit_count
-    bound, table_bound, total = 0.0, 0.0, 0.0
+    bound, table_bound, total, vector_index = 0.0, 0.0, 0.0, 0
     lengths = np.empty(sample_count + 1, np.int32)
     for feature in range(len(features.widths)):
         if feature and features.table_indices[feature] != features.table_indices[feature - 1]:
@@ -85,7 +89,9 @@ def round_vector_gradients(
             bag_count += bounds[sample + 1] > bounds[sample]
         for length in lengths[:bag_count]:
             for _ in range(length if is_per_id else 1):
-                if width == WIDE_LANE_COUNT:
+                if len(magnitudes):
+                    magnitude, vector_index = np.float64(magnitudes[vector_index]), vector_index + 1
+                elif width == WIDE_LANE_COUNT:
                     magnitude = np.float64(
                         round_vector(
                             simd.get_wide_lanes(), address, WIDE_LANE_COUNT, exponent, bit_count

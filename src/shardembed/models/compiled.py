@@ -157,7 +157,7 @@ class CompiledDeepFM(CompiledPerceptron):
     ) -> list[DenseGradient]:
         _, group_gradients, totals = self._get_arrays(len(logit_gradients))
         results = self._backpropagate(parameters, logit_gradients, group_gradients.reshape(-1))
-        compute_vector_gradients(
+        vectors.magnitudes = compute_vector_gradients(
             vectors.values,
             vectors.index.vector_starts,
             vectors.index.sample_indices,
@@ -165,6 +165,7 @@ class CompiledDeepFM(CompiledPerceptron):
             totals,
             logit_gradients.sum(axis=1),
             vectors.get_unset_gradients(),
+            vectors.rounding,
         )
         return results
 

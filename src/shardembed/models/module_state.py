@@ -10,7 +10,7 @@ from torch import Tensor, nn
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.errors import InvalidJobError
 from shardembed.models.layout import DenseLayout, DenseTensor, count_rows, count_stored_values
-from shardembed.models.vectors import ALIGNMENT_BYTES, allocate_aligned
+from shardembed.models.vectors import ALIGNMENT_BYTES, allocate_floats
 
 TRAINED, BUFFER, CONSTANT = range(3)
 UNSUPPORTED_DTYPES = (torch.bfloat16, torch.complex64, torch.complex128)
@@ -30,7 +30,7 @@ class NamedTensor(NamedTuple):
 
 
 def allocate_dense_values(row_count: int) -> NDArray[np.float32]:
-    return allocate_aligned(row_count * DENSE_ROW_WIDTH).reshape(row_count, DENSE_ROW_WIDTH)
+    return allocate_floats(row_count * DENSE_ROW_WIDTH).reshape(row_count, DENSE_ROW_WIDTH)
 
 
 def classify_tensor(name: str, tensor: object) -> NamedTensor:

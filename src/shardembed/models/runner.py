@@ -27,7 +27,7 @@ from shardembed.models.module_state import ModuleState, allocate_dense_values
 from shardembed.models.probe import build_parameter_write_error, probe_model
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, report_model_errors
-from shardembed.models.vectors import PooledVectors, ReusableBuffer
+from shardembed.models.vectors import NO_ROUNDING, PooledVectors, ReusableBuffer
 
 NO_VALUES = np.empty(0, np.float32)
 # The same as in torch.nn.utils.clip_grad_norm_.
@@ -41,6 +41,8 @@ class MicroBatchResult(NamedTuple):
     vector_gradients: NDArray[np.float32]
     # Flat, for each trained parameter and then each buffer. Empty for an unused parameter.
     dense_gradients: list[DenseGradient]
+    # The last argument of `round_vector_gradients`.
+    vector_magnitudes: NDArray[np.float32]
 
 
 class DenseRunner:
@@ -92,12 +94,14 @@ class DenseRunner:
         step: int,
         micro_batch_index: int,
         gradient_output: NDArray[np.float32] | None = None,
+        rounding: tuple[int, int] = NO_ROUNDING,
     ) -> MicroBatchResult:
         """Run the forward and backward passes.
 
         `vectors` has, for each feature and then each sample, the sum of each non-empty bag, or one
         row per ID if the feature `is_per_id`. `gradient_output` receives their gradients. It may be
         `vectors` itself, which is the fastest choice; otherwise `vectors` is not modified.
+        `rounding` has the exponent and the bit count to which the caller will round them.
         """
         if gradient_output is None:
             gradient_output = self._gradient_buffer.get_array(len(vectors))
@@ -110,7 +114,11 @@ class DenseRunner:
         ):
             vectors = self._input_buffer.get_array(len(vectors))
             vectors[:] = gradient_output
-        pooled = PooledVectors(self.spec, batch, vectors, gradient_output, self._pooling_buffer)
+        max_norm = self.job.training.max_gradient_norm
+        rounding = rounding if max_norm is None else NO_ROUNDING
+        pooled = PooledVectors(
+            self.spec, batch, vectors, gradient_output, self._pooling_buffer, rounding
+        )
         self._prepare_module(True, f"{step}/{micro_batch_index}")
         with report_model_errors(f"step {step}: the model"):
             if self._compiled is None:
@@ -118,11 +126,11 @@ class DenseRunner:
             else:
                 loss_sum, gradients = self._train_compiled_model(self._compiled, pooled)
         pooled.finish_gradients()
-        if (max_norm := self.job.training.max_gradient_norm) is not None:
+        if max_norm is not None:
             arrays = list(map(compute_gradient_values, gradients))
             gradients = [*clip_gradients(gradient_output, arrays, max_norm, batch.sample_count)]
         gradients += self._state.collect_buffer_changes()
-        return MicroBatchResult(loss_sum, gradient_output, gradients)
+        return MicroBatchResult(loss_sum, gradient_output, gradients, pooled.magnitudes)
 
     def accumulate_dense_gradients(
         self,

@@ -6,30 +6,30 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.data.batch import SampleBatch
+from shardembed.kernels.addresses import allocate_aligned
+from shardembed.kernels.gradients import NO_MAGNITUDES
 from shardembed.kernels.interaction import VectorIndex, apply_pooling_weights, index_vectors
 from shardembed.models.specification import ModelSpec
 
 # The alignment of PyTorch's own allocations. BLAS libraries choose their summation order by it.
 ALIGNMENT_BYTES = 64
+NO_ROUNDING = (0, 0)
 
 
-def allocate_aligned(value_count: int) -> NDArray[np.float32]:
-    """Return zeros at an address that is a multiple of ALIGNMENT_BYTES."""
-    memory = np.zeros(value_count + ALIGNMENT_BYTES // 4, np.float32)
-    start = -memory.ctypes.data % ALIGNMENT_BYTES // 4
-    return memory[start : start + value_count]
+def allocate_floats(value_count: int) -> NDArray[np.float32]:
+    return allocate_aligned(4 * value_count, ALIGNMENT_BYTES).view(np.float32)
 
 
 class ReusableBuffer:
     """A float32 array that only grows, so that steady steps cause no page faults."""
 
     def __init__(self) -> None:
-        self._memory = allocate_aligned(0)
+        self._memory = allocate_floats(0)
 
     def get_array(self, value_count: int) -> NDArray[np.float32]:
         """Return `value_count` uninitialized values. They are valid until the next call."""
         if value_count > len(self._memory):
-            self._memory = allocate_aligned(value_count + value_count // 4)
+            self._memory = allocate_floats(value_count + value_count // 4)
         return self._memory[:value_count]
 
 
@@ -55,8 +55,15 @@ class PooledVectors:
         vectors: NDArray[np.float32],
         gradient_output: NDArray[np.float32],
         buffer: ReusableBuffer,
+        rounding: tuple[int, int] = NO_ROUNDING,
     ) -> None:
-        """`gradient_output` is as long as `vectors`, or empty for inference."""
+        """`gradient_output` is as long as `vectors`, or empty for inference.
+
+        A model may round the gradients as it writes them, to the exponent and the bit count in
+        `self.rounding`. It then sets `magnitudes`.
+        """
+        self.rounding = NO_ROUNDING if spec.has_pooling_weights else rounding
+        self.magnitudes = NO_MAGNITUDES
         self.spec = spec
         self.batch = batch
         self.index = index_engine_vectors(spec, batch)

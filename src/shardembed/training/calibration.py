@@ -19,13 +19,12 @@ from shardembed.config.tables import DENSE_ROW_WIDTH, TableLayout, build_embeddi
 from shardembed.exchange.trace import Tracer
 from shardembed.kernels import optimizers, sums
 from shardembed.kernels.codec import FLOAT32_HEADER
-from shardembed.kernels.gradients import round_vector_gradients
 from shardembed.planner.cluster import NARROW_WIDTH, REFERENCE_WIDTH, KernelTimes, RowTimes
 from shardembed.storage.arena import Arena, Scope
 from shardembed.training import grid
 from shardembed.training.pool import WorkerPool
 from shardembed.training.runtime import Runtime
-from shardembed.training.tasks import WorkerContext
+from shardembed.training.tasks import GradientOutput, WorkerContext, compute_gradients
 
 # Each exceeds a processor's cache. As in a step, most rows and buffers then come from main memory.
 TABLE_BYTES = 2**26 + 2**25
@@ -132,17 +131,20 @@ def build_model_probe(context: WorkerContext, vector_rates: Sequence[float]) -> 
     value_count = index_engine_vectors(runner.spec, batch).value_starts[-1]
     inputs = np.resize(rng.normal(0, PROBE_VECTOR_SCALE, 4099).astype(np.float32), value_count)
     vectors, exponents = inputs.copy(), grid.get_initial_exponents(runner.layout)
-    dense_sums = np.zeros((runner.layout.constant_row_start, DENSE_ROW_WIDTH))
-
-    def train_micro_batch() -> None:
-        result = runner.train_micro_batch(batch, vectors, 0, 0, vectors)
-        round_vector_gradients(vectors, offsets, sample_count, context.features, exponents[0])
-        magnitudes = np.zeros(len(exponents) - 1)
-        runner.accumulate_dense_gradients(result, exponents[1:], dense_sums, magnitudes)
+    dense_shape = (runner.layout.constant_row_start, DENSE_ROW_WIDTH)
+    row_count = context.worker_index + 1
+    output = GradientOutput(
+        0,
+        0,
+        exponents,
+        np.zeros((row_count, *dense_shape)),
+        np.zeros((row_count, len(exponents))),
+        np.zeros(row_count),
+    )
 
     def time_model() -> list[float]:
         vectors[:] = inputs
-        return [time_call(train_micro_batch)]
+        return [time_call(compute_gradients, context, batch, vectors, 0, output)]
 
     return time_model
 

@@ -41,7 +41,9 @@ def load_task_kernels() -> None:
     sums.update_rows(*work, 1, 0, NO_RULES, (1.0, 1.0), NO_FLOATS)
     sums.write_block_squares(*work, 1, 0, 1.0, NO_FLOATS, NO_INTEGERS)
     batch = slice_batch(create_empty_batch(MINIMAL_JOB), 0, 0)
-    round_vector_gradients(NO_FLOATS, batch.offsets, 0, build_feature_arrays(MINIMAL_JOB), 0)
+    round_vector_gradients(
+        NO_FLOATS, batch.offsets, 0, build_feature_arrays(MINIMAL_JOB), 0, NO_FLOATS
+    )
 
 
 def load_index_kernels(arena: Arena) -> None:

@@ -193,7 +193,12 @@ class ReferenceTrainer:
                 result, exponents[1:], self._dense_sums, magnitudes[1:]
             )
             magnitude = round_vector_gradients(
-                vectors, part.offsets, part.sample_count, self._features, exponents[0]
+                vectors,
+                part.offsets,
+                part.sample_count,
+                self._features,
+                exponents[0],
+                result.vector_magnitudes,
             )
             magnitudes[0] = max(magnitudes[0], magnitude)
             loss_sum += round_loss(result.loss_sum)

@@ -86,15 +86,28 @@ def train_micro_batch(
     """Replace a micro-batch's vectors by their rounded gradients."""
     index += first_index
     batch, vectors = assemble_input(context, index, source)
-    global_index = output.host_first_index + index
-    result = context.runner.train_micro_batch(batch, vectors, output.step, global_index, vectors)
+    compute_gradients(context, batch, vectors, output.host_first_index + index, output)
+
+
+def compute_gradients(
+    context: WorkerContext,
+    batch: SampleBatch,
+    vectors: NDArray[np.float32],
+    micro_batch_index: int,
+    output: GradientOutput,
+) -> None:
+    runner, features, exponent = context.runner, context.features, output.exponents[0]
+    rounding = (exponent, features.gradient_bit_count)
+    result = runner.train_micro_batch(
+        batch, vectors, output.step, micro_batch_index, vectors, rounding
+    )
     reach_fault_point("worker.gradients", step=output.step, gradients=vectors)
     magnitudes = output.magnitudes[context.worker_index]
     magnitude = round_vector_gradients(
-        vectors, batch.offsets, batch.sample_count, context.features, output.exponents[0]
+        vectors, batch.offsets, batch.sample_count, features, exponent, result.vector_magnitudes
     )
     magnitudes[0] = max(magnitudes[0], magnitude)
-    context.runner.accumulate_dense_gradients(
+    runner.accumulate_dense_gradients(
         result, output.exponents[1:], output.dense_sums[context.worker_index], magnitudes[1:]
     )
     output.loss_sums[context.worker_index] += round_loss(result.loss_sum)

@@ -150,7 +150,7 @@ class MessageReader:
             self._parse_staged_bytes()
 
     def receive(self, connection: socket.socket) -> int:
-        """Wait for a whole payload or any other bytes, and return their count. EOF is an OSError."""
+        """Wait for a whole payload, or any other bytes. Return their count, or raise at EOF."""
         payload, staging = self.get_buffers()
         flags = socket.MSG_WAITALL if payload else 0
         if not (byte_count := connection.recv_into(payload or staging, 0, flags)):
