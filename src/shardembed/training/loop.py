@@ -1,6 +1,7 @@
 """The sequence of training steps on one host, and the snapshots between them."""
 
 import asyncio
+import functools
 import time
 
 import numpy as np
@@ -87,16 +88,14 @@ class TrainingLoop:
                 runtime.waiting_for = "relocated rows"
                 await self._mover.move_rows(prepared)
             replies = self._forward.start_replies(prepared)
-            # Indexing would compete with the first replies, which all hosts are waiting for.
-            replies[0].add_done_callback(
-                lambda _: self._prefetcher.prefetch_after(self._progress.step)
-            )
             early_replies = None
             if self._has_early_replies:
                 sender = self._early_reply_sender.start_next_replies(prepared, replies)
                 early_replies = runtime.start_coroutine(sender)
             await asyncio.sleep(0)  # Dispatch the first replies before setting up the other phases.
-            result = await self._runner.run_step(prepared, replies, self._progress)
+            # Indexing would take cores from the model, so it runs while gradients are on the link.
+            prefetch = functools.partial(self._prefetcher.prefetch_after, step)
+            result = await self._runner.run_step(prepared, replies, self._progress, prefetch)
             self._progress = result.progress
             if early_replies:
                 self._forward.other_inputs = await early_replies

@@ -9,6 +9,7 @@ and can update each row as soon as its last gradient has arrived.
 import asyncio
 import math
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -77,7 +78,11 @@ class StepRunner:
         self.dense_sums.fill(0)
 
     async def run_step(
-        self, prepared: PreparedStep, replies: list[asyncio.Task[None]], progress: TrainingProgress
+        self,
+        prepared: PreparedStep,
+        replies: list[asyncio.Task[None]],
+        progress: TrainingProgress,
+        on_model_done: Callable[[], None],
     ) -> StepResult:
         runtime, step = self._runtime, prepared.step
         rows_prepared = runtime.start_coroutine(self._gate.prepare_rows(prepared.owner.row_keys))
@@ -86,7 +91,9 @@ class StepRunner:
         exponents = progress.gradient_exponents or grid.get_initial_exponents(self._dense_layout)
         attempt_index = 0
         while True:
-            attempt = await self._compute_gradients(prepared, replies, exponents, attempt_index)
+            attempt = await self._compute_gradients(
+                prepared, replies, exponents, attempt_index, on_model_done
+            )
             must_redo, exponents = grid.adapt_exponents(
                 exponents, attempt.magnitudes, micro_batch_count, step, self._dense_layout
             )
@@ -122,6 +129,7 @@ class StepRunner:
         replies: list[asyncio.Task[None]],
         exponents: tuple[int, ...],
         attempt_index: int,
+        on_model_done: Callable[[], None],
     ) -> Attempt:
         runtime, routing, step = self._runtime, self._routing, prepared.step
         first_sample, _ = self._schedule.get_host_range(
@@ -152,6 +160,7 @@ class StepRunner:
         ]
         runtime.waiting_for = "embedding vectors and the model"
         await wait_for_all(*model_rounds)
+        runtime.loop.call_soon(on_model_done)  # After the dense gradients have been queued.
         votes = structs.astuple(self._hooks.get_vote())
         summary = np.concatenate(
             [[self._loss_sums.sum(), prepared.has_guests], votes, self._magnitudes.max(axis=0)]
