@@ -214,3 +214,13 @@ def test_forced_relocation_skips_the_tables_that_do_not_support_it():
     assert list_relocated_tables(change_table(job, 3, frozen=True)) == [0]
     adam = OptimizersConfig(sparse=OptimizerConfig(name="adam"))
     assert list_relocated_tables(replace(job, optimizer=adam)) == []
+
+
+def test_a_table_whose_rows_are_used_once_between_commits_is_not_relocated():
+    reused = (SyntheticTable(f"item_{index}", 50_000) for index in range(24))
+    tables = (*reused, SyntheticTable("user", 200_000_000))
+    job = replace(build_job(tables, width=32), commit=CommitConfig(interval_seconds=30))
+    statistics, cluster = draw_statistics(tables, exponent=0.1), build_cluster(4, gigabits=0.2)
+    plan = create_checked_plan(job, statistics, cluster).plan
+    assert [table.is_relocated for table in plan.tables[:-1]] == [True] * 24 + [False]
+    assert plan.guest_row_count < 24 * 50_000 / 4
