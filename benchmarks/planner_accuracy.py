@@ -7,8 +7,8 @@
 DIRECTORY holds the generated workloads and one record per case. The suites are:
 
     fit        the cases to which fit_cost_model.py fits the model's constants
-    accuracy   other workloads, clusters and plans, for the errors of the predictions
-    choices    the automatic plan and forced plans, for the best plan of each job and cluster
+    accuracy   other models, clusters and plans
+    choices    the standard workloads, each with the automatic plan and with forced alternatives
     balance    16 hosts under skew
     gains      each exchange choice by itself
 """
@@ -25,6 +25,7 @@ from planner_runs import Case, Record, measure_case
 from shardembed.planner.estimate import compute_imbalance
 
 STANDARD_WORKLOADS = ("marketplace", "multihot", "uniform", "mixed", "long_bags", "low_skew")
+RELOCATABLE_WORKLOADS = ("marketplace", "uniform", "low_skew")
 
 
 def force_plans(base: Case, *texts: str) -> list[Case]:
@@ -47,57 +48,46 @@ def list_fit_cases() -> list[Case]:
         Case("multihot", "none", host_count=1, worker_count=2),
         Case("marketplace", "2gbit", host_count=8, worker_count=2),
         Case("multihot", "5gbit", batch_size=1024),
+        Case("marketplace", "5gbit", host_count=2, worker_count=6, batch_size=16384),
+        Case("multihot", "2gbit", host_count=16, worker_count=1, batch_size=8192),
+        Case("low_skew", "5gbit", model_name="mlp"),
     ]
 
 
 def list_accuracy_cases() -> list[Case]:
     return [
-        *force_plans(Case("uniform", "5gbit"), "", "scheme=pooled"),
-        *force_plans(Case("uniform", "1gbit"), ""),
-        *force_plans(Case("uniform", "none"), ""),
-        *force_plans(Case("low_skew", "1gbit"), "", "relocation=false+packing=false"),
-        *force_plans(Case("low_skew", "5gbit"), "", "sharding=row_wise"),
-        *force_plans(Case("low_skew", "none"), ""),
-        *force_plans(Case("long_bags", "1gbit"), ""),
-        *force_plans(Case("long_bags", "none"), "", "sharding=row_wise"),
-        *force_plans(Case("mixed", "1gbit"), ""),
-        *force_plans(Case("mixed", "none"), "", "scheme=dedup"),
-        *force_plans(Case("marketplace", "3gbit", row_count=16_000_000), "", "hot_rows=64"),
-        *force_plans(
-            Case("marketplace", "10gbit", host_count=2, worker_count=8), "", "route=direct"
-        ),
+        Case("marketplace", "3gbit", ("hot_rows=64",), row_count=16_000_000),
+        Case("marketplace", "10gbit", ("route=direct",), host_count=2, worker_count=8),
         Case("marketplace", "5gbit", model_name="mlp"),
         Case("multihot", "5gbit", model_name="dlrm"),
         Case("multihot", "2gbit", host_count=3, batch_size=16384),
         Case("low_skew", "2gbit", host_count=8, worker_count=2),
+        Case("low_skew", "5gbit", ("sharding=row_wise",)),
         Case("mixed", "none", host_count=1),
     ]
 
 
 def list_choice_cases() -> list[Case]:
-    forced = {
-        "1gbit": ("relocation=true", "relocation=false", "round_count=3"),
-        "5gbit": (
-            "packing=true",
-            "packing=false",
-            "round_count=2",
-            "round_count=8",
-            "scheme=pooled",
-        ),
-        "none": (
-            "packing=true",
-            "packing=false",
-            "round_count=1",
-            "round_count=4",
-            "scheme=pooled",
-        ),
-    }
     return [
-        case
+        Case(workload, bandwidth, row_count=16_000_000)
+        for bandwidth in ("5gbit", "none", "1gbit")
         for workload in STANDARD_WORKLOADS
-        for bandwidth, texts in forced.items()
-        for case in force_plans(Case(workload, bandwidth, row_count=16_000_000), "", *texts)
     ]
+
+
+def list_alternatives(case: Case, record: Record) -> list[Case]:
+    """Return cases that each reverse one close decision of the automatic plan in `record`."""
+    plan = record.plan
+    texts = [
+        f"round_count={plan.round_count // 2 if plan.round_count > 3 else 2 * plan.round_count}"
+    ]
+    if case.bandwidth != "1gbit":
+        texts.append(f"packing={not plan.is_packed}".lower())
+    if case.bandwidth == "none":
+        texts.append("scheme=pooled")
+    elif case.workload in RELOCATABLE_WORKLOADS:
+        texts.append(f"relocation={not plan.guest_row_count}".lower())
+    return force_plans(case, *texts)
 
 
 def list_balance_cases() -> list[Case]:
@@ -180,7 +170,13 @@ def main() -> None:
     parser.add_argument("--report-only", action="store_true", help="run no case")
     arguments = parser.parse_args()
     cases = [case for case in SUITES[arguments.suite]() if re.search(arguments.match, case.name)]
-    records = collect_records(arguments.directory.absolute(), cases, not arguments.report_only)
+    directory, runs_cases, records = arguments.directory.absolute(), not arguments.report_only, {}
+    for case in cases:
+        records |= collect_records(directory, [case], runs_cases)
+        if arguments.suite == "choices" and case in records:
+            records |= collect_records(
+                directory, list_alternatives(case, records[case]), runs_cases
+            )
     columns = "Case", "Rounds", "kB per sample", "Median step, ms", "GiB", "Bytes", "Rows"
     print(f"| {' | '.join(columns)} |\n{'|---' * len(columns)}|")
     print("\n".join(format_row(case, record) for case, record in records.items()))

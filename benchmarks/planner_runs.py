@@ -85,7 +85,7 @@ class Record(msgspec.Struct):
     worker_cpu_seconds: list[float]
     span_seconds: list[dict[str, float]]  # By the name of a task or a kernel.
     peak_memory_bytes: list[int]
-    count_imbalances: dict[str, float]  # The fields of the event `load_measured`.
+    count_imbalances: dict[str, float | bool]  # The fields of the event `load_measured`.
     launch_seconds: float
 
     def predict(self, constants: ModelConstants | None = None) -> Estimate:
@@ -269,6 +269,10 @@ def measure_case(directory: Path, case: Case) -> Record:
         *increases.T.tolist(),
         [sum_spans(spans, window, len(steps)) for spans in traces],
         [monitor.peak_memory_bytes for monitor in monitors],
-        {key: value for key, value in events["load_measured"].items() if "imbalance" in key},
+        {
+            key: value
+            for key, value in events["load_measured"].items()
+            if key.endswith(("imbalance", "drifted"))
+        },
         first_step_time - launch_time,
     )

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from shardembed.config.job import CommitConfig
+from shardembed.exchange import directory
 from shardembed.training.hooks import Vote
 from tests.support.hosts import ThreadCluster, build_plan, list_reference_digests
 from tests.support.jobs import create_job
@@ -93,9 +94,17 @@ def test_stop_with_early_replies_in_flight(cluster, reference_digests):
     assert evaluation.sample_count == 50
 
 
-def test_stop_returns_all_guests_at_once(cluster, reference_digests):
+def test_stop_returns_a_small_guest_pool_at_once(cluster, reference_digests):
     plan = build_relocating_plan(cluster, 4000)
     _, progress, evaluation = cluster.train(plan, lambda step, _: Vote(requires_stop=step >= 30))
     assert get_checked_snapshot_steps(cluster, reference_digests) == [progress.step]
     assert 31 < progress.step <= 36
     assert evaluation.sample_count == 50
+
+
+def test_stop_returns_a_large_guest_pool_in_several_steps(cluster, reference_digests, monkeypatch):
+    monkeypatch.setattr(directory, "MIN_STOP_RETURN_COUNT", 1)
+    plan = build_relocating_plan(cluster, 4000)
+    _, progress, _ = cluster.train(plan, lambda step, _: Vote(requires_stop=step >= 30))
+    assert get_checked_snapshot_steps(cluster, reference_digests) == [progress.step]
+    assert 36 < progress.step < 50

@@ -173,15 +173,13 @@ class Planning:
             total.add(*msgspec.structs.astuple(counters))
         # Frequent commits each have too few samples for a comparison.
         self._traffic = totals if totals[0].sample_count < SAMPLE_COUNT else []
-        if not self._traffic:
-            self._host.events.append("load_measured", step=step, **describe_imbalance(totals))
         placement = self._placement
-        if (
-            placement
-            and self._review is None
-            and step < self._host.get_prepared_job().step_count
-            and has_traffic_drifted(placement.result.estimate, totals)
-        ):
+        if self._traffic or placement is None:
+            return
+        has_drifted = has_traffic_drifted(placement.result.estimate, totals)
+        imbalances = describe_imbalance(totals)
+        self._host.events.append("load_measured", step=step, has_drifted=has_drifted, **imbalances)
+        if has_drifted and not self._review and step < self._host.get_prepared_job().step_count:
             self._review = start_task("plan review", self._propose_placement, placement, step)
 
     def adopt_proposal(self) -> bool:

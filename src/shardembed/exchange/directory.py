@@ -15,6 +15,9 @@ from shardembed.storage.arena import Scope
 RETURN_RATE = 0.35
 # Faster if needed, so that a requested commit is not delayed by more steps than this.
 MAX_DRAIN_STEP_COUNT = 200
+# A stop returns a step's queries or this many guests per step. All at once would need message
+# buffers of three times the size of the guest pool.
+MIN_STOP_RETURN_COUNT = 2**15
 
 
 class RowDirectory:
@@ -96,6 +99,7 @@ class RowDirectory:
             return False, 0
         self._is_draining_for_deadline &= deadline_step_count > 1
         step_count = min(deadline_step_count, MAX_DRAIN_STEP_COUNT - self._drain_step_count)
-        step_count = 1 if self.is_stop_requested else max(step_count, 1)
+        if self.is_stop_requested:
+            rate = max(request_count, MIN_STOP_RETURN_COUNT)
         self._drain_step_count += 1
-        return True, min(guest_count, max(rate, -(-guest_count // step_count)))
+        return True, min(guest_count, max(rate, -(-guest_count // max(step_count, 1))))

@@ -67,33 +67,36 @@ class ModelConstants(Struct, frozen=True):
     """
 
     # A step's rows, messages and parameters are cached less often than those of the measurement.
-    encode_factor: float = 1.11
-    pooling_factor: float = 2.08
-    update_factor: float = 0.86
-    model_factor: float = 0.968
-    socket_factor: float = 1.79
-    dense_sum_factor: float = 0.3  # Per worker and dense row, relative to a read.
-    dense_update_factor: float = 0.332  # Relative to the update of an embedding row.
-    requester_index_operations: float = 1.15  # Per lookup.
-    owner_index_operations: float = 0.188  # Per requested row.
-    relocation_operations: float = 2.25  # Per request for a row of a relocated table.
-    input_id_operations: float = 0.363  # Decode and forward one ID.
-    input_bag_operations: float = 0.106
+    encode_factor: float = 0.971
+    pooling_factor: float = 1.83
+    update_factor: float = 1.14
+    model_factor: float = 1.05
+    move_factor: float = 1.41
+    cached_read_factor: float = 0.547  # Of a row's later lookups in a step, relative to the first.
+    addend_factor: float = 0.689  # Of a row's further gradients, relative to decoding a vector.
+    socket_factor: float = 1.06
+    dense_sum_factor: float = 1.22  # Per worker and dense row, relative to a read.
+    dense_update_factor: float = 0.0931  # Relative to the update of an embedding row.
+    requester_index_operations: float = 0.918  # Per lookup.
+    owner_index_operations: float = 0.179  # Per requested row.
+    relocation_operations: float = 2.77  # Per request for a row of a relocated table.
+    input_id_operations: float = 0.331  # Decode and forward one ID.
+    input_bag_operations: float = 0.324
     # The CPU time of the step driver.
-    step_operations: float = 22000.0
-    exchange_operations: float = 11400.0
-    message_operations: float = 877.0
-    task_operations: float = 993.0
+    step_operations: float = 40900.0
+    exchange_operations: float = 17200.0
+    message_operations: float = 924.0
+    task_operations: float = 1360.0
     # The delays on the critical path.
     step_delay_operations: float = 17700.0
-    hop_delay_operations: float = 14900.0
-    straggler_factor: float = 0.254  # Per square root of the logarithm of the host count.
+    hop_delay_operations: float = 5970.0
+    straggler_factor: float = 0.239  # Per square root of the logarithm of the host count.
     # The time that rounds do not overlap is exposure_factor / round_count**round_exponent.
-    exposure_factor: float = 0.493
-    round_exponent: float = 0.636
+    exposure_factor: float = 0.657
+    round_exponent: float = 0.941
     # Two resources that work concurrently take the p-norm of their times, with these p.
-    overlap_exponent: float = 11.4
-    final_exponent: float = 5.32
+    overlap_exponent: float = 7.5
+    final_exponent: float = 7.01
     # The estimate for a dense model that was not measured.
     model_vector_seconds: float = 140e-9  # Per vector of REFERENCE_WIDTH that it receives.
     model_parameter_seconds: float = 60e-12  # Per parameter and sample.

@@ -33,8 +33,9 @@ UPDATES = 3  # Distinct rows.
 
 # The choices for `commit.interval_seconds = "auto"`.
 COMMIT_INTERVAL_SECONDS = (10, 15, 20, 30, 45, 60, 90, 120, 180, 300, 450, 600)
-# The measured speeds of equal hosts differ by up to this factor, so less is ignored.
-SPEED_NOISE_FACTOR = 1.5
+# A short measurement finds a core up to this much slower than an equal one, for example while its
+# sibling thread is busy. The difference shrinks with the root of the worker count.
+CORE_SPEED_NOISE = 1.1
 
 
 def get_plan_setting(job: Job, table: TableConfig, name: str) -> Any:
@@ -132,7 +133,8 @@ class Demand:
         log_times = np.log([(*each.narrow, each.operation_seconds) for each in times])
         log_speeds = np.median(log_times[0] - log_times[1:], axis=1)
         # A host that is wrongly taken for fast would delay every step, so none counts as faster.
-        return np.exp(log_speeds * (log_speeds < -np.log(SPEED_NOISE_FACTOR)))
+        is_slow = -log_speeds > np.log1p(CORE_SPEED_NOISE / np.sqrt(self.worker_counts))
+        return np.exp(log_speeds * is_slow)
 
     def get_row_times(self, widths: FloatArray) -> FloatArray:
         """Return [field of RowTimes, entry of `widths`], linear in the width."""

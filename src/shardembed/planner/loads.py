@@ -42,7 +42,7 @@ class ValueBits(NamedTuple):
     dense_gradient: float
 
 
-PACKED_BITS = ValueBits(26, 28, 24, 28, 36)
+PACKED_BITS = ValueBits(26, 28, 24, 28, 31)
 # An unpacked sum of gradients takes 64 bits per value unless it is exact in float32.
 UNPACKED_BITS = ValueBits(32, 32, 32, 52, 64)
 
@@ -148,6 +148,9 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     remote_share = demand.remote_share
     lookups = sharded[:, LOOKUPS] + replicated[:, LOOKUPS]
     local_lookups = lookups * (1 - remote_share)
+    # A row that a step uses several times is mostly read from a cache.
+    first_fractions = (sharded + replicated)[:, UPDATES] / np.maximum(lookups, 1e-30)
+    read *= first_fractions + (1 - first_fractions) * constants.cached_read_factor
     indexed_rows = remote_share * requested_rows + local_lookups * is_trained
     remote_addends = remote_share * (bag_requests + row_lookups + replicated[:, LOOKUPS])
     reply_seconds = remote_share * ((served_rows - reply_count) * read + reply_count * encode)
@@ -156,7 +159,9 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     gradient_seconds += remote_addends * is_trained * decode
     # Block sums need another pass over the gradients.
     added_counts = indexed_rows * is_trained * np.where(peer_counts > 0, 2, 1) - updates
-    update_seconds = updates * update + np.maximum(added_counts, 0) * decode
+    update_seconds = (
+        updates * update + constants.addend_factor * np.maximum(added_counts, 0) * decode
+    )
     update_seconds += replica_updates * read
     requester_index_seconds = constants.requester_index_operations * operation_seconds * lookups
     requester_index_seconds += replica_updates * demand.host_count * read
@@ -174,7 +179,7 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     )
     # The work for a row that moves is spread like the samples, apart from the directory.
     moved_seconds = (shared_count * 2 + move_count) * encode + move_count * (decode + read)
-    gradient_seconds += moving * (moved_seconds - gradient_seconds)
+    gradient_seconds += moving * (constants.move_factor * moved_seconds - gradient_seconds)
     requester_index_seconds += moving * owner_index_seconds
     owner_index_seconds *= 1 - moving
     directory_seconds = constants.relocation_operations * operation_seconds * row_requests

@@ -10,7 +10,7 @@ from shardembed.storage.plan import TablePlan
 
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
 # The agent, the libraries, and the pages that all workers share with the process they fork from.
-HOST_BYTES = 750 * 2**20
+HOST_BYTES = 730 * 2**20
 WORKER_BYTES = 16 * 2**20
 # A worker that runs the model in PyTorch holds this many copies of a padded micro-batch.
 ACTIVATION_COPY_COUNT = 8
@@ -18,7 +18,7 @@ PYTORCH_WORKER_BYTES = 48 * 2**20
 # Per dense parameter: gradients and their float64 sums in each worker; the replica, received
 # sums and outgoing messages in each host.
 WORKER_PARAMETER_BYTES = 16
-HOST_PARAMETER_BYTES = 48
+HOST_PARAMETER_BYTES = 80
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
 LINK_BUFFER_FACTOR = 1.55
 RELOCATION_BUFFER_FACTOR = 7.5
@@ -26,6 +26,9 @@ VECTOR_BUFFER_FACTOR = 2.3
 # The input and the indices that are prepared ahead, per lookup and per served row of one step.
 REQUESTER_INDEX_BYTES = 470
 OWNER_INDEX_BYTES = 130
+# Each host decodes whole pieces of a row group. Per lookup of one sample.
+READER_BYTES = 8192 * 20
+MAX_READER_BYTES = 160 * 2**20
 # For the rows of the steps that run before the commit has read anything.
 SNAPSHOT_STEP_BYTES = 2**27
 MIN_SNAPSHOT_BYTES = 2**24
@@ -51,8 +54,10 @@ def compute_process_bytes(demand: Demand) -> FloatArray:
         sample_bytes = sum(4 * each.embedding_dim * (each.max_length or 1) for each in job.features)
         sample_count = min(job.training.micro_batch_size, demand.batch_size)
         worker_bytes += PYTORCH_WORKER_BYTES + ACTIVATION_COPY_COUNT * sample_count * sample_bytes
+    lookup_rate = sum(table.lookup_rate for table in demand.statistics.tables)
     return (
         HOST_BYTES
+        + min(READER_BYTES * lookup_rate, MAX_READER_BYTES)
         + HOST_PARAMETER_BYTES * parameter_count
         + demand.worker_counts.astype(np.float64) * worker_bytes
     )
