@@ -64,7 +64,7 @@ def write_vector_gradient(
     addresses: tuple[int, int, int, int],
     factor: np.float32,
     rounding: tuple[int, int],
-) -> float:
+) -> np.float32:
     """Return the result of `round_vector`, or 0 without rounding."""
     source, shared, total, target = addresses
     prefetch_range(source + STREAM_PREFETCH_BYTES, 4 * width)

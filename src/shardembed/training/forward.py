@@ -63,15 +63,6 @@ class StepBuffers:
             await wait_until_sent(buffer.pending_sends)
 
 
-def count_round_workers(worker_count: int, round_index: int, round_count: int) -> int:
-    """Return how many workers share the encoding or the update of a round.
-
-    The step waits for its first and last rounds, so all workers share those. Other rounds overlap,
-    and fewer tasks cost the driver less.
-    """
-    return worker_count if not 0 < round_index < round_count - 1 else -(-worker_count // 4)
-
-
 def share_sums(outgoing: Outgoing, start: int, stop: int, worker_count: int) -> tasks.SumRange:
     source_count = int(outgoing.sums.starts[stop] - outgoing.sums.starts[start])
     task_count = min(worker_count, source_count // MIN_SOURCES_PER_TASK + int(stop > start))
@@ -126,9 +117,7 @@ class VectorExchange:
         """Run one all-to-all. Every message begins with `prefix`, whose size all hosts share."""
         routing, links, outgoing = self._routing, self._links, self._outgoing
         starts = routing.get_peer_starts(outgoing.group_starts, round_index, route_index)
-        worker_count = count_round_workers(
-            self._runtime.worker_count, round_index, routing.round_count
-        )
+        worker_count = self._runtime.worker_count
         *_, task_count = work = share_sums(outgoing, starts[0], starts[-1], worker_count)
         await wait_until_sent(self._earlier_sends)
         await self._runtime.scheduler.run_tasks(
