@@ -26,7 +26,7 @@ Options that we rejected on paper, without measuring:
 |---|---|
 | Every worker runs the same program and does its own socket I/O | Static load balance, and fencing needs every worker's cooperation |
 | Index tasks split over workers | Needs partitioned hash tables and merges. One thread per step, several steps ahead, takes 9 + 7 us per sample and runs in the pipeline's gaps |
-| A task queue with atomics in shared memory | A `SOCK_SEQPACKET` pair that all workers read needs no atomics and returns errors. It costs a pickle per batch of tasks, 17% of the driver's time |
+| A task queue with atomics in shared memory | A `SOCK_SEQPACKET` pair that all workers read needs no atomics and returns errors. It cost 17% of the driver's time and could not reorder queued tasks, so we later built the queue after all (journal/step-pipeline.md) |
 | One gradient exponent per table | A table with one sample in a batch has a bound that jumps by 10^4 between steps, so 600 tables would redo most steps. One exponent for all tables redid only step 0 in five jobs |
 | Exact sums without a grid (superaccumulators) | Hot rows mix gradients 2^20 apart, so the slow path and wide messages would be common |
 | Updating rows before all hosts' magnitudes are known | An overflow would then need a rollback instead of a redo. It would hide up to 12% of a compute-bound step (predicted) |
@@ -53,4 +53,4 @@ checksum that subtracts a row's actual bits as it is overwritten. 16 of 16 flips
 ## A stale kernel cache
 
 Numba's cache compares only the file of the cached function, so an upgrade that changed an inlined
-function would have kept the old machine code. The cache key now covers all kernel files.
+function would have kept the old machine code. The cache key now covers every file that a kernel's file imports.

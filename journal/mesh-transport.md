@@ -134,6 +134,35 @@ CPU ms per exchange and host, under heavy load (about 3 runnable processes per c
 Relaying padded slices without re-measuring them took `grid` from 13.9 ms to 11.7. The profile is
 then flat, with system calls on top.
 
+## Socket loops without the GIL
+
+"A compiled loop would gain little" was wrong. It counted the interpreter's cycles, and missed what
+the GIL costs in a training process. A frame took about 11 system calls and hash calls that release
+it, beside a step driver that holds it a quarter of the time, and each conflict is a sleep and a
+wake-up. The evidence, from `marketplace` without a link limit on a machine with steal:
+
+| Python socket loops | Step, ms |
+|---|---|
+| One sending and one receiving thread | 160 |
+| The same with frames of 2 MiB | 141 |
+| A pair of threads per peer | 230 |
+
+| Option | Outcome |
+|---|---|
+| A process for the sockets | Rejected on paper: it needs its own allocator, descriptor passing and fencing |
+| A whole step as a native task graph | Rejected on paper: a second implementation of routes, redo and relocation |
+| **Kernels that only move bytes** | Chosen. Python still cuts, orders and validates frames |
+
+The sender hands a kernel the frames of each connection's most urgent message, and gets control back
+when one ends or a new one arrives. The receiver gets control once per frame. By our count that is
+about 300 acquisitions of the GIL per step instead of 1,500. In alternating single runs a
+`marketplace` step fell from 216 ms to 170 at 5 Gbit/s and from 173 to 141 without a limit.
+`multihot`, whose messages are single frames, did not change (87 and 93).
+
+The `xxhash` package has no documented C entry point, so exchange frames have a checksum of their
+own, with XXH3's multiply-and-add round. Remote calls keep XXH3, which spares the CLI from loading
+Numba.
+
 ## Protocol decisions
 
 - A connection that arrives before the local mesh exists waits up to 1 s in the handshake and is then

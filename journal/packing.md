@@ -49,5 +49,4 @@ What did not help, run side by side on one `marketplace` step: prefetching 32 so
 of 12 (no change), and prefetching into L2 instead of L1 (5% to 15% slower). Prefetching 4 KiB ahead
 in the `deepfm` passes gained 8% to 20% of the model's time, although they read consecutive memory.
 
-Not tried: fusing those passes. A micro-batch's vectors are 5.5 MB and are traversed four times,
-which we compute to be nearly half of a step's memory traffic.
+journal/row-kernels.md continues from here, and corrects the claim that these kernels wait for memory.

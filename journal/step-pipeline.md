@@ -58,9 +58,56 @@ over a whole step, and the step took 168 ms against 165. Six threads took 180. T
 core), which is no faster than the link, and more threads add GIL waits and take cores from workers.
 Larger frames and default priorities changed nothing. We reverted the split.
 
-What remains to try: a socket loop without the GIL, and fewer passes over memory (journal/packing.md).
-
 `multihot` is bound by latency more than by either resource: in a 70 ms step the link is needed for
 24 ms and the workers for 31. The phases (replies, model, the wait for the slowest host, updates) run
 nearly one after another. With 1, 2, 3 and 8 rounds a step took 71, 67, 68 and 70 ms. Updating rows
-before the magnitudes of all hosts are known is the change most likely to help there.
+before the magnitudes of all hosts are known looked like the change most likely to help there.
+
+## Second attempt: wake-ups, not bytes or cycles
+
+On an idle machine the code above took 141 ms at 5 Gbit/s, 100 without a limit and 66 on `multihot`,
+with 30% to 42% of the cores idle. We sampled the interface counters every millisecond beside the
+trace. A link was either full or idle for 4 to 20 ms at a time, mostly in the middle of the step: a
+host had sent its replies, and its model was late with the first gradients. The model was late
+because indexing and the socket thread ran on its cores, and because encoding waited behind
+micro-batches that had already been queued in the workers' socket.
+
+For most of this work other tenants stole 1 to 8 of the 16 cores, almost all as the latency of waking
+an idle virtual CPU: 16 busy loops saw no steal at the same time. Runs then differed by up to 3
+times. So we switched options every 4 steps inside one run, in all combinations, and fitted their
+effects on the step time. The standard error is 2% to 3%.
+
+| Option, switched inside one run | 5 Gbit/s | No limit | `multihot` | Kept |
+|---|---|---|---|---|
+| Index later steps after the model, not after the first replies | -6.9% | +1.5% | -1.0% | Yes |
+| All workers encode every round, not only the first and last | -2.4% | | -0.4% | Yes: simpler |
+| Index and input threads at the workers' nice value | -7.0% | +2.7% | +1.9% | No: they hold the GIL |
+| Workers at nice 0 | +3.2% | | +1.0% | No |
+| Driver and socket threads pinned to one core each | +12.4% | +5.4% | +2.5% | No |
+| Early replies (CPU-bound period) | +8.6% | | -2.4% | Still off |
+| Frames and socket buffers twice, or half, as large | | +2.9% (twice) | +3.0% (half) | No |
+| One update task per worker instead of four | -2.2% | | +0.3% | No |
+| GIL switch interval of 100 us | +3.0% | | -1.9% | No |
+
+These were compared in separate runs:
+
+| Change | Result | Kept |
+|---|---|---|
+| Row kernels (journal/row-kernels.md) | `multihot` 66 to 54-57 ms | Yes |
+| Together: a priority queue in shared memory, separate send and receive threads, exchanges that end on arrival, sorted updates | `multihot` 54-57 to 43-48 ms without steal. No gain under steal, and none on `marketplace`. Not measured one by one | Yes |
+| Socket loops without the GIL (journal/mesh-transport.md) | `marketplace` 216 to 170 ms, and 173 to 141 without a limit; `multihot` 87 to 93. Single runs under steal | Yes |
+| Index threads at nice 19 or `SCHED_IDLE` | Within 3% | No |
+| Workers that spin instead of sleeping, all threads pinned | 144 to 130 ms and 43-48 to 41-43 without steal; no gain with it | No: it needs dedicated cores, and burns them |
+
+**The queue.** Tasks used to be messages in a socket, with two per worker in flight, so an urgent one
+could wait for two micro-batches, and the driver woke about 76 times per step. Workers now claim the
+most urgent task with a compare-and-swap, and only a batch's last task wakes the driver. Arguments
+that several batches share are pickled once per step.
+
+**Ending on arrival.** An exchange of vectors used to end when the host's own messages had been sent
+too. The host with the longest send queue, which is the one that everybody waits for, therefore began
+its model and its updates last. Now only the reuse of a send buffer waits.
+
+**A wrong guess.** We expected idle-priority busy loops to make a quiet test machine. They removed the
+steal and made steps twice as slow: the scheduler often wakes a thread on a busy core, and relies on
+an idle core to pull it.
