@@ -25,7 +25,7 @@ from shardembed.cluster.messages import Directive, Heartbeat, ResultHeader
 from shardembed.cluster.messenger import start_task
 from shardembed.cluster.outcome import Outcome, StopReason, build_error_outcome
 from shardembed.cluster.planning import Planning
-from shardembed.cluster.roster import Roster, prepare_for_reconnections
+from shardembed.cluster.roster import Roster, lengthen_switch_interval
 from shardembed.cluster.store_watcher import StoreSnapshot, StoreWatcher
 from shardembed.cluster.summary import build_summary
 from shardembed.errors import RecoverableError
@@ -78,7 +78,7 @@ class Coordinator:
         self.status = build_job_status(host, (), None, None, None, "")
         self._directive = Directive(status=self.status)
         host.events.append("coordinator_elected")
-        prepare_for_reconnections(host.settings.min_host_count)
+        lengthen_switch_interval(host.settings.min_host_count)
         threading.Thread(target=self._run_loop, name="coordinator", daemon=True).start()
 
     def handle_heartbeat(self, heartbeat: Heartbeat) -> Directive:
@@ -317,7 +317,7 @@ class Coordinator:
         monitor, self._monitor, self._probe = self._monitor, None, None
         driver, failure = monitor.driver, decision.failure
         driver.abort()
-        prepare_for_reconnections(len(driver.agent_ids))
+        lengthen_switch_interval(len(driver.agent_ids))
         self._pause_reason = self._waiting_for = failure.message
         now = self._host.clock.get_time()
         self._history.record_failure(failure, monitor.get_step(), self._available_ids, now)

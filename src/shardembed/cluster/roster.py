@@ -36,8 +36,8 @@ class OffenseRecord:
     backoff_seconds: float = 0.0
 
 
-def prepare_for_reconnections(agent_count: int) -> None:
-    """Lengthen the switch interval until this host trains again.
+def lengthen_switch_interval(agent_count: int) -> None:
+    """Set the switch interval of a coordinator, which it keeps while it trains.
 
     Every thread that waits for the GIL wakes once per interval, and a coordinator has one thread
     per agent. See journal/coordination.md.

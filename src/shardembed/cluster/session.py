@@ -30,6 +30,7 @@ from shardembed.cluster.messages import (
     get_commit_key,
 )
 from shardembed.cluster.messenger import start_task
+from shardembed.cluster.roster import lengthen_switch_interval
 from shardembed.cluster.step_hooks import CommitHooks
 from shardembed.config.job import Route
 from shardembed.errors import AbortedError, WorkerError
@@ -281,6 +282,8 @@ class Session:
         if not gc.get_freeze_count():
             gc.freeze()
         sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
+        if self._coordinator_address == host.member.address:
+            lengthen_switch_interval(len(self.addresses))
         host.recorder.begin_training(command.progress)
         self.has_started_training = self.has_unfinished_work = True
         if command.starts_with_commit:
