@@ -72,11 +72,18 @@ def read_interface_counters(pid: int, interface: str) -> tuple[int, int]:
     return int(fields[8]), int(fields[0])
 
 
+def read_steal_seconds() -> float:
+    """Return the mean time for which a hypervisor has withheld each core of this process."""
+    times = psutil.cpu_times(percpu=True)
+    return float(np.mean([times[core].steal for core in os.sched_getaffinity(0)]))
+
+
 class ResourceMonitor:
     """A context manager. It observes `interface` in each network namespace except its own."""
 
     def __init__(self, interface: str) -> None:
         self.peak_memory_bytes = 0
+        self.steal_fraction = 0.0
         self._interface = interface
         self._pids_by_namespace: dict[str, int] = {}
         # Rows of time, sent bytes and received bytes.
@@ -88,11 +95,14 @@ class ResourceMonitor:
         ]
 
     def __enter__(self) -> "ResourceMonitor":
+        self._start_time, self._start_steal_seconds = time.monotonic(), read_steal_seconds()
         for thread in self._threads:
             thread.start()
         return self
 
     def __exit__(self, *_: object) -> None:
+        steal_seconds = read_steal_seconds() - self._start_steal_seconds
+        self.steal_fraction = steal_seconds / (time.monotonic() - self._start_time)
         self._stop_event.set()
         for thread in self._threads:
             thread.join()

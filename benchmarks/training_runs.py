@@ -64,6 +64,7 @@ def summarize_resources(
     result: Measurements = {
         "interface_kb_per_sample": traffic.sent_bytes / sample_count / 1000,
         "peak_memory_gib": monitor.peak_memory_bytes / 2**30,
+        "steal_fraction": monitor.steal_fraction,
     }
     if (rate := conditions.link_bytes_per_second) and conditions.host_count > 1:
         link_bytes = rate * (times[-1] - times[0])
@@ -195,6 +196,7 @@ def run_external_peer(
         **{key: result[key] for key in ("samples_per_second", "step_ms_p50", "step_ms_p99")},
         "interface_kb_per_sample": result["inter_host_bytes_per_sample"] / 1000,
         "peak_memory_gib": monitor.peak_memory_bytes / 2**30,
+        "steal_fraction": monitor.steal_fraction,
         "launch_seconds": result["startup_seconds"],
         "final_loss": result.get("final_loss"),
     }

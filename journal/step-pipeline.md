@@ -75,16 +75,17 @@ micro-batches that had already been queued in the workers' socket.
 For most of this work other tenants stole 1 to 8 of the 16 cores, almost all as the latency of waking
 an idle virtual CPU: 16 busy loops saw no steal at the same time. Runs then differed by up to 3
 times. So we switched options every 4 steps inside one run, in all combinations, and fitted their
-effects on the step time. The standard error is 2% to 3%.
+effects on the step time. The standard error is 2% to 5%; several values are separate runs.
 
 | Option, switched inside one run | 5 Gbit/s | No limit | `multihot` | Kept |
 |---|---|---|---|---|
 | Index later steps after the model, not after the first replies | -6.9% | +1.5% | -1.0% | Yes |
+| Index received requests after the next step's replies are encoded | +2.2% | -4.8% | -1.5% | No: within the error |
 | All workers encode every round, not only the first and last | -2.4% | | -0.4% | Yes: simpler |
-| Index and input threads at the workers' nice value | -7.0% | +2.7% | +1.9% | No: they hold the GIL |
+| Index and input threads at the workers' nice value | -7.0%, -5.3%, -1.3% | +2.7%, +0.8% | +1.9%, +1.9% | No: they hold the GIL |
 | Workers at nice 0 | +3.2% | | +1.0% | No |
 | Driver and socket threads pinned to one core each | +12.4% | +5.4% | +2.5% | No |
-| Early replies (CPU-bound period) | +8.6% | | -2.4% | Still off |
+| Early replies (CPU-bound period) | +8.6%, +5.0%, +9.1% | | -2.4% | Still off |
 | Frames and socket buffers twice, or half, as large | | +2.9% (twice) | +3.0% (half) | No |
 | One update task per worker instead of four | -2.2% | | +0.3% | No |
 | GIL switch interval of 100 us | +3.0% | | -1.9% | No |
