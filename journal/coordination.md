@@ -66,7 +66,22 @@ lighter handler, both intervals had all clients connected in 1.5 s.
 | 0.5 ms | 219 after 13 s | 13.4 s |
 | 20 ms | All after 2.1 s | 0.4 s |
 
-A coordinator now uses 20 us per agent from its election or a pause until it trains again. Three
-smaller changes were not measured by themselves: agents of a large cluster connect and retry with
-jitter, they start at most 100 watches a second together, and a coordinator that new agents still
-reach does not resign. **The 999-host run has not been repeated with these changes.**
+A coordinator now uses 20 us per agent. At first it returned to 0.5 ms for training, and on real
+machines it then lost its lease in its first step. Four smaller changes were not measured by
+themselves: agents of a large cluster connect and retry with jitter, they start at most 100 watches a
+second together, and a coordinator that new agents still reach neither resigns nor starts a generation
+without them. [scaling.md](scaling.md) has the second 999-host run, which failed for lack of memory.
+
+## A failed disk among three hosts
+
+Committing with two copies would end the promise that any two hosts can be lost, so the job waits. It
+used to retry forever and show `training` in between. It now names the disk, begins each retry with a
+commit, counts uncommittable steps toward the wait timeout, and prefers a spare to that host.
+
+## The ID of a `train` job
+
+| Option | Why it lost or won |
+|---|---|
+| Random per state directory | A new directory could no longer resume from `commit.url` |
+| A hash of the settings | Two nights with the same job file and other input would collide |
+| **Random, unless the URL has a commit with the same settings and input** | Chosen. Two runs of that one job share no metadata store, so a lease file at the URL keeps them apart. It rests on clocks; a run that is suspended for over 12 s is not protected |

@@ -30,8 +30,9 @@ The limit of 150 s on every wait was fixed before the first run and never change
 | 5 | In a single-pair partition, a member read pieces from the excluded host and waited for the 20 s read timeout | A pause of 31 s, once in 20 | Fixed; 5 pair partitions then took 4.7 to 7.0 s, on one core |
 | 6 | With three disks lost, `status` gave the reason but the event log did not | On separate machines | Fixed and checked |
 | 7 | An abort could print "Event loop is closed" with a traceback | Twice in 524 faults | Fixed; not seen in 7 later faults, which is too few to tell |
+| 8 | A callback of a canceled task started prefetches while the event loop closed, which printed a traceback | Once in 561 faults, on `f1cda39` | Fixed, with a test that fails without the fix. The campaign was not rerun |
 
-Seed 6 of the long run ended at finding 4 after 3 faults. The 524 faults ran on the code before the
+Seed 6 of the first long run ended at finding 4 after 3 faults. The 524 faults ran on the code before the
 fixes of findings 2 and 4 to 7.
 
 ## Mistakes in the campaign itself
@@ -50,6 +51,8 @@ fixes of findings 2 and 4 to 7.
 - **`ip netns exec` copies the mount table.** Every other agent then kept a "powered off" file system
   alive, and mounting it again returned the dead superblock with EIO. Agents now start with
   `nsenter --net`, in a mount namespace that belongs to the job.
+- **A kill was dated after it had finished.** Under load that took 1.7 s, the job had recovered after
+  1.2 s, and the check waited in vain for a later generation. The fault now dates from its start.
 - **A trigger at `export.write` fired at start-up,** when the agent checks the output directory. It is
   now armed after training has started.
 - **The first power loss on separate machines came 85 s after a commit,** because the automatic
@@ -58,14 +61,9 @@ fixes of findings 2 and 4 to 7.
 
 ## Recovery time
 
-The targets were 3 s for a worker crash and 10 s for a lost host, at 2 GB per host. Measured to
-`training_started`, once each, at load averages of 29 to 79 on the machine's 32 cores: 3.1 s, and 7.3,
-11.5, 8.9 and 12.8 s for death, hang, partition and the coordinator's death. So three of five miss,
-and to the end of the first step four do. Detection takes 3.1 to 3.8 s and planning 0.3 s at most.
-The rest is restore: 3.2, 7.4, 5.3 and 9.4 s, for commits of steps 53, 87, 145 and 159. The four hosts
-share one disk, and I did not separate its effect from that of the load.
+See [recovery-time.md](recovery-time.md).
 
-After two of these recoveries, the commit that restores full redundancy took 22 and 26 s. The job
+After two recoveries at 2 GB per host, the commit that restores full redundancy took 22 and 26 s. The job
 tolerates only one more lost disk in that time.
 
 ## Separate machines
@@ -96,10 +94,10 @@ and 20 s of packet loss, reordering and duplication on one host. Neither caused 
 printed a traceback.
 
 These recoveries meet the targets of 3 s and 10 s, but with 64 MB of tables per host instead of 2 GB,
-so they do not refute the misses above. A coordinator that is cut off but reaches etcd's minority
+so they say little about restores. A coordinator that is cut off but reaches etcd's minority
 logs `coordinator_resigned` again every 8 s, which is harmless.
 
 ## Not covered
 
 Clock skew, spares, TLS, S3 as `commit.url`, warm starts, an export on separate machines, and a
-planted bug in the metadata store's comparisons. `check_faults.sh` was not repeated on `786e2fa`.
+planted bug in the metadata store's comparisons.

@@ -37,14 +37,31 @@ In the successful run a 4-core host was launched first and became the coordinato
 | 182, 208, 226 | Three 1-core hosts are elected. None resigns, so the first two lost their leases |
 | 269 | Still no training; the run is ended |
 
-No profile was taken, so the cause is a hypothesis: 1,000 hosts connect within a moment, each
-connection costs a thread and a handshake, and a heartbeat that times out is retried at half the
-interval on a new connection. Load then rises when the coordinator is slow, until its lease renewal
-misses 11 s. The tunnel, which sets up a link per new peer on the same core, adds to it.
+A model blamed the GIL switch interval ([coordination.md](coordination.md)). Before the second run,
+a real agent on one core coordinated 998 stand-ins on loopback. All had connected after 4 s and it kept
+its lease through planning, but its memory rose from 257 to 807 MB. The allocators kept 530 MB of that
+after sampling and planning; it is now released. I saw this and still ran with hosts filled to the
+limit, which was the mistake of the second run.
 
-Untried, in order: spread the first heartbeat and back off retries in proportion to the host count;
-delay the candidacy of hosts with fewer cores; send heartbeats through the tree that commands use;
-plan in a separate process (11 s for the first plan and 6 s after a loss, on 4 cores).
+That run had 999 hosts of 1 core and one etcd member on 8 cores (`b2c5ea9`):
+
+| Attempt | Event |
+|---|---|
+| 1 | A 1-core coordinator gathers all hosts, plans in 23 s and starts training 102 s after its launch |
+| 1 | It loses its lease 11 s later. Training had set the switch interval back to 0.5 ms. Fixed, and all agents restarted |
+| 2 | Training starts in the third generation of this attempt; I did not read why two had ended. The coordinator is lost at step 6, for a cause that I did not read either |
+| 2 | Its successor trains again 37 s after the pause: 13 s to gather and probe, 16 s to plan, 7 s to restore. Steps 10 and 20 have the reference's digests |
+| 2 | It has 35 MiB available and 70 to 390 runnable threads, and `status` names it as slow. Steps take 2.6 s (predicted 2.5). It misses the heartbeats of 16 healthy hosts for 11.5 s and starts a recovery |
+| 2 | It is destroyed. The kernel kills two successors for lack of memory, each with 885 MB of anonymous memory beside 2.4 GB of shared memory. The second had excluded a third of the hosts after probes and waited for their files |
+| 2 | A third successor is planning when the run is ended, 3 minutes after the fault |
+
+So the switch interval was one cause, and memory is the other: no plan counted the coordinator. It used
+about 380 MB more than a member while training. Every host now reserves 0.5 MiB per host of the
+cluster, and this job needs more hosts or memory. **That was not rerun.** It does not address the CPU:
+the tunnel and 500 heartbeats a second leave a 1-core coordinator too little for its steps.
+
+Untried, in order: a coordinator that takes no shards in a large cluster; heartbeats through the tree
+that commands use; delaying the candidacy of hosts with fewer cores; planning in a separate process.
 
 ## The link probe: open
 

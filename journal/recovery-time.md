@@ -1,0 +1,62 @@
+# Recovery time
+
+**Problem.** At 2 GB per host, training should resume 3 s after a worker crash and 10 s after the loss
+of a host. It took 3.1 s and up to 12.8 s, and the first step another 1 to 3 s.
+
+## The benchmark was wrong first
+
+Its fourth host joined late and got no shards, and each fault met other files. Now one run makes a
+commit, and every fault hits a fresh run that resumed from it.
+
+## Roofline
+
+Four hosts on one machine roll back 1.09 GB each. Changed rows are spread over all chunks, so all
+4.3 GB are read: 1.1 s at the 3.9 GB/s of the shared disk on a good minute, 2.9 s at 1.5 GB/s. Decoding,
+placing and hashing take 2 core-seconds per host, or 0.5 s. After a loss each survivor also receives
+0.4 GB (0.65 s at 5 Gbit/s) and touches about 1 GB of new memory, at 1 to 2 s per GB and core on these
+virtual machines. Detection is 3.1 to 4.3 s and was left alone.
+
+## Changes
+
+`perf` showed the cores 80% idle in the restore, and half of the first step's CPU time in page clearing.
+
+| Change | Its own gain |
+|---|---|
+| Direct reads into huge pages. The device takes 254 segments per request, and a chunk had 370 | 1.7 to 3.9 GB/s in a microbenchmark; rollback 2.9 to 1.8 s |
+| Keep the free step buffers when the plan is unchanged, instead of returning them to the system | First step after a worker crash 1.2 to 0.45 s |
+| Initialize new shards and touch the snapshot buffer while chunks are read | Not separated. With the first change, a resume took 6.1 to 12.4 s instead of 10.2 |
+| Hash a shard when its last chunk is placed | Overlaps a phase of 0.25 to 0.5 s; not measured by itself |
+| After a loss, keep the growing buffers, and reserve twice the snapshot buffer's addresses | On separate machines, the slowest host's load 3.6-6.6 s to 3.4-4.5 s |
+
+Rejected: keeping the commit file in the page cache. It reads at 44 GB/s, but filling it costs 0.8 to
+2.7 core-seconds per GB and commit. An undo log in memory would nearly double the shards' memory.
+
+## All runs
+
+Seconds until training starts, and in parentheses until the first step is done. docs/fault-testing.md
+has those of `b2c5ea9`.
+
+| One machine | Worker crash | Host death | Coordinator death |
+|---|---|---|---|
+| `7f6d510` | 3.1 (4.4) | | 7.8 (10.1) |
+| First three changes | 2.2 (2.7), 2.1 (2.7) | 8.2 (9.3) | 7.5 (8.6) |
+| `6922f54`, with 30% to 39% CPU steal | 3.5 (4.9), 3.3 (4.1) | | |
+
+| Separate machines, `f1cda39` | |
+|---|---|
+| Worker crash | 2.2 (3.1), 1.7 (2.7), 1.4 (2.6) |
+| Host death; hang; partition | 9.8, 9.2 (10.7); 8.9 (11.6), 7.8 (10.5); 11.6, 8.3 (11.2) |
+| Coordinator death; hang; partition | 9.7 (12.4), 9.4 (11.0); 9.2, 9.2 (12.2); 10.5 (12.2), 9.7 |
+
+Where the parentheses are missing, the first step had not finished when the run ended, 12 to 13 s after
+the fault.
+
+**`b2c5ea9` is slower on one machine than the second row, and misses the targets there.** Its rollback
+read 1.5 GB/s. I suspected the new buffer pool and opening the file for each read, but in alternating
+runs all four ways to read gave 2.2 to 4.5 GB/s, depending on the minute. That does not exclude a
+regression. The planner had also begun to choose relocation for this job: planning after a loss takes
+0.8 to 1.2 s instead of 0.3, the guest pool 0.5 to 0.8 s, and the first step 2 s instead of 1.1. A resume
+took 12 to 15 s. The machine was not quiet again in time for a comparison.
+
+Next: plan while a silent host's timeout runs; keep the guest pool across plans; touch the step buffers
+in parallel before the first step, which now does it serially (2 to 3 s after a start).
