@@ -49,7 +49,7 @@ That run had 999 hosts of 1 core and one etcd member on 8 cores (`b2c5ea9`):
 |---|---|
 | 1 | A 1-core coordinator gathers all hosts, plans in 23 s and starts training 102 s after its launch |
 | 1 | It loses its lease 11 s later. Training had set the switch interval back to 0.5 ms. Fixed, and all agents restarted |
-| 2 | Training starts in the third generation of this attempt; I did not read why two had ended. The coordinator is lost at step 6, for a cause that I did not read either |
+| 2 | Training starts as generation 5; I did not read why generations 2 to 4 had ended. The coordinator is lost at step 6, for a cause that I did not read either |
 | 2 | Its successor trains again 37 s after the pause: 13 s to gather and probe, 16 s to plan, 7 s to restore. Steps 10 and 20 have the reference's digests |
 | 2 | It has 35 MiB available and 70 to 390 runnable threads, and `status` names it as slow. Steps take 2.6 s (predicted 2.5). It misses the heartbeats of 16 healthy hosts for 11.5 s and starts a recovery |
 | 2 | It is destroyed. The kernel kills two successors for lack of memory, each with 885 MB of anonymous memory beside 2.4 GB of shared memory. The second had excluded a third of the hosts after probes and waited for their files |
