@@ -11,6 +11,9 @@ from shardembed.storage.plan import TablePlan
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
 # The agent, the libraries, and the pages that all workers share with the process they fork from.
 HOST_BYTES = 730 * 2**20
+# Per host of the cluster: a connection thread, its records and the search for a plan. Any host can
+# be elected. See journal/scaling.md.
+COORDINATOR_BYTES = 2**19
 WORKER_BYTES = 16 * 2**20
 # A worker that runs the model in PyTorch holds this many copies of a padded micro-batch.
 ACTIVATION_COPY_COUNT = 8
@@ -57,6 +60,7 @@ def compute_process_bytes(demand: Demand) -> FloatArray:
     lookup_rate = sum(table.lookup_rate for table in demand.statistics.tables)
     return (
         HOST_BYTES
+        + COORDINATOR_BYTES * demand.host_count
         + min(READER_BYTES * lookup_rate, MAX_READER_BYTES)
         + HOST_PARAMETER_BYTES * parameter_count
         + demand.worker_counts.astype(np.float64) * worker_bytes
