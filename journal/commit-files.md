@@ -13,6 +13,7 @@ Four writers of 1,000 MiB each, in blocks of 1 MiB with a final fsync, on an idl
 | `O_DIRECT` | 717 to 726 MB/s |
 | `O_DIRECT`, reading | 1.2 to 1.3 GB/s |
 
+[commit-pipeline.md](commit-pipeline.md) has the gain of larger blocks and huge pages.
 The page cache pays for the first touch of every page, and would hold gigabytes that are read once.
 Commit files use `O_DIRECT` for whole blocks and the cache for the tail, so they need no padding.
 

@@ -1,0 +1,59 @@
+# The CPU cost of a commit
+
+**Problem.** On `marketplace` with 4 hosts of 4 workers at 5 Gbit/s, steps took 145 ms between
+commits and 250 to 330 ms for the first 7 to 10 s of each. `prepare_update` took at most 50 ms and
+ran beside the forward pass, so no step waited for the snapshot buffer. `perf` showed 74 s of CPU in
+the commit threads for 10.4 GB of files: 7.1 s per GB, of which the row kernels were a sixth. The
+rest was the interpreter, futex calls and copies. Each 2 MiB passed through five threads, sockets
+were read in packets, and every event woke every waiting thread. Each of those also takes the GIL
+from the step driver.
+
+Machine A is an AMD EPYC of family 26 with other load, on which timings vary by 20% or more.
+Machine B is an idle one of family 25. On both, all hosts share one virtual disk.
+
+## Roofline
+
+Per GB of file, which is 2.4 million rows, with 4 hosts:
+
+| Resource | Work | Seconds |
+|---|---|---|
+| CPU, sweep | 30 ns to read a row, 63 to regenerate its seeded value, 35 to hash, 30 to pack | 0.4 |
+| CPU, checksums | 7.5 passes of XXH3 at 16 GB/s: chunk, file, read-back, and 1.5 each for stripes, sent frames and received frames | 0.5 |
+| CPU, TCP | 1.5 GB sent and received | 0.8 |
+| Link | 1.5 GB at 618 MB/s | 2.4 |
+| Disk | 2.5 GB per host, 10 GB on the shared disk at 2.2 to 2.7 GB/s | 3.7 to 4.5 |
+
+The disk, with 2 GB in new files and a final fsync:
+
+| Writers | Block | Pages | MB/s |
+|---|---|---|---|
+| 4 | 1 MiB | 4 KiB | 1,300 to 1,390 |
+| 4 | 1 MiB | 2 MiB | 1,670 |
+| 4 | 8 MiB | 2 MiB | 2,180 |
+| 16 | 4 MiB, after `fallocate` | 2 MiB | 2,280 |
+| 4, overwriting a file | 4 MiB | 2 MiB | 4,440 |
+
+Overwriting is faster only because the virtual disk is sparse, and files would no longer be
+immutable. Not built.
+
+## What was changed
+
+| Change | Effect, on machine A |
+|---|---|
+| Blocks of 8 MiB in reused huge pages, one system call per 4 MiB frame, one lock per waiting thread, and one pass per row. These were measured only together | 7.1 to 3.3 s of CPU per GB. Sending 2.6 to 1.2, receiving 2.2 to 1.0, sweep 1.4 to 0.8, read-back and parity 0.7 to 0.3. The sweep of a commit lasts 2 to 3 s instead of 7 to 10 |
+| No arrays in the arguments of the per-row hash, and an unrolled width of 128 | Hash 158 to 98 ns per row, sweep 260 to about 210. Numba had counted references for each row, with atomic instructions |
+| Prefetching the output, and generating 8 seeded rows at a time instead of 32 | About 190 ns per row; within the noise |
+| Populating a third of the snapshot buffer, plus one step's rows | 0.35 GiB less per standard host. Sweeps of 2 and 5 s used 12% and 24% of the buffer, and one of 14 s on a single core 21% |
+| Populating it during the restore instead of the first step | The first step took 0.6 s instead of 2.3 to 5.2 s. Clearing new pages costs 1 to 3 s per GB in this virtual machine |
+
+## Tried without gain
+
+| Idea | Result |
+|---|---|
+| Starting the page walks of 32 rows together, in `mark_rows` and the sweep | 220 to 260 ns per copied row with and without |
+| Resetting the free slots to ascending order before each snapshot | The same |
+| A send buffer of 64 KiB instead of 768 KiB for stripes, so that they get the link mainly in the gaps of the exchange | Machine B, alternating within two runs: a commit of 1 GB cost 2.4 s with the small buffer and 2.3 s with the large one (8 commits each, range 0.8 to 4.3 s) |
+| An extra commit 10 s before the last step, so that the final one is small | Machine B, 330 steps: 62.3 and 62.4 s without it, 64.2 and 74.5 s with it. The final commit fell from 4.1 to 2.8 s in the better run, but the extra one cost 2.8 s. The 50 steps after it change 70% as many rows as all 330 |
+
+The last result also holds for a periodic commit that happens to be due just before the end, so
+none is requested in the last tenth of a fixed interval.
