@@ -23,7 +23,7 @@ from shardembed.config.progress import TrainingProgress
 
 # The sweep of a paced commit uses at most this fraction of the host's cores, unless the snapshot
 # buffer is low.
-MAX_SWEEP_CPU_FRACTION = 0.2
+MAX_SWEEP_CPU_FRACTION = 0.1
 MIN_PAUSE_SECONDS = 0.02
 
 

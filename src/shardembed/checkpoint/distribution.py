@@ -28,6 +28,8 @@ from shardembed.checkpoint.stripes import MAX_TRANSFER_BYTES, encode_groups
 
 # Below this rate, pacing would delay the commit without any effect on the step time.
 MIN_BYTES_PER_SECOND = 2**24
+# After a delay, sending is at most this much faster, since a burst would slow a few steps a lot.
+MAX_CATCH_UP_FACTOR = 1.25
 # Per piece, so that producing, sending and writing overlap.
 MAX_PENDING_BLOCK_COUNT = 2
 # Each call costs thread switches and competes with the step driver for the GIL, so calls are large.
@@ -134,7 +136,7 @@ class RedundantWriter:
         self._copy = Piece(name.extend_uniquely("full"), placement.addresses[0])
         self._copy_writer: PieceWriter | None = None
         self.handoff = Handoff(cancellation)
-        self._start_time = time.monotonic()
+        self._scheduled_time = self._previous_send_time = time.monotonic()
 
     @property
     def _byte_count(self) -> int:
@@ -198,19 +200,19 @@ class RedundantWriter:
             return []
         with contextlib.ExitStack() as stack:
             senders = [stack.enter_context(self._create_sender(piece)) for piece in pieces]
-            for offset, block in self._read_blocks(get_block_bytes(stripe_count)):
+            for block in self._read_blocks(get_block_bytes(stripe_count)):
                 parts = encode_groups(block, stripe_count, len(pieces) > stripe_count)
-                for index, (sender, piece) in enumerate(zip(senders, pieces, strict=True)):
-                    self._wait_until_due(offset + len(block) * (index + 1) // len(pieces), pace)
-                    sender.append(parts[index].data)
-                    self._count_bytes(piece.address, len(parts[index]))
+                for sender, piece, part in zip(senders, pieces, parts, strict=True):
+                    self._wait_until_due(len(block) // len(pieces), pace)
+                    sender.append(part.data)
+                    self._count_bytes(piece.address, len(part))
             for sender in senders:
                 sender.begin_finish()
             for sender in senders:
                 sender.wait()
         return pieces
 
-    def _read_blocks(self, block_bytes: int) -> Iterator[tuple[int, ByteArray]]:
+    def _read_blocks(self, block_bytes: int) -> Iterator[ByteArray]:
         """Yield the full copy as it is written, and finally check that it was read intact."""
         hasher = xxhash.xxh3_64()
         offset = 0
@@ -218,7 +220,7 @@ class RedundantWriter:
             arrays = self.handoff.take(stop - offset) or self._read_copy(offset, stop)
             block = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
             hasher.update(block.data)
-            yield offset, block
+            yield block
             offset = stop
         with attribute_disk_errors(self._copy):
             if hasher.intdigest() != self._checksum.result():
@@ -245,11 +247,15 @@ class RedundantWriter:
             checksum.result()
         return min(stop, self._byte_count)
 
-    def _wait_until_due(self, offset: int, pace: Pace) -> None:
+    def _wait_until_due(self, byte_count: int, pace: Pace) -> None:
+        """Wait until `byte_count` more bytes of the file may be sent."""
         total_bytes = max(self._byte_count, 0 if self._checksum.done() else pace.expected_bytes)
-        delay = min(pace.duration_seconds * offset / total_bytes, offset / MIN_BYTES_PER_SECOND)
-        timeout = self._start_time + delay - time.monotonic()
+        seconds = byte_count * min(pace.duration_seconds / total_bytes, 1 / MIN_BYTES_PER_SECOND)
+        self._scheduled_time += seconds
+        earliest_time = self._previous_send_time + seconds / MAX_CATCH_UP_FACTOR
+        timeout = max(self._scheduled_time, earliest_time) - time.monotonic()
         self._cancellation.wait_until(lambda: not pace.duration_seconds, max(0.0, timeout))
+        self._previous_send_time = time.monotonic()
 
     def _count_bytes(self, address: str, byte_count: int) -> None:
         is_local = address in (self._locations.address, SHARED_ADDRESS)

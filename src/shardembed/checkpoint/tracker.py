@@ -77,7 +77,7 @@ def divide_buffer(shards: Sequence[LocalShard], buffer_bytes: int) -> dict[int, 
 
 
 class RowTracker:
-    """The bookkeeping of one generation: 16 bytes per row. See `kernels.snapshot`.
+    """The bookkeeping of one generation: 24 bytes per row. See `kernels.snapshot`.
 
     Versions 1 and up are the restored segments, and each snapshot adds one. A row's version stops
     meaning "changed" only when `confirm_snapshot` lists it in `segment_versions`.
@@ -109,8 +109,8 @@ class RowTracker:
             live_bytes=np.zeros(self.dirty_version + 1, np.int64),
         )
         self.versions = np.split(self.arrays.versions, row_offsets[1:-1])
-        hashes = np.zeros(row_offsets[-1], np.uint64)
-        self.hashes = np.split(hashes, row_offsets[1:-1])
+        hashes = np.zeros((2, row_offsets[-1]), np.uint64)
+        self.hashes, self._seeded_hashes = (np.split(item, row_offsets[1:-1]) for item in hashes)
         self.buffer: ByteArray = np.empty(0, np.uint8)
         self.buffer_storage = self.buffer
         self._cancellation = cancellation
@@ -213,6 +213,7 @@ class RowTracker:
                 inverse_multiplier=pow(shard.row_multiplier, -1, layout.row_count),
                 table_row_count=layout.row_count,
                 hashes=self.hashes[index],
+                seeded_hashes=self._seeded_hashes[index],
                 rows=rows,
                 row_ids=row_ids,
             )

@@ -138,21 +138,18 @@ class CommitHooks:
         )
 
     def _is_commit_due(self) -> bool:
-        if self._request_time is not None:
-            return True
         if self._config.interval_steps:
             return False
         interval_seconds = self.get_interval_seconds()
         advance_seconds = min(self._request_delay_seconds, interval_seconds / 2)
-        if time.monotonic() - self._snapshot_time < interval_seconds - advance_seconds:
-            return False
         # A commit just before the last step would only delay the final one.
         is_automatic = self._config.interval_seconds == "auto"
         fraction = AUTOMATIC_FINAL_FRACTION if is_automatic else FIXED_FINAL_FRACTION
         if self._estimate_remaining_seconds() < fraction * interval_seconds:
-            return False
-        self._request_time = time.monotonic()
-        return True
+            self._request_time = None
+        elif time.monotonic() - self._snapshot_time >= interval_seconds - advance_seconds:
+            self._request_time = self._request_time or time.monotonic()
+        return self._request_time is not None
 
     def _estimate_remaining_seconds(self) -> float:
         remaining_step_count = self._step_count - self._recorder.progress.step

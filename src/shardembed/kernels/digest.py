@@ -22,9 +22,8 @@ MULTIPLIERS = np.array(
     [pow(0x9E3779B97F4A7C15, (index + 2) ** 3, 2**89 - 1) % 2**64 | 1 for index in range(128)],
     np.uint64,
 ).reshape(4, COLUMN_BLOCK_WIDTH)
-# Seeded values are generated in pieces of this many floats, which stay in the L1 cache and
-# are generated while the prefetches of the next rows complete.
-SEEDED_VALUE_COUNT = 2**10
+# Seeded values are generated in pieces of this many floats, which stay in the L1 cache.
+SEEDED_VALUE_COUNT = 2**12
 
 
 @inline_kernel
@@ -80,9 +79,9 @@ def hash_blocks(
     width: int,
     slot_count: int,
     has_row_state: bool,
-    addresses: tuple[int, int, int, int],
+    addresses: tuple[int, int, int],
 ) -> np.uint64:
-    weights, state, seeded_weights, factors = addresses
+    weights, state, factors = addresses
     total = np.uint64(0)
     for column in range(0, width, COLUMN_BLOCK_WIDTH):
         count = width - column
@@ -90,34 +89,38 @@ def hash_blocks(
         for slot in range(slot_count):
             slot_factors = factors + 8 * COLUMN_BLOCK_WIDTH * (1 + slot)
             products += multiply_block(state + 4 * (slot * width + column), count, slot_factors)
-        current = simd.reduce_integer_sum(products)
+        block_sum = simd.reduce_integer_sum(products)
         if has_row_state and column == 0:
             factor = simd.load_scalar(factors + 8 * COLUMN_BLOCK_WIDTH * 3, np.uint64)
-            current += simd.load_scalar(state, np.uint32) * factor
-        products = multiply_block(seeded_weights + 4 * column, count, factors)
-        seeded = simd.reduce_integer_sum(products)
-        block_key = mix_bits(row_key + np.uint64(column_start + column))
-        total += mix_bits(current + block_key) - mix_bits(seeded + block_key)
+            block_sum += simd.load_scalar(state, np.uint32) * factor
+        total += mix_bits(block_sum + mix_bits(row_key + np.uint64(column_start + column)))
     return total
 
 
 @inline_kernel
-def generate_seeded_rows(hasher: RowHasher, row_ids: NDArray[np.int64]) -> None:
-    """Prepare `hash_row` for up to `len(hasher.seeded_weights)` rows."""
-    write_initial_rows(hasher.seeded_weights, row_ids, hasher.column_start, *hasher.initializer)
-
-
-@inline_kernel
-def hash_row(hasher: RowHasher, index: int, row_id: int, weights: int, state: int) -> np.uint64:
-    """Return the hash of the values at the given addresses, for the generated row `index`."""
+def hash_values(hasher: RowHasher, row_id: int, weights: int, state: int) -> np.uint64:
+    """Return the hash of the values at the given addresses. The address 0 is a state of zeros."""
     column_start, width = hasher.column_start, hasher.seeded_weights.shape[1]
-    seeded_weights = simd.get_address(hasher.seeded_weights) + 4 * index * width
-    addresses = (weights, state, seeded_weights, simd.get_address(hasher.multipliers))
+    addresses = (weights, state, simd.get_address(hasher.multipliers))
     row_key = mix_bits(np.uint64(row_id) + mix_bits(np.uint64(hasher.table_index + 1)))
-    has_row_state = hasher.is_state_row_wise and column_start == 0
-    if width == WIDE_LANE_COUNT and hasher.slot_count == 0:
+    slot_count = hasher.slot_count * (state != 0)
+    has_row_state = hasher.is_state_row_wise and column_start == 0 and state != 0
+    if width == WIDE_LANE_COUNT and slot_count == 0:
         return hash_blocks(row_key, column_start, WIDE_LANE_COUNT, 0, has_row_state, addresses)
-    return hash_blocks(row_key, column_start, width, hasher.slot_count, has_row_state, addresses)
+    return hash_blocks(row_key, column_start, width, slot_count, has_row_state, addresses)
+
+
+@kernel
+def write_seeded_hashes(
+    output: NDArray[np.uint64], hasher: RowHasher, row_ids: NDArray[np.int64]
+) -> None:
+    weights = hasher.seeded_weights
+    for start in range(0, len(row_ids), len(weights)):
+        batch_ids = row_ids[start : start + len(weights)]
+        write_initial_rows(weights, batch_ids, hasher.column_start, *hasher.initializer)
+        for index in range(len(batch_ids)):
+            address = simd.get_address(weights) + 4 * index * weights.shape[1]
+            output[start + index] = hash_values(hasher, batch_ids[index], address, np.int64(0))
 
 
 @kernel
@@ -128,16 +131,13 @@ def write_row_hashes(
     weights: NDArray[np.float32],
     state: NDArray[np.float32],
 ) -> None:
-    batch_size = len(hasher.seeded_weights)
-    for start in range(0, len(row_ids), batch_size):
-        generate_seeded_rows(hasher, row_ids[start : start + batch_size])
-        for index in range(start, min(start + batch_size, len(row_ids))):
-            weight_address = simd.get_address(weights) + 4 * index * weights.shape[1]
-            state_address = simd.get_address(state) + 4 * index * state.shape[1]
-            prefetch_range(weight_address + STREAM_PREFETCH_BYTES, 4 * weights.shape[1])
-            output[index] = hash_row(
-                hasher, index - start, row_ids[index], weight_address, state_address
-            )
+    write_seeded_hashes(output, hasher, row_ids)
+    for index in range(len(row_ids)):
+        weight_address = simd.get_address(weights) + 4 * index * weights.shape[1]
+        state_address = simd.get_address(state) + 4 * index * state.shape[1]
+        prefetch_range(weight_address + STREAM_PREFETCH_BYTES, 4 * weights.shape[1])
+        current = hash_values(hasher, row_ids[index], weight_address, state_address)
+        output[index] = current - output[index]
 
 
 def hash_rows(

@@ -29,7 +29,7 @@ LOCATION_BYTES = 8
 MOVED_STATE_BYTES = 6
 DIRECTORY_ENTRY_BYTES = 8
 # Dirty marks and digest terms, per row of each shard.
-BOOKKEEPING_BYTES = 16
+BOOKKEEPING_BYTES = 24
 
 
 class ValueBits(NamedTuple):
