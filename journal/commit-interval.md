@@ -20,4 +20,11 @@ at most 3 times up or 0.75 times down per commit.
 Two corrections came from the end of a job and from row relocation. A paced commit in flight delays
 the final one, so none is requested in the last half interval, and pacing never exceeds the remaining
 time. With relocation a snapshot follows its request by up to 45 steps, so the next request is made
-earlier by the measured delay.
+earlier by the measured delay. Those steps count as part of the commit.
+
+## Measurement
+
+`benchmarks/commit_cost.py` on `marketplace`, 4 hosts at 5 Gbit/s, one run of 300 s: the intervals
+were 10, 30, 32, 74, 56 and 85 s, and commits cost 5.07% of the training time. At the mean cost of
+2.4 s per commit, the first three intervals lost 10% and the last three 3.4%; the costs of single
+commits were not recorded. The interval follows a measurement by one commit, hence 30 and 32 s.

@@ -2,8 +2,8 @@
 
 **Problem.** On `marketplace` with 4 hosts of 4 workers at 5 Gbit/s, steps took 145 ms between
 commits and 250 to 330 ms for the first 7 to 10 s of each. `prepare_update` took at most 50 ms and
-ran beside the forward pass, so no step waited for the snapshot buffer. `perf` showed 74 s of CPU in
-the commit threads for 10.4 GB of files: 7.1 s per GB, of which the row kernels were a sixth. The
+ran beside the forward pass, so no step waited for the snapshot buffer. `perf` showed 72 s of CPU in
+the commit threads for 10.4 GB of files: 6.9 s per GB, of which the row kernels were a sixth. The
 rest was the interpreter, futex calls and copies. Each 2 MiB passed through five threads, sockets
 were read in packets, and every event woke every waiting thread. Each of those also takes the GIL
 from the step driver.
@@ -40,11 +40,14 @@ immutable. Not built.
 
 | Change | Effect, on machine A |
 |---|---|
-| Blocks of 8 MiB in reused huge pages, one system call per 4 MiB frame, one lock per waiting thread, and one pass per row. These were measured only together | 7.1 to 3.3 s of CPU per GB. Sending 2.6 to 1.2, receiving 2.2 to 1.0, sweep 1.4 to 0.8, read-back and parity 0.7 to 0.3. The sweep of a commit lasts 2 to 3 s instead of 7 to 10 |
+| Blocks of 8 MiB in reused huge pages, one system call per 4 MiB frame, one lock per waiting thread, and one pass per row. These were measured only together | 6.9 to 3.3 s of CPU per GB. Sending 2.6 to 1.2, receiving 2.2 to 1.0, sweep 1.4 to 0.8, read-back and parity 0.7 to 0.3. The sweep of a commit lasts 2 to 3 s instead of 7 to 10 |
 | No arrays in the arguments of the per-row hash, and an unrolled width of 128 | Hash 158 to 98 ns per row, sweep 260 to about 210. Numba had counted references for each row, with atomic instructions |
-| Prefetching the output, and generating 8 seeded rows at a time instead of 32 | About 190 ns per row; within the noise |
+| Prefetching the output | About 190 ns per row; within the noise |
+| Keeping the hash of each row's seeded value, in 8 more bytes per row | Machine B, which has no 64-bit vector multiplication: 476 ns per row in a row's first commit, and 175 in later ones |
+| Limiting a paced sweep to a share of the cores | One host with 3 cores, 6 or 7 commits each: the longest step of a commit averaged 135 ms without a limit and 118 ms with 7% (median 65), at the same total cost, and the buffer peaked at 41% instead of 29%. The limit is 10% |
+| Sending a late commit at most 1.25 times faster than planned | Not measured alone. At 1 Gbit/s, steps during a commit took 700 ms, and several in a row took 810 to 940 ms; the probable cause was a commit that caught up after the disk had stalled |
 | Populating a third of the snapshot buffer, plus one step's rows | 0.35 GiB less per standard host. Sweeps of 2 and 5 s used 12% and 24% of the buffer, and one of 14 s on a single core 21% |
-| Populating it during the restore instead of the first step | The first step took 0.6 s instead of 2.3 to 5.2 s. Clearing new pages costs 1 to 3 s per GB in this virtual machine |
+| Populating it during the restore instead of the first step | The first step took 0.6 s in one run, against 3.4 and 5.2 s in two. Clearing new pages costs 1 to 3 s per GB in this virtual machine |
 
 ## Tried without gain
 
@@ -53,7 +56,23 @@ immutable. Not built.
 | Starting the page walks of 32 rows together, in `mark_rows` and the sweep | 220 to 260 ns per copied row with and without |
 | Resetting the free slots to ascending order before each snapshot | The same |
 | A send buffer of 64 KiB instead of 768 KiB for stripes, so that they get the link mainly in the gaps of the exchange | Machine B, alternating within two runs: a commit of 1 GB cost 2.4 s with the small buffer and 2.3 s with the large one (8 commits each, range 0.8 to 4.3 s) |
+| `SCHED_IDLE` for the commit threads, so that they use only idle cores | Machine B, 7 or 8 commits each, alternating: 2.7 s per commit at normal priority, 3.2 s with an idle sweep and sender, 3.4 s with idle receivers too. The sweep lasts longer, so more rows are copied. It would also let a starved thread hold the GIL |
 | An extra commit 10 s before the last step, so that the final one is small | Machine B, 330 steps: 62.3 and 62.4 s without it, 64.2 and 74.5 s with it. The final commit fell from 4.1 to 2.8 s in the better run, but the extra one cost 2.8 s. The 50 steps after it change 70% as many rows as all 330 |
 
 The last result also holds for a periodic commit that happens to be due just before the end, so
 none is requested in the last tenth of a fixed interval.
+
+## What remains
+
+A commit of 1.1 GB per host costs about 2.4 s of training on machine B at 5 Gbit/s, and its stripes
+occupy the link for 2.7 s. At 1 Gbit/s it costs 11 to 12 s, and they occupy it for 13 s. Since
+neither a smaller send buffer nor a lower CPU priority changed that, the next gain probably needs
+fewer bytes, or sending only in gaps that the step driver announces.
+
+At 1 Gbit/s the steps during a commit take 1.4 times the median. The two or three steps before a
+snapshot, in which the last relocated rows return, take 1.5 to 2.2 times; they set the 99th
+percentile.
+
+On one core, a commit of `marketplace` took 3 s of CPU before the seeded hashes were kept. With a limit of
+20% it cost 1.7 to 4.3 s, and its longest step took 1.5 to 1.7 s against a median of 0.73 s. Steps
+between commits took up to 1.3 s in that run.

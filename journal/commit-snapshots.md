@@ -31,7 +31,7 @@ Flag bits (dirty, in the snapshot, unconfirmed) need a pass over all rows at eac
 each confirmation, and compaction needs another to count live rows. Instead each row has one
 version: the file that holds or will hold it. Taking a snapshot increments a counter, confirming
 adds a dictionary entry, and the live size of each file is updated when a row changes version. With
-a slot index and the row's hash, that is 16 bytes per row.
+a slot index and the row's hash, that is 16 bytes per row; the hash of its seeded value adds 8.
 
 | `prepare_update` for 250,000 random rows | Time |
 |---|---|
@@ -52,8 +52,8 @@ longest wait was 309 ms. A disk that is much slower than the update rate makes t
 is the price of a bounded buffer.
 
 The digest's first kernel, plain loops left to LLVM, took 223 ns per row of 128 floats. Explicit
-vectors took 66 ns, of which 43 regenerate the seeded values. Storing absolute hashes would save
-those 43 ns for rows that are already stored, but needs a second kind of hash; not done.
+vectors took 66 ns, of which 43 regenerate the seeded values. [commit-pipeline.md](commit-pipeline.md) continues
+from there.
 
 ## Sending only in the gaps of the exchange
 
