@@ -12,9 +12,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from shardembed.transport.buffers import HUGE_PAGE_BYTES
+
 # Virtual size. A page uses memory only after its first access.
 ARENA_BYTES = 2**43
-HUGE_PAGE_BYTES = 2**21
 MIN_BLOCK_BYTES = 256
 # Vector kernels may access this many bytes past the end of a block's contents.
 PADDING_BYTES = 64
