@@ -275,9 +275,14 @@ def test_copy_that_the_disk_corrupts_is_not_sent_on(cluster):
 
 
 @pytest.mark.parametrize("is_training", [False, True])
-def test_large_file_is_intact_after_a_late_stripe_failure(tmp_path, monkeypatch, is_training):
-    monkeypatch.setattr(handoff, "MAX_BUFFERED_BYTES", 2**21)
-    monkeypatch.setattr(distribution, "get_block_bytes", lambda count: count * 2**20)
+@pytest.mark.parametrize("has_small_blocks", [False, True])
+def test_large_file_is_intact_after_a_late_stripe_failure(
+    tmp_path, monkeypatch, is_training, has_small_blocks
+):
+    row_count = 90_000 if has_small_blocks else 300_000
+    if has_small_blocks:
+        monkeypatch.setattr(handoff, "MAX_BUFFERED_BYTES", 2**21)
+        monkeypatch.setattr(distribution, "get_block_bytes", lambda count: count * 2**20)
     write_counts = Counter()
 
     def fail_third_write(name, path=None, **context):
@@ -286,7 +291,7 @@ def test_large_file_is_intact_after_a_late_stripe_failure(tmp_path, monkeypatch,
             if write_counts[path] == 3:
                 raise OSError(errno.ENOSPC, "injected")
 
-    with CheckpointCluster(tmp_path, build_job(((90_000, 128),))) as cluster:
+    with CheckpointCluster(tmp_path, build_job(((row_count, 128),))) as cluster:
         cluster.begin_generation(range(4))
         cluster.update_rows(1.0)
         with inject_faults(fail_third_write):

@@ -13,6 +13,7 @@ import pytest
 
 import shardembed
 from shardembed.errors import InvalidJobError
+from tests.support.clusters import wait_until
 from tests.support.jobs import DEFAULT_TABLES
 
 SUMMARY_KEYS = {
@@ -183,7 +184,7 @@ def test_status_names_a_slow_host_which_causes_no_recovery(harness):
 
     [slow_worker] = harness.read_events("worker_started", pid=harness.faults.get_pid("slow"))
     status = get_status()
-    assert status["slow_hosts"][0] == slow_worker["host"]
+    assert status["slow_hosts"] == [slow_worker["host"]]
     assert (status["phase"], status["host_count"], status["step_count"]) == ("training", 3, 400)
     assert status["remaining_seconds"] > 0
     text = harness.start_command("status", "--state-dir", harness.state_directory).wait_for_exit()
@@ -194,6 +195,22 @@ def test_status_names_a_slow_host_which_causes_no_recovery(harness):
     harness.faults.release("slow")
     assert harness.check_result(command)["recovery_count"] == 0
     assert watcher.get_summary()["committed_step"] == 400
+
+
+def test_status_names_a_host_with_a_slow_reader(harness):
+    # The delay applies to each read, so only small files make it longer than a step.
+    harness.write_job(sample_counts=(16,) * 240)
+    harness.faults.add_rule("slow", "feed_read", "delay", is_repeated=True, host_index=1)
+    command = harness.start_train(3)
+    harness.wait_for_event("progress", lambda event: event["step"] >= 4)
+
+    def get_slow_hosts():
+        status = harness.start_command("status", "--state-dir", harness.state_directory, "--json")
+        return json.loads(status.wait_for_exit().stdout)["slow_hosts"]
+
+    assert wait_until(get_slow_hosts, "a slow host") == ["host-1"]
+    harness.faults.release("slow")
+    assert harness.check_result(command)["recovery_count"] == 0
 
 
 def test_python_api(harness):
