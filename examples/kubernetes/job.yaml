@@ -38,7 +38,7 @@ spec:
                   app: ranking-nightly
       containers:
         - name: agent
-          image: shardembed:0.1.0
+          image: shardembed:0.2.0
           command: [shardembed, agent, /job/job.toml]
           args:
             - --job-id=$(JOB_ID)
