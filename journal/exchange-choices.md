@@ -5,23 +5,50 @@
 The planner combines deduplication, pooling, host aggregation, column splits, hot rows, packing and
 relocation. A combined figure does not say which of them deserve their code.
 
-Measured with `benchmarks/planner_accuracy.py`: interface bytes and median step time, 4 hosts of 2
-workers, 2 million rows, one run each, on cores shared with other work (load average 13 to 60).
+Measured with `benchmarks/planner_accuracy.py --suite gains`: interface bytes and median step time,
+one run each, on an otherwise idle AMD EPYC (family 25). Links are 1 Gbit/s.
 
-## `marketplace` at 1 Gbit/s
+## Each choice by itself
 
-Every row but the last two has relocation off.
+`marketplace` with 16 million rows on 4 hosts of 4 workers. Relocation is off unless it is named.
 
 | Plan | kB per sample | Step, ms | The change by itself |
 |---|---|---|---|
-| One vector per lookup (computed, not run) | about 185 | | |
-| Deduplication only | 79.1 | 674 | 57% fewer bytes than that |
-| Pooling only | 67.7 | 576 | 63% fewer |
+| One packed vector per lookup (computed, not run) | about 185 | | |
+| Deduplication only | 108.9 | 909 | **Deduplication** saves 41% of that |
+| Pooling only | 78.8 | 664 | **Pooling** saves 57% |
+| The better scheme per table | 67.6 | 569 | 14% fewer bytes than the better single scheme |
+| Deduplication per worker (`direct`) | 78.9 | 665 | **Host aggregation** saves 14% of the bytes and of the time |
+| 64 hot rows in every table | 73.0 | 622 | They cost 8% |
+
+Column splits and hot rows are for tables that must be spread over many hosts. On 16 hosts of one
+worker, with 4 million rows:
+
+| Plan | kB per sample | Step, ms | Busiest worker's CPU / mean | The change by itself |
+|---|---|---|---|---|
+| `long_bags` (8 pooled tables), `table_wise` | 30.7 | 266 | 1.82 | |
+| `column_wise` | 37.7 | 385 | 1.24 | **Column splits** balance the work, with 5% fewer bytes than row splits, but are the slowest plan |
+| `row_wise` | 39.7 | 304 | 1.20 | |
+| `multihot`, every table pooled and split by rows | 45.2 | 159 | 1.16 | |
+| The same with 64 hot rows per table | 41.3 | 171 | 1.20 | **Hot rows** save 8% of the bytes and cut the busiest host's row count from 1.23 to 1.08 times the mean, but take 8% longer |
+
+These hosts have one core each and are limited by it. Each column shard indexes every ID again, so
+the agents' CPU time rose from 77 to 123 ms per step. Column splits gain where the link or memory is
+the limit: with 4 billion rows on 64 hosts, the predicted traffic is 130 kB per sample with them and
+142 with row splits only.
+
+## Earlier runs with 2 million rows
+
+4 hosts of 2 workers, on cores shared with other work (load average 13 to 60).
+
+| Plan | kB per sample | Step, ms | The change by itself |
+|---|---|---|---|
+| Deduplication only | 79.1 | 674 | A smaller table repeats more rows |
+| Pooling only | 67.7 | 576 | |
 | The better scheme per table | 53.9 | 461 | 20% fewer than the better single scheme |
 | Deduplication per worker (`direct`) | 62.0 | 525 | Host aggregation saves 13% with 2 workers |
 | Every table split by columns | 55.7 | 521 | Costs 3% of bytes, and CPU time |
 | Every table split by rows | 60.6 | 520 | Costs 12% |
-| 64 hot rows per table | 58.4 | 501 | Costs 8% |
 | `grid` route | 71.8 | 610 | Costs 33% on 4 hosts |
 | No packing | 70.5 | 608 | Packing saves 24% |
 | Relocation | 46.4 | 400 | Saves 14%, before the guests return for a commit |
@@ -62,4 +89,25 @@ results contradicted that:
 - On 16 real hosts one run with it reached 27,400 samples/s, against 32,000 to 37,000 without. The
   cause is not known.
 
-It now needs a link time of 2.2 times the workers' time, and a predicted gain of 12%.
+It then needed a link time of 2.2 times the workers' time, and a predicted gain of 12%. That ratio
+only made up for a cost model that did not know the hosts' speed. With measured kernels the model
+predicted a tie at 5 Gbit/s on the slower machine, and the runs took 179 ms with and without
+relocation. The rule is now a predicted gain of 8%.
+
+## Relocation pays only for rows that are reused between commits
+
+A move saves one transfer, and the return before a commit costs about 1.8 (no row leaves its home
+during the returns). The largest tables fill most of the guest pool, and use a row about twice per
+interval. Predictions for `marketplace` at 1 Gbit/s with commits every 60 s, commits included:
+
+| A table must save | kB per sample | Guest rows per host | Memory of 4 hosts, GiB |
+|---|---|---|---|
+| No relocation | 83.8 | 0 | 15.9 |
+| Anything before its returns (the first rule; measured: 69.8 kB) | 70.5 | 939,000 | 19.4 |
+| 0% after its returns | 70.8 | 862,000 | 19.2 |
+| 5% | 71.4 | 656,000 | 18.6 |
+| 10% | 72.1 | 511,000 | 18.2 |
+| 20% | 74.8 | 252,000 | 17.4 |
+
+The rule is 8%. The pool is also sized for one commit interval now. It had been sized for all rows
+that the job ever trains, which in a long job took 80% of the free memory for nothing.

@@ -52,6 +52,38 @@ and a plan with 1.65 times the mean work won. They cross only between the owners
 The limit of 32,000 messages per step on 64 hosts has a price: it allows two rounds, and excludes
 relocation, whose four extra all-to-alls would have to use the grid.
 
+### Balance in running jobs
+
+The first score tolerated an imbalance of 1.06 and charged at most 4% for more, from predicted times
+alone. With one ID in half of a feature's lookups, a job on 16 hosts then counted 1.11 times the mean
+rows on its busiest host, although a candidate with 1.03 was predicted to be only 1% slower. The score
+now also sees the row counts, and charges 0.3% per percent above 1.03, up to 10%.
+
+Measured host speeds did more harm than skew. Equal hosts measured up to 1.7 times apart, the planner
+moved shards accordingly, and running jobs counted 1.25 to 1.47 times the mean rows. Speeds now come
+from the kernels that fit in the cache, no host counts as faster than the median, and a slower one
+must exceed a threshold that falls with its worker count.
+
+On 64 real hosts the busiest had computed 2.0 times the mean. Placement explains a part: with equal
+hosts and a slow link, the chosen plans had a predicted 1.1 to 1.4, because 20 pooled tables on 64
+hosts are balanced only by splits that add 3% to 4% to the bytes. The rest was unequal processors (the
+planner had expected 1.8). Those workers were busy for under 10% of a step, so it cost no time.
+
+## 64 hosts and the batch size
+
+Predicted kB per sample for 4 billion rows on 64 hosts of 8 workers and 96 GiB, at 10 Gbit/s:
+
+| Batch | Total | Of that, dense parameters and gradients |
+|---|---|---|
+| 4,096 | 187 | 40 |
+| 8,192 | 163 | 20 |
+| 32,768 | 130 | 5 |
+| 65,536 | 123 | 2.5 |
+
+The target of 160 needs a batch of about 10,000. A batch of 4,096 has 64 micro-batches for 512
+workers. Counted on drawn IDs, its vectors alone take 161 kB unpacked with the best scheme per table
+and no split, so about 130 packed, and the dense model adds 40. No plan without relocation reaches 160.
+
 ## After a failure
 
 | Change | Moved, relative to the lost host's shards | Search |
@@ -66,11 +98,14 @@ Swaps moved 35% of all bytes when a fifth host joined, and 31% once memory balan
 With moves only, it is under 25%. A lost pooled shard goes to one host whole (up to 31 GiB at full
 size), since cutting it would add a vector per bag to every later step.
 
+A fourth host that joined three got no shard, because the predicted gain of the move was under 5%.
+Commits and restores were then a third slower than necessary, so an empty host now always gets shards.
+
 ## Search time
 
 | Hosts | Tables | Search |
 |---|---|---|
 | 4 | `marketplace` | 0.1 to 0.2 s |
-| 16 | `marketplace` | 2 to 2.6 s |
-| 64 | 4 billion rows | 1.9 to 2.8 s; the whole `plan` command with its alternatives 8 s and 0.84 GB |
+| 16 | `marketplace` | 1.1 to 2.3 s; 2.6 to 3.9 s while every candidate, not only the best, got 200 more swaps |
+| 64 | 4 billion rows | 1.9 to 2.8 s; the whole `plan` command with its alternatives 7 s and 0.93 GB |
 | 1,000 of 4 GiB | 4 billion rows | 2.7 to 6.2 s |
