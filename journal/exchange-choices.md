@@ -92,7 +92,8 @@ results contradicted that:
 It then needed a link time of 2.2 times the workers' time, and a predicted gain of 12%. That ratio
 only made up for a cost model that did not know the hosts' speed. With measured kernels the model
 predicted a tie at 5 Gbit/s on the slower machine, and the runs took 179 ms with and without
-relocation. The rule is now a predicted gain of 8%.
+relocation. Only the predicted gain of 12% remains, which also pays for its memory and its slow
+steps before a commit.
 
 ## Relocation pays only for rows that are reused between commits
 

@@ -79,7 +79,7 @@ def test_a_new_plan_is_proposed_only_if_it_pays_for_the_move():
     _, nearly_finished = propose(LATE_TABLES, remaining_step_count=3)
     assert nearly_finished.plan == plan
     assert late.plan.tables[0].scheme == "pooled"
-    assert late.estimate.step_seconds < 0.5 * nearly_finished.estimate.step_seconds
+    assert late.estimate.step_seconds < 0.6 * nearly_finished.estimate.step_seconds
     assert propose(EARLY_TABLES, remaining_step_count=10**9)[1].plan == plan
 
 

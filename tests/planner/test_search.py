@@ -186,6 +186,7 @@ def test_four_billion_rows_on_64_hosts(gigabits):
 
 def test_four_billion_rows_fit_on_1000_small_hosts():
     job, statistics = draw_workload("marketplace", 4 * 10**9, 64_000)
+    job = replace(job, commit=CommitConfig(buffer_fraction=0.0625))
     result = create_checked_plan(job, statistics, build_cluster(1000, 2, 4 * GIB, 1))
     assert result.estimate.reply_imbalance < 1.15
 

@@ -31,10 +31,10 @@ class KernelTimes(Struct, frozen=True):
     The defaults are those of an AMD EPYC (family 26), with row-wise Adagrad.
     """
 
-    wide: RowTimes = RowTimes(45e-9, 60e-9, 85e-9, 35e-9, 120e-9)  # Of REFERENCE_WIDTH columns.
-    narrow: RowTimes = RowTimes(10e-9, 15e-9, 25e-9, 10e-9, 35e-9)  # Of NARROW_WIDTH columns.
+    wide: RowTimes = RowTimes(40e-9, 60e-9, 72e-9, 38e-9, 115e-9)  # Of REFERENCE_WIDTH columns.
+    narrow: RowTimes = RowTimes(24e-9, 30e-9, 52e-9, 27e-9, 83e-9)  # Of NARROW_WIDTH columns.
     # One iteration of a Python loop. Indexing, decoding and the step driver scale with it.
-    operation_seconds: float = 30e-9
+    operation_seconds: float = 75e-9
     # The dense model's passes over one micro-batch. None selects an estimate from its size.
     model_seconds: float | None = None
 
@@ -55,9 +55,9 @@ class LinkDescription(Struct, frozen=True):
     bytes_per_second: float = 1.25e9
     # The duration of an all-to-all of empty messages is latency + message_seconds * peer count.
     latency_seconds: float = 200e-6
-    message_seconds: float = 20e-6
+    message_seconds: float = 50e-6
     # The CPU time per byte sent or received.
-    byte_cpu_seconds: float = 0.3e-9
+    byte_cpu_seconds: float = 0.35e-9
 
 
 class ModelConstants(Struct, frozen=True):
@@ -67,36 +67,36 @@ class ModelConstants(Struct, frozen=True):
     """
 
     # A step's rows, messages and parameters are cached less often than those of the measurement.
-    encode_factor: float = 0.971
-    pooling_factor: float = 1.83
-    update_factor: float = 1.14
-    model_factor: float = 1.05
-    move_factor: float = 1.41
-    cached_read_factor: float = 0.547  # Of a row's later lookups in a step, relative to the first.
-    addend_factor: float = 0.689  # Of a row's further gradients, relative to decoding a vector.
-    socket_factor: float = 1.06
-    dense_sum_factor: float = 1.22  # Per worker and dense row, relative to a read.
-    dense_update_factor: float = 0.0931  # Relative to the update of an embedding row.
-    requester_index_operations: float = 0.918  # Per lookup.
-    owner_index_operations: float = 0.179  # Per requested row.
-    relocation_operations: float = 2.77  # Per request for a row of a relocated table.
-    input_id_operations: float = 0.331  # Decode and forward one ID.
-    input_bag_operations: float = 0.324
+    encode_factor: float = 1.26
+    pooling_factor: float = 1.79
+    update_factor: float = 1.42
+    model_factor: float = 0.967
+    move_factor: float = 1.26
+    cached_read_factor: float = 0.195  # Of a row's later lookups in a step, relative to the first.
+    addend_factor: float = 0.183  # Of a row's further gradients, relative to decoding a vector.
+    socket_factor: float = 1.07
+    dense_sum_factor: float = 1.08  # Per worker and dense row, relative to a read.
+    dense_update_factor: float = 0.0625  # Relative to the update of an embedding row.
+    requester_index_operations: float = 0.577  # Per lookup.
+    owner_index_operations: float = 0.034  # Per requested row.
+    relocation_operations: float = 2.45  # Per request for a row of a relocated table.
+    input_id_operations: float = 0.38  # Decode and forward one ID.
+    input_bag_operations: float = 0.205
     # The CPU time of the step driver.
-    step_operations: float = 40900.0
-    exchange_operations: float = 17200.0
-    message_operations: float = 924.0
-    task_operations: float = 1360.0
+    step_operations: float = 16300.0
+    exchange_operations: float = 20600.0
+    message_operations: float = 489.0
+    task_operations: float = 416.0
     # The delays on the critical path.
-    step_delay_operations: float = 17700.0
-    hop_delay_operations: float = 5970.0
-    straggler_factor: float = 0.239  # Per square root of the logarithm of the host count.
+    step_delay_operations: float = 32500.0
+    hop_delay_operations: float = 7130.0
+    straggler_factor: float = 0.0939  # Per square root of the logarithm of the host count.
     # The time that rounds do not overlap is exposure_factor / round_count**round_exponent.
-    exposure_factor: float = 0.657
-    round_exponent: float = 0.941
+    exposure_factor: float = 0.79
+    round_exponent: float = 0.9
     # Two resources that work concurrently take the p-norm of their times, with these p.
-    overlap_exponent: float = 7.5
-    final_exponent: float = 7.01
+    overlap_exponent: float = 7.84
+    final_exponent: float = 1.58
     # The estimate for a dense model that was not measured.
     model_vector_seconds: float = 140e-9  # Per vector of REFERENCE_WIDTH that it receives.
     model_parameter_seconds: float = 60e-12  # Per parameter and sample.

@@ -10,7 +10,7 @@ from shardembed.storage.plan import TablePlan
 
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
 # The agent, the libraries, and the pages that all workers share with the process they fork from.
-HOST_BYTES = 730 * 2**20
+HOST_BYTES = 695 * 2**20
 # Per host of the cluster: a connection thread, its records and the search for a plan. Any host can
 # be elected. See journal/scaling.md.
 COORDINATOR_BYTES = 2**19
@@ -21,17 +21,17 @@ PYTORCH_WORKER_BYTES = 48 * 2**20
 # Per dense parameter: gradients and their float64 sums in each worker; the replica, received
 # sums and outgoing messages in each host.
 WORKER_PARAMETER_BYTES = 16
-HOST_PARAMETER_BYTES = 80
+HOST_PARAMETER_BYTES = 88
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
-LINK_BUFFER_FACTOR = 1.55
-RELOCATION_BUFFER_FACTOR = 7.5
-VECTOR_BUFFER_FACTOR = 2.3
+LINK_BUFFER_FACTOR = 2.2
+RELOCATION_BUFFER_FACTOR = 7.8
+VECTOR_BUFFER_FACTOR = 1.9
 # The input and the indices that are prepared ahead, per lookup and per served row of one step.
-REQUESTER_INDEX_BYTES = 470
-OWNER_INDEX_BYTES = 130
+REQUESTER_INDEX_BYTES = 200
+OWNER_INDEX_BYTES = 95
 # Each host decodes whole pieces of a row group. Per lookup of one sample.
-READER_BYTES = 8192 * 20
-MAX_READER_BYTES = 160 * 2**20
+READER_BYTES = 8192 * 30
+MAX_READER_BYTES = 240 * 2**20
 # For the rows of the steps that run before the commit has read anything.
 SNAPSHOT_STEP_BYTES = 2**27
 MIN_SNAPSHOT_BYTES = 2**24
