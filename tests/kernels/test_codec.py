@@ -38,11 +38,13 @@ def test_float32_path_is_lossless_and_as_narrow(width):
             integers = rng.integers(-(2**bit_count), 2**bit_count, width)
             integers[0] = rng.choice([-(2**bit_count), 2**bit_count - 1, integers[0]])
             values = np.ldexp(integers.astype(np.float32), exponent)
-            encoded, decoded = np.zeros(4 * width, np.uint8), np.ones(width, np.float32)
+            encoded, decoded = np.full(8 * width + 64, 0xA5, np.uint8), np.ones(width, np.float32)
             size = call_with_lanes(
                 encode_and_decode_float32, width, values, encoded, decoded, np.zeros(width + 16)
             )
             np.testing.assert_array_equal(decoded, values)
+            # A send buffer reserves only 4 bytes per value, and the next vector may be in flight.
+            assert size <= 4 * width and (encoded[size:] == 0xA5).all()
             assert exponent != -31 or not values.any() or size == measure_round_trip(values)
 
 
