@@ -206,6 +206,21 @@ def test_coordinator_that_resumes_after_its_replacement_cannot_commit(harness, e
     finish_job(harness, agents)
 
 
+def test_hosts_that_reply_to_a_hung_coordinator_join_the_next_generation(harness, etcd):
+    harness.write_job()
+    harness.faults.add_rule("reply", "cluster.command", "block", is_repeated=True, command="Begin")
+    agents = start_agents(harness, etcd, 4, "--host-timeout", 4)
+    harness.wait_for_fault("reply")
+    coordinator = agents.pop(harness.get_coordinator_name())
+    coordinator.process.send_signal(signal.SIGSTOP)
+    harness.faults.release("reply")
+    agents["e"] = harness.start_agent("e", etcd, 4, "--host-timeout", 4)
+    assert harness.wait_for_event("training_started")["host_count"] >= 3
+    reasons = [event["reason"] for event in harness.read_events("training_paused")]
+    assert not any("has not ended" in reason for reason in reasons)
+    finish_job(harness, agents)
+
+
 def test_hosts_of_another_job_are_refused(harness, etcd, tmp_path):
     agents = start_slow_job(harness, etcd, 2, "--host-timeout", 4)
     shutil.copytree(

@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 
 import msgspec
 
@@ -67,6 +68,7 @@ class Session:
         self._lock = threading.Lock()
         self._is_aborted = False
         self._abort_time = 0.0
+        self._abort_signal: Future[None] = Future()
         self._is_replacing_workers = False
         self._owns_resources = False
         self._completed_work_count = 0
@@ -131,6 +133,7 @@ class Session:
             self.failure = failure
             self._abort_time = self._host.clock.get_time()
             self._is_aborted = True
+            self._abort_signal.set_result(None)
             if reason is not None and (failure or self.has_unfinished_work):
                 step = self._host.recorder.progress.step
                 self._host.events.append("training_paused", reason=reason, step=step, is_fault=True)
@@ -339,8 +342,14 @@ class Session:
         self._record_work()
         header = ResultHeader(self.generation.generation_id, key, self.host_index)
         request = (header, msgspec.msgpack.encode(result))
-        timeout = self._host.timeouts.progress
-        self._host.messenger.call(self._coordinator_address, "result", request, None, timeout)
+        arguments = (self._coordinator_address, "result", request, None)
+        # A hung coordinator never replies, and the next generation waits for this one to end.
+        call = start_task(
+            "result", self._host.messenger.call, *arguments, self._host.timeouts.progress
+        )
+        wait([call, self._abort_signal], return_when=FIRST_COMPLETED)
+        self._check_aborted()
+        call.result()
 
     def _record_work(self) -> None:
         self._check_aborted()
