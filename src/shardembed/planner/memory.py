@@ -21,7 +21,7 @@ PYTORCH_WORKER_BYTES = 48 * 2**20
 # Per dense parameter: gradients and their float64 sums in each worker; the replica, received
 # sums and outgoing messages in each host.
 WORKER_PARAMETER_BYTES = 16
-HOST_PARAMETER_BYTES = 88
+HOST_PARAMETER_BYTES = 106
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
 LINK_BUFFER_FACTOR = 2.2
 RELOCATION_BUFFER_FACTOR = 7.8
