@@ -42,7 +42,10 @@ class ValueBits(NamedTuple):
     dense_gradient: float
 
 
-PACKED_BITS = ValueBits(26, 28, 24, 28, 31)
+PACKED_BITS = ValueBits(26, 28, 24, 28, 36)
+# Beyond this many dense rows, gradients were measured to pack into fewer bits.
+SMALL_DENSE_ROW_COUNT = 2**10
+LARGE_DENSE_GRADIENT_BITS = 30
 # An unpacked sum of gradients takes 64 bits per value unless it is exact in float32.
 UNPACKED_BITS = ValueBits(32, 32, 32, 52, 64)
 
@@ -104,7 +107,13 @@ def get_value_bits(demand: Demand, is_packed: bool) -> ValueBits:
         return UNPACKED_BITS
     gradient = get_gradient_bit_count(demand.job)
     sum_growth = PACKED_BITS.gradient_sum - PACKED_BITS.gradient
-    return PACKED_BITS._replace(gradient=gradient, gradient_sum=gradient + sum_growth)
+    large_fraction = max(1 - SMALL_DENSE_ROW_COUNT / max(demand.layouts[-1].row_count, 1), 0)
+    saved_bits = large_fraction * (PACKED_BITS.dense_gradient - LARGE_DENSE_GRADIENT_BITS)
+    return PACKED_BITS._replace(
+        gradient=gradient,
+        gradient_sum=gradient + sum_growth,
+        dense_gradient=PACKED_BITS.dense_gradient - saved_bits,
+    )
 
 
 def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) -> ShardLoads:
