@@ -3,9 +3,9 @@
 ## Problem
 
 Plans are compared by predicted step time, and refused by predicted memory. The targets are 5% for
-bytes, 20% for time and 15% for memory. docs/planner.md has the current table. All runs shared their
-cores with other work, at load averages from 13 to 139 on 32 vCPUs, so bytes and memory are reliable
-and times are not.
+bytes, 20% for time and 15% for memory. docs/planner.md has the current table. The first model was
+fitted on cores shared with other work, at load averages from 13 to 139 on 32 vCPUs. Its bytes and
+memory were reliable, but it was 40% to 62% too fast wherever the workers were the limit.
 
 ## Bytes
 
@@ -33,7 +33,12 @@ when the benchmark read the arena's size from its file instead of adding proport
 probably counted pages twice while processes exited. The last correction was for relocation, where
 `multihot` with `dedup` exceeded the prediction by 15%.
 
-## Time
+Runs that ended with a stop then exceeded it by up to 25%. A stop returned all guests in one step,
+through message buffers of three times the size of the pool. It now takes about ten steps. A model of
+20 million parameters needed 106 bytes for each on a host, not 48, and long bags showed the reader's
+buffers, which do not shrink with the host count.
+
+## Time: the first model
 
 The first constants came from kernels on an idle core. Under load, the same tasks took two to three
 times as long, and the constants now describe a busy host. `max(link, workers)` plus an exposed part
@@ -48,7 +53,7 @@ CPU time per `multihot` step, three times the model's, part of it for the traffi
 that would cap every fast link at about 4 Gbit/s per I/O thread, which unthrottled sockets
 contradict, so it was not adopted. On 256 real hosts a step took 0.97 s against a predicted 0.31.
 
-## Calibration
+## Calibration: the first probes
 
 The first CPU probe took the median over an 8 MB table. Under load it reported such slow cores that
 link-bound jobs were planned as compute-bound. It now takes the fastest of 400 passes over 256 kB.
@@ -57,3 +62,67 @@ That still varies from 64 to 100 ns, so differences under a factor of 1.7 are ig
 The link probe read 0.13 Gbit/s on a 1 Gbit/s link with medians, and 1.07 with the fastest
 repetition. At a load average of 120 it read 2.7 on a 5 Gbit/s link, and on 64 real hosts 56 to 307
 MB/s where 135 to 175 were sustained: 0.3 s is too short on noisy machines.
+
+## Measuring the hosts
+
+| Option | Outcome |
+|---|---|
+| A few real steps of the job on shrunken tables | Rejected on paper: about 3 s at 1 Gbit/s, of the 10 s that a launch may take |
+| Refit from the first steps, then plan again | Rejected on paper: a new plan costs a commit and a pause, and `plan` could not use it |
+| Time the real kernels and the job's model as one task on every worker | Chosen. It takes 0.25 s; launches on 4 hosts take 3.3 to 5.6 s |
+
+Two machines show why one speed factor is not enough. Relative to an EPYC of family 26, one of family
+25 took 3 to 4 times as long for a random row of 128 columns, 2.4 times for the dense model, and 1.3
+times for rows of 16 columns and for Python. With these measurements and guessed constants, before
+any fit, 20 of 22 runs on the slower machine were within 25%.
+
+The first version ran each kernel in its own loop with reused buffers. Real tasks then took about 1.1
+times the prediction on the slower machine and 1.55 on the faster, probably because of the caches. The
+probes now take turns and write to 64 MiB of buffers. The faster machine was never quiet enough
+afterwards to check whether that closed the gap.
+
+The link probe used the fastest of three single all-to-alls among 8 hosts. It now keeps three in
+flight for 0.25 s among up to 64 hosts and takes the mean, which is how a step uses the links. It
+also gives the CPU time per byte: 0.4 ns on loopback, 0.5 to 0.9 behind the traffic shaper. That
+settles the doubt above, since each link is charged its own cost. It was not compared with the old
+probe on separate machines.
+
+## The critical path
+
+`benchmarks/fit_cost_model.py` fits 26 dimensionless constants to 25 runs. Each run gives six
+values: the step time, and the CPU time of the model tasks, the other tasks, encoding, indexing and
+the agent. Fitting step times alone would let one cost stand in for another, and mislead the choice
+between plans.
+
+| Model | Errors on its own 22 runs | What was wrong |
+|---|---|---|
+| Rounds, then updates; link and CPU combined by one p-norm | -18% to +25% | Link-bound steps too slow and CPU-bound ones too fast |
+| A delay for the slowest host in each phase; updates overlap the last gradients | -16% to +17% | |
+
+We had assumed that a link and cores which are both busy slow each other, hence the root of the sum of
+squares. They hardly do: the fitted exponent is 8, almost a maximum. A step with 482 ms of link time
+and 100 ms of CPU time per core took 487 ms. CPU-bound steps are long for another reason: cores were
+65% to 74% busy on 4 hosts and 94% on one, since every phase waits for the slowest host.
+
+Constants do not survive a change of the pipeline. After its socket loops and task dispatch left the
+interpreter, the old constants were up to 48% too slow, and the delay for the slowest host fell from
+0.24 to 0.09 per root of the logarithm of the host count. The last fit, which also had four runs of
+`marketplace` with 16 million rows, is within -14% to +23% on its own runs.
+
+The table in docs/planner.md has other cases than the fit. They are not wholly unseen: runs of similar
+cases, with the earlier pipeline, shaped the model's terms and gave the fit its starting values. The
+memory per dense parameter and the width of dense gradients were adjusted after that table.
+
+Dense gradients of small models pack into 36 bits per value, and those of a model of 20 million
+parameters into about 27. With 36 for all, its bytes were predicted 10% too high.
+
+## Still wrong
+
+- Forced pooling of `marketplace` without a link limit took 171 ms against a predicted 124.
+- The measured time of the Python loop varies from 75 to 114 ns between starts on one machine, and all
+  costs of the agent scale with it.
+- On an overloaded machine one of 16 equal hosts measured 2.3 times slower. It got fewer shards, and
+  the busiest host had 1.12 times the mean row operations.
+- With the earlier pipeline, `long_bags` on 16 hosts of one core took 296 ms with the automatic plan
+  and 266 with whole tables. That was not repeated.
+- The CPU time of commits is not modelled.

@@ -6,7 +6,8 @@ The planner combines deduplication, pooling, host aggregation, column splits, ho
 relocation. A combined figure does not say which of them deserve their code.
 
 Measured with `benchmarks/planner_accuracy.py --suite gains`: interface bytes and median step time,
-one run each, on an otherwise idle AMD EPYC (family 25). Links are 1 Gbit/s.
+one run each, on an otherwise idle AMD EPYC (family 25), before the socket loops and task dispatch
+left the interpreter. Links are 1 Gbit/s.
 
 ## Each choice by itself
 
@@ -34,8 +35,8 @@ worker, with 4 million rows:
 
 These hosts have one core each and are limited by it. Each column shard indexes every ID again, so
 the agents' CPU time rose from 77 to 123 ms per step. Column splits gain where the link or memory is
-the limit: with 4 billion rows on 64 hosts, the predicted traffic is 130 kB per sample with them and
-142 with row splits only.
+the limit: with 4 billion rows on 64 hosts, a plan with them was predicted to send 130 kB per sample,
+and one with row splits only 142.
 
 ## Earlier runs with 2 million rows
 

@@ -75,12 +75,16 @@ Predicted kB per sample for 4 billion rows on 64 hosts of 8 workers and 96 GiB, 
 
 | Batch | Total | Of that, dense parameters and gradients |
 |---|---|---|
-| 4,096 | 187 | 40 |
-| 8,192 | 163 | 20 |
-| 32,768 | 130 | 5 |
-| 65,536 | 123 | 2.5 |
+| 4,096 | 228 | 67 |
+| 8,192 | 178 | 34 |
+| 32,768 | 144 | 8 |
+| 65,536 | 136 | 4 |
 
-The target of 160 needs a batch of about 10,000. A batch of 4,096 has 64 micro-batches for 512
+These plans send the dense traffic through the grid and split pooled tables by rows, since messages
+cost more CPU time than the bytes that they would save. With cheaper messages (20 us) and the earlier
+constants, the totals were 187, 163, 130 and 123.
+
+The target of 160 holds at 32,768, the smallest batch that gives every worker a micro-batch. A batch of 4,096 has 64 micro-batches for 512
 workers. Counted on drawn IDs, its vectors alone take 161 kB unpacked with the best scheme per table
 and no split, so about 130 packed, and the dense model adds 40. No plan without relocation reaches 160.
 
@@ -107,5 +111,5 @@ Commits and restores were then a third slower than necessary, so an empty host n
 |---|---|---|
 | 4 | `marketplace` | 0.1 to 0.2 s |
 | 16 | `marketplace` | 1.1 to 2.3 s; 2.6 to 3.9 s while every candidate, not only the best, got 200 more swaps |
-| 64 | 4 billion rows | 1.9 to 2.8 s; the whole `plan` command with its alternatives 7 s and 0.93 GB |
+| 64 | 4 billion rows | 1.9 to 2.8 s; the whole `plan` command with its alternatives 8 to 10 s and 0.95 GB |
 | 1,000 of 4 GiB | 4 billion rows | 2.7 to 6.2 s |
