@@ -5,7 +5,7 @@ import contextlib
 import enum
 from collections.abc import Collection, Sequence
 from concurrent.futures import Future
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,12 +21,35 @@ from shardembed.transport.mesh import Mesh, Received
 
 Payloads = Sequence[Sequence[Buffer] | None]
 PendingSends = list[Future[None]]
+Result = TypeVar("Result")
+
+
+def wrap_future(source: Future[Result]) -> asyncio.Future[Result]:
+    """Unlike `asyncio.wrap_future`, print no traceback if `source` ends while the loop closes."""
+    loop = asyncio.get_running_loop()
+    target: asyncio.Future[Result] = loop.create_future()
+
+    def copy_outcome(finished: Future[Result]) -> None:
+        if target.done() or finished.cancelled():
+            target.cancel()
+        elif (error := finished.exception()) is not None:
+            target.set_exception(error)
+        else:
+            target.set_result(finished.result())
+
+    def schedule_copy(finished: Future[Result]) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop has ended after a stop or a failure.
+            loop.call_soon_threadsafe(copy_outcome, finished)
+
+    target.add_done_callback(lambda _: source.cancel())
+    source.add_done_callback(schedule_copy)
+    return target
 
 
 async def wait_until_sent(pending_sends: PendingSends) -> None:
     for future in pending_sends:
         if not future.done() or future.exception():
-            await asyncio.wrap_future(future)
+            await wrap_future(future)
 
 
 class Phase(enum.IntEnum):

@@ -5,6 +5,7 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
+from shardembed.exchange.links import wrap_future
 from shardembed.exchange.trace import Tracer
 from shardembed.training.pool import WorkerPool
 from shardembed.training.scheduler import TaskScheduler
@@ -62,7 +63,7 @@ class Runtime:
             with self.tracer.measure_span("threads", function.__name__):
                 return function(*arguments)
 
-        return self.loop.run_in_executor(self._executor, call)
+        return wrap_future(self._executor.submit(call))
 
     async def run_kernel(
         self, byte_count: int, function: Callable[..., Result], *arguments: Any
