@@ -29,8 +29,10 @@ The limit of 150 s on every wait was fixed before the first run and never change
 | 4 | A slow restart of the worker template counted as a stuck generation, and the agent exited with status 75 | Once in 524 faults, at load 110 | Fixed; the slow restart was not reproduced afterwards |
 | 5 | In a single-pair partition, a member read pieces from the excluded host and waited for the 20 s read timeout | A pause of 31 s, once in 20 | Fixed; 5 pair partitions then took 4.7 to 7.0 s, on one core |
 | 6 | With three disks lost, `status` gave the reason but the event log did not | On separate machines | Fixed and checked |
-| 7 | An abort could print "Event loop is closed" with a traceback | Twice in 524 faults | Fixed; not seen in 7 later faults, which is too few to tell |
-| 8 | A callback of a canceled task started prefetches while the event loop closed, which printed a traceback | Once in 561 faults, on `f1cda39` | Fixed, with a test that fails without the fix. The campaign was not rerun |
+| 7 | An abort could print "Event loop is closed" with a traceback | Twice in 524 faults | Partly fixed: see finding 10 |
+| 8 | A callback of a canceled task started prefetches while the event loop closed, which printed a traceback | Once in 561 faults, on `f1cda39` | Fixed, with a test that fails without the fix |
+| 9 | A host that was sending a result to a coordinator that then hung or lost power waited for the reply until the progress timeout, and could join no generation. `7f6d510` has the same code | On separate machines: the coordinator was destroyed during a restore. Training paused for 25 s and that host stayed out for 60 s, until the address answered again | Fixed: an abort ends the wait. The test fails after 131 s without the fix, and passes in 17 s |
+| 10 | `run_in_executor` and `asyncio.wrap_future` print "Event loop is closed" if the thread finishes while the loop closes | Once in 634 faults, on `490faf8` | Fixed by `links.wrap_future`, with a test that fails without it |
 
 Seed 6 of the first long run ended at finding 4 after 3 faults. The 524 faults ran on the code before the
 fixes of findings 2 and 4 to 7.
@@ -53,6 +55,12 @@ fixes of findings 2 and 4 to 7.
   `nsenter --net`, in a mount namespace that belongs to the job.
 - **A kill was dated after it had finished.** Under load that took 1.7 s, the job had recovered after
   1.2 s, and the check waited in vain for a later generation. The fault now dates from its start.
+- **The campaign met finding 9 and passed.** Its progress timeout is 20 s instead of 120 s, which is
+  far below its limit of 150 s. In 1,599 faults, 7 pauses had the reason "An aborted generation has
+  not ended" without a hung thread or a killed template, each after a pause or a partition.
+- **`--agent-argument` does not reach the reference.** Ten jobs that set `training.micro_batch_size`
+  that way reported P4 at every commit. With the setting in the reference's job file, the same logs
+  have no violation.
 - **A trigger at `export.write` fired at start-up,** when the agent checks the output directory. It is
   now armed after training has started.
 - **The first power loss on separate machines came 85 s after a commit,** because the automatic
@@ -96,6 +104,49 @@ printed a traceback.
 These recoveries meet the targets of 3 s and 10 s, but with 64 MB of tables per host instead of 2 GB,
 so they say little about restores. A coordinator that is cut off but reaches etcd's minority
 logs `coordinator_resigned` again every 8 s, which is harmless.
+
+## Release 0.2.0
+
+The commit write path, the restore, the task queue, the socket loops and the row kernels were
+rewritten after `7f6d510`. A model that had written none of them read the changes and repeated the
+check. Reading found no defect; findings 9 and 10 came from the runs.
+
+Two jobs shared 8 machines in each run, so each fault hit two plans. The references of `7f6d510` and
+of `feabc45` have the same digest at each of the job's 1,000 steps.
+
+| Revision | Plans | Faults | Commits, all with the reference's digest |
+|---|---|---|---|
+| `feabc45`, then `f6c87bf` after the power loss | Default, which relocated rows; relocation off | Killed and suspended workers, four partitions, etcd leader, killed and suspended coordinator, power loss on all, two machines destroyed and replaced, three hosts cut off (second job only) | 44 and 42, and the summaries at step 1,000 |
+| `73e9b42` | The same; the default relocated rows after the first recovery | Two coordinators in turn hang in a restore (twice), no etcd majority, packet loss, a disk of 8 MiB/s, a suspended host, SIGTERM | 42 and 37, and the summaries |
+| `490faf8` | Default and relocation off; neither relocated | See [the results](../docs/fault-testing.md#separate-machines) | 25 and 20 |
+| `f5903ab` | Default; relocation on | See the results | 17 and 14 |
+
+- The default plan followed the measured link, which varied from 0.3 to 1.8 Gbit/s, and the cost
+  model, which was refitted between the runs. A check of relocation has to force it.
+- A suspended idle worker causes no recovery: the others claim its tasks from the shared queue.
+- Without an etcd majority, one job kept training. The other was stopping at a commit so that two hosts
+  could join, and stayed stopped until etcd returned.
+- A state directory of `7f6d510` without two of its four disks, and its `commit.url` without any state
+  directory, resumed on `f6c87bf` with the reference's digests. Its export passed `verify` and gave the
+  same predictions bit for bit.
+
+| Campaign | Faults | Commits | Violations |
+|---|---|---|---|
+| `feabc45`, the jobs of `check_faults.sh` | 634 | 4,300 | 0 |
+| `f6c87bf`, seeds 20 to 43 | 965 | 7,702 | 0 |
+| `73e9b42`, `check_faults.sh` itself on one machine | 634 | 4,628 | 0 |
+| `73e9b42`, 4 workers, early replies, micro-batches of 4 | 324 | 2,141 | 0 with the right reference; the exports' digests were not compared again |
+| `490faf8`, the jobs of `check_faults.sh` | 634 | 3,915 | 1, finding 10 |
+
+### Changed fault tests
+
+| Change | Verdict |
+|---|---|
+| The slow-host test delays a worker instead of the reader | The old fault was void: its few reads were prefetched, and the host waited 0.3 ms per step. But the new test accepted other hosts after the first in `slow_hosts`, and left slow readers uncovered. It is exact again, and a second test has a reader that is really slow |
+| The planted missing fence is caught directly instead of by the digest | As strict. The digest check still runs, and the new one does not depend on the memory layout |
+| The late stripe failure uses small blocks | The same write fails, but the real block size was not covered. It now runs with both |
+| A kill is dated from its start | As strict. The job must still commit a new step in a later generation without the killed hosts |
+| The frame fuzz tests fill the reader's buffers directly | Weaker: they covered neither the blocking receive of calls nor the mesh's new checksum. They now run for both, and new tests cover the socket kernel with a fragmented stream and a send that outlasts its exchange |
 
 ## Not covered
 
