@@ -112,3 +112,26 @@ its model and its updates last. Now only the reuse of a send buffer waits.
 **A wrong guess.** We expected idle-priority busy loops to make a quiet test machine. They removed the
 steal and made steps twice as slow: the scheduler often wakes a thread on a busy core, and relies on
 an idle core to pull it.
+
+### What all of it gained
+
+Less than the rows above suggest. Median steps of short alternating runs, with 1% steal or less:
+
+| | Release 0.1.0 | With the kernels and the queue | Final |
+|---|---|---|---|
+| `marketplace` at 5 Gbit/s, ms | 162, 179, 180 | | 147, 156, 147 |
+| `multihot`, ms | 62, 68 | 65, 61 | 72, 65 |
+
+So `marketplace` gained about a tenth, and **`multihot` nothing that this comparison can show**. Its 43
+to 48 ms came from a few minutes in which the machine was unusually fast, and we had no old run
+beside them. The last changes may even have cost it something: its encoding took 20 ms per host
+instead of 13, and its updates 34 instead of 25. We suspect the later indexing, which now preempts
+those tasks, and did not verify it.
+
+The side-by-side ratios rose more, from 1.88 to 2.29 on `marketplace` and from 1.11 to 1.47 on
+`multihot`. Cheaper commits, longer runs, another machine for `marketplace` and a slower TorchRec all
+contribute. One further `multihot` pair, beside nine reference runs, gave 50,008 against 28,120; we
+restarted the series because of that load, and aborted the `uniform` run that followed it.
+
+Still untried: updates before the global overflow check, late gradients, and commits that read
+relocated rows where they are. At 1 Gbit/s those rows now cross the link twice before each commit.
