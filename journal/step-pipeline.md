@@ -115,14 +115,14 @@ an idle core to pull it.
 
 ### What all of it gained
 
-Less than the rows above suggest. Median steps of short alternating runs, with 1% steal or less:
+Less than the rows above suggest. Median steps of short alternating runs, with about 1% steal:
 
 | | Release 0.1.0 | With the kernels and the queue | Final |
 |---|---|---|---|
 | `marketplace` at 5 Gbit/s, ms | 162, 179, 180 | | 147, 156, 147 |
 | `multihot`, ms | 62, 68 | 65, 61 | 72, 65 |
 
-So `marketplace` gained about a tenth, and **`multihot` nothing that this comparison can show**. Its 43
+So `marketplace` gained 9% to 18%, and **`multihot` nothing that this comparison can show**. Its 43
 to 48 ms came from a few minutes in which the machine was unusually fast, and we had no old run
 beside them. The last changes may even have cost it something: its encoding took 20 ms per host
 instead of 13, and its updates 34 instead of 25. We suspect the later indexing, which now preempts
