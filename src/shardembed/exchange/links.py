@@ -129,7 +129,7 @@ class Links:
         starts: NDArray[np.int64],
         stops: NDArray[np.int64],
         scope: Scope,
-        **options: Any,
+        route_index: int = 0,
     ) -> Received:
         """Send each host its range of the arena. The result includes this host's own range."""
         memory, host = self._arena.memory, self._routing.host_index
@@ -137,7 +137,7 @@ class Links:
             [memory[start:stop]]
             for start, stop in zip(starts.tolist(), stops.tolist(), strict=True)
         ]
-        received = await self.exchange(step, phase, payloads, scope, **options)
+        received = await self.exchange(step, phase, payloads, scope, route_index=route_index)
         received.offsets[host], received.lengths[host] = starts[host], stops[host] - starts[host]
         return received
 
@@ -149,13 +149,11 @@ class Links:
         return await self.exchange_ranges(step, phase, offsets[:-1], offsets[1:], scope)
 
     async def gather(
-        self, step: int, phase: Phase, payload: NDArray[np.uint8], scope: Scope, **options: Any
+        self, step: int, phase: Phase, payload: NDArray[np.uint8], scope: Scope
     ) -> Received:
         """Send the arena array `payload` to all hosts."""
         starts = np.full(self._routing.host_count, self._arena.get_offset(payload))
-        return await self.exchange_ranges(
-            step, phase, starts, starts + len(payload), scope, **options
-        )
+        return await self.exchange_ranges(step, phase, starts, starts + len(payload), scope)
 
     def get_payload(self, received: Received, host: int) -> memoryview:
         offset = received.offsets[host]
