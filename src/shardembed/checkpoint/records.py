@@ -1,14 +1,15 @@
 """The records in commit files and in messages between hosts. See docs/commit-format.md."""
 
 from collections.abc import Iterable
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
+from shardembed.config.stored_job import migrate_job
 from shardembed.models.layout import DenseLayout
 from shardembed.storage.plan import Plan
 
@@ -38,7 +39,7 @@ class StoredFile(Struct, frozen=True):
     byte_count: Count
     checksum: Count
     data_stripe_count: Count
-    pieces: tuple[Piece, ...]
+    pieces: tuple[Piece, ...] = field(name="pieces")  # The name in commit format 1.
 
     def __post_init__(self) -> None:
         if len(self.pieces) - self.data_stripe_count not in (1, 2):
@@ -165,8 +166,19 @@ def encode_record(record: object) -> bytes:
     return msgspec.msgpack.encode(record)
 
 
+def migrate_manifest(content: bytes | memoryview) -> bytes:
+    fields: dict[str, Any] = msgspec.msgpack.decode(content, type=dict[str, msgspec.Raw])
+    if "job" in fields:
+        fields["job"] = msgspec.msgpack.decode(fields["job"])
+        migrate_job(fields)
+    return encode_record(fields)
+
+
 def decode_record(content: bytes | memoryview, record_type: type[Record], source: str) -> Record:
     try:
+        if record_type is Manifest:
+            content = migrate_manifest(content)
         return msgspec.msgpack.decode(content, type=record_type)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, TypeError) as error:
+        # msgspec raises TypeError for an unhashable key in an untyped map.
         raise CorruptFileError(f"{source} is not a valid record: {error}") from error

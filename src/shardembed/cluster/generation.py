@@ -31,7 +31,7 @@ from shardembed.cluster.messages import (
 )
 from shardembed.cluster.messenger import map_concurrently
 from shardembed.cluster.outcome import Outcome, StopReason
-from shardembed.cluster.planning import Attachment, Planning, release_heap_memory
+from shardembed.cluster.planning import Attachment, Planning, decode_attachment, release_heap_memory
 from shardembed.cluster.status import Phase
 from shardembed.cluster.summary import HostTotals, build_summary
 from shardembed.config.progress import TrainingProgress
@@ -118,7 +118,7 @@ class GenerationDriver:
         manifest = commits.manifest
         attachment = None
         if manifest:
-            attachment = msgspec.msgpack.decode(manifest.attachment, type=Attachment)
+            attachment = decode_attachment(manifest)
             check_resumable(attachment.identity, prepared.identity)
         members = self.request.members
         disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)

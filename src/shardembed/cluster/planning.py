@@ -10,11 +10,12 @@ import pyarrow
 from msgspec import Struct
 from msgspec.structs import replace
 
-from shardembed.checkpoint.records import Manifest
+from shardembed.checkpoint.records import Manifest, decode_record
 from shardembed.cluster.host import Host
 from shardembed.cluster.identity import JobIdentity, describe_plan_settings
 from shardembed.cluster.messages import Command, Heartbeat, MeasureKernels, MeasureLink
 from shardembed.cluster.messenger import start_task
+from shardembed.config.identity import describe_arithmetic
 from shardembed.planner.cluster import ClusterDescription, KernelTimes, LinkDescription
 from shardembed.planner.drift import (
     TrafficCounters,
@@ -49,6 +50,13 @@ class Attachment(Struct, frozen=True):
     disk_ids: tuple[str, ...]
     warm_start_report: tuple[str, ...]
     kernel_times: dict[str, KernelTimes] = {}  # By disk ID.
+
+
+def decode_attachment(manifest: Manifest) -> Attachment:
+    """Decode the attachment, and rebuild `identity.arithmetic` from the migrated job."""
+    attachment = decode_record(manifest.attachment, Attachment, "the manifest's attachment")
+    identity = replace(attachment.identity, arithmetic=describe_arithmetic(manifest.job))
+    return replace(attachment, identity=identity)
 
 
 class Hardware(NamedTuple):

@@ -9,8 +9,6 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import msgspec
-
 from shardembed.checkpoint.files import ManagedFileStore
 from shardembed.checkpoint.names import get_job_tag
 from shardembed.checkpoint.object_store import open_store
@@ -24,7 +22,7 @@ from shardembed.checkpoint.reader import (
 from shardembed.checkpoint.records import CommitHead, select_latest_head
 from shardembed.checkpoint.retention import read_heads
 from shardembed.cluster.identity import hash_value
-from shardembed.cluster.planning import Attachment
+from shardembed.cluster.planning import decode_attachment
 from shardembed.cluster.state_directory import LOCAL_JOB_ID
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
@@ -50,8 +48,7 @@ def list_latest_heads(stores: list[ManagedFileStore]) -> dict[str, CommitHead]:
 
 def find_difference(job: Job, stores: list[ManagedFileStore], head: CommitHead) -> str | None:
     """Return why `job` trains another model than the job of `head`."""
-    attachment = StoredCommit(stores, head).manifest.attachment
-    identity = msgspec.msgpack.decode(attachment, type=Attachment).identity
+    identity = decode_attachment(StoredCommit(stores, head).manifest).identity
     try:
         check_same_arithmetic(identity.arithmetic, describe_arithmetic(job))
     except InvalidJobError as error:

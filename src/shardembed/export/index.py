@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 
 from shardembed.config.job import Job, NonNegativeInt, PositiveInt
 from shardembed.config.progress import TrainingProgress
+from shardembed.config.stored_job import migrate_job
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidInputError, ShardembedError
 from shardembed.models.layout import DenseLayout
@@ -177,11 +178,13 @@ def decode_index(content: bytes, url: str) -> ExportIndex:
                 f"{url} has format {header.format!r} version {header.version}, but this release "
                 f"reads format {FORMAT_NAME!r} version {FORMAT_VERSION}"
             )
-        index = msgspec.json.decode(content, type=ExportIndex)
         document = msgspec.json.decode(content)
+        is_intact = document.pop("checksum", None) == compute_document_checksum(document)
+        migrate_job(document)
+        index = msgspec.convert(document, ExportIndex, str_keys=True)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidExportError(f"{url} is not a valid export index: {error}") from error
-    if document.pop("checksum", None) != compute_document_checksum(document):
+    if not is_intact:
         raise InvalidExportError(f"{url} is corrupt or was edited: its checksum does not match")
     if reason := find_inconsistency(index.tables, index.parts):
         raise InvalidExportError(f"{url} is inconsistent: {reason}")

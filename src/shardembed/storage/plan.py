@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from shardembed.config.job import Route, Scheme
 
@@ -64,7 +64,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     # The route of samples, dense gradients, dense parameters and replicas.
     control_route: Route = "host"
     # The number of relocated rows of other hosts that each host can hold.
-    guest_row_count: int = 0
+    guest_row_count: int = field(default=0, name="guest_row_count")  # The name in commit format 1.
 
     def iterate_shards(self) -> Iterator[tuple[int, Shard]]:
         """Yield the host and the shard, by table, then row block, then column block."""

@@ -1,0 +1,89 @@
+"""Pins the stored name, position and default of each field of the stored records.
+
+`stored-schema.json` is the schema of the latest release. Extend it with each release, and never
+edit an entry. To rename a Python field, keep its stored name with `msgspec.field(name=...)`. To
+rename or remove a job setting, or to change a default, add a rule to `config/stored_job.py`.
+"""
+
+import json
+from pathlib import Path
+
+import msgspec
+from msgspec import inspect
+
+from shardembed.checkpoint.records import CommitHead, Manifest
+from shardembed.cluster.job_metadata import GenerationRecord, MemberRecord
+from shardembed.cluster.outcome import Outcome
+from shardembed.cluster.planning import Attachment
+from shardembed.cluster.state_directory import DiskIdentity
+from shardembed.config import stored_job
+from shardembed.config.job import Job
+from shardembed.export.index import ExportIndex
+
+RECORD_TYPES = {
+    "job": Job,
+    "head": CommitHead,
+    "manifest": Manifest,
+    "attachment": Attachment,
+    "export": ExportIndex,
+    "member": MemberRecord,
+    "generation": GenerationRecord,
+    "outcome": Outcome,
+    "disk": DiskIdentity,
+}
+SCHEMA_PATH = Path(__file__).with_name("stored-schema.json")
+
+
+def iterate_fields(node, path):
+    if isinstance(node, inspect.StructType) and (node.cls is not Job or path == "job"):
+        for index, field in enumerate(node.fields):
+            key = f"{path}.{field.encode_name}"
+            description = {"index": index} if node.array_like else {}
+            if field.required:
+                description["required"] = True
+            elif field.default is not msgspec.NODEFAULT and not isinstance(
+                field.default, msgspec.Struct
+            ):
+                description["default"] = json.loads(msgspec.json.encode(field.default))
+            yield key, description
+            yield from iterate_fields(field.type, key)
+    elif isinstance(node, inspect.UnionType):
+        for member in node.types:
+            yield from iterate_fields(member, path)
+    elif isinstance(node, inspect.CollectionType):
+        yield from iterate_fields(node.item_type, f"{path}.*")
+    elif isinstance(node, inspect.DictType):
+        yield from iterate_fields(node.value_type, f"{path}.*")
+
+
+def build_schema():
+    return {
+        key: description
+        for name, record_type in RECORD_TYPES.items()
+        for key, description in iterate_fields(inspect.type_info(record_type), name)
+    }
+
+
+def test_released_fields_keep_their_name_index_and_default():
+    schema = build_schema()
+    rules = (*stored_job.RENAMED_SETTINGS, *stored_job.ADDED_SETTINGS, *stored_job.REMOVED_SETTINGS)
+    for key, expected in json.loads(SCHEMA_PATH.read_text()).items():
+        if not any(f"{key}.".startswith(f"job.{rule}.") for rule in rules):
+            assert key in schema, f"the stored field {key} was renamed or removed"
+            expected.pop("required", None)
+            assert schema[key] | expected == schema[key], key
+
+
+def test_fields_that_a_released_record_lacks_are_optional():
+    released = json.loads(SCHEMA_PATH.read_text())
+    released_parents = {key.rpartition(".")[0] for key in released}
+    migrated_keys = {f"job.{key}" for key in stored_job.ADDED_SETTINGS} | {
+        f"job.{key}".rpartition(".")[0] + f".{name}"
+        for key, name in stored_job.RENAMED_SETTINGS.items()
+    }
+    required_keys = {
+        key
+        for key, description in build_schema().items()
+        if description.get("required") and key.rpartition(".")[0] in released_parents
+    }
+    assert required_keys - released.keys() - migrated_keys == set()
