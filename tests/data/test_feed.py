@@ -9,10 +9,11 @@ from msgspec.structs import replace
 from shardembed.config.loader import load_job
 from shardembed.data import feed as feed_module
 from shardembed.data import parquet
-from shardembed.data.batch import concatenate_batches
+from shardembed.data.batch import concatenate_batches, permute_batch
 from shardembed.data.decode import decode_table
 from shardembed.data.feed import HostFeed
 from shardembed.data.files import InputFile
+from shardembed.data.interleaving import compute_interleaved_order
 from shardembed.data.listing import Listing, list_dataset
 from shardembed.data.reader import iterate_batches, iterate_file_batches
 from shardembed.data.sampling import read_sample_batches
@@ -57,10 +58,13 @@ def create_numbered_job(directory, sample_counts, **options):
     )
 
 
-def read_on_cluster(job, listing, host_count, start_step=0):
+def read_on_cluster(job, listing, host_count, start_step=0, is_interleaved=False):
     """Return the batch of each step, joined from the batches of all hosts."""
     hosts = range(host_count)
-    feeds = [HostFeed(job, listing, "train", host, host_count, start_step) for host in hosts]
+    feeds = [
+        HostFeed(job, listing, "train", host, host_count, start_step, is_interleaved)
+        for host in hosts
+    ]
     schedule = feeds[0].schedule
     batches = []
     for step in range(start_step, schedule.step_count):
@@ -88,6 +92,27 @@ def test_unshuffled_steps_are_the_rows_of_the_sorted_files(tmp_path):
     batches = read_on_cluster(job, list_dataset(job, "train"), 3)
     assert [batch.sample_count for batch in batches] == 2 * ([53] * 19 + [1])
     assert concatenate_batches(batches).ids.tolist() == 2 * list(range(1008))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_interleaved_steps_do_not_depend_on_host_count_or_resume_step(tmp_path, monkeypatch, seed):
+    batch_size, micro_batch_size, row_group_size, read_size, host_count, start_step = (
+        np.random.default_rng(seed).integers(1, [90, 12, 70, 40, 9, 4]).tolist()
+    )
+    job = create_job(
+        tmp_path,
+        row_group_size=row_group_size,
+        data={"shuffle": seed % 2 == 1},
+        training={"batch_size": batch_size, "micro_batch_size": micro_batch_size, "epochs": 2},
+    )
+    listing = list_dataset(job, "train")
+    expected = [
+        permute_batch(batch, compute_interleaved_order(job, step, batch.sample_count))
+        for step, batch in enumerate(iterate_batches(job, listing, "train", start_step), start_step)
+    ]
+    monkeypatch.setattr(parquet, "MAX_BATCH_ROW_COUNT", read_size)
+    actual = read_on_cluster(job, listing, host_count, start_step, is_interleaved=True)
+    assert list(map(convert_to_lists, actual)) == list(map(convert_to_lists, expected))
 
 
 @pytest.mark.parametrize("seed", range(40))

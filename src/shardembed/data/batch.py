@@ -79,9 +79,13 @@ def slice_batch(batch: SampleBatch, start: int, stop: int) -> SampleBatch:
     )
 
 
-def permute_batch(batch: SampleBatch, order: NDArray[np.int64]) -> SampleBatch:
+def permute_batch(
+    batch: SampleBatch, order: NDArray[np.int64], allocate: Allocator = allocate_array
+) -> SampleBatch:
     """Return a batch whose sample `i` is sample `order[i]` of the non-empty `batch`."""
-    bags = allocate_bags(len(batch.offsets) - 1, len(batch.ids), len(batch.id_weights) > 0)
+    bags = allocate_bags(
+        len(batch.offsets) - 1, len(batch.ids), len(batch.id_weights) > 0, allocate
+    )
     gather_bags(batch.offsets, batch.ids, batch.id_weights, order, *bags)
     return SampleBatch(batch.labels[order], batch.sample_weights[order], batch.dense[order], *bags)
 

@@ -2,6 +2,7 @@
 
 import atexit
 import heapq
+import itertools
 import threading
 import weakref
 from collections import defaultdict
@@ -19,6 +20,7 @@ from shardembed.data.batch import (
     rebatch_samples,
     slice_batch,
 )
+from shardembed.data.interleaving import compute_interleaved_order
 from shardembed.data.listing import Listing, Split
 from shardembed.data.pieces import Buffer, PieceCodec
 from shardembed.data.schedule import Run, StepSchedule, draw_permutation
@@ -43,7 +45,11 @@ def stop_live_feeds() -> None:
 
 
 class HostFeed:
-    """Turn `t` of the schedule is decoded by host `t % host_count`, in a background thread."""
+    """Turn `t` of the schedule is decoded by host `t % host_count`, in a background thread.
+
+    With `is_interleaved`, hosts train on ranges of the order of `data.interleaving`. A host's
+    samples travel in input order, and it permutes them on arrival.
+    """
 
     def __init__(
         self,
@@ -53,7 +59,10 @@ class HostFeed:
         host_index: int,
         host_count: int,
         start_step: int,
+        is_interleaved: bool = False,
     ) -> None:
+        self.job = job
+        self.is_interleaved = is_interleaved
         self.schedule = StepSchedule(job, listing, split)
         self.host_index = host_index
         self.host_count = host_count
@@ -76,8 +85,18 @@ class HostFeed:
     def get_source_hosts(self, step: int) -> list[int]:
         """Return the hosts, possibly this one too, that have a piece of `step` for this host."""
         start, stop = self.schedule.get_host_range(step, self.host_index, self.host_count)
-        runs = self.schedule.get_runs(step, start, stop)
+        if self.is_interleaved:
+            indices = np.sort(self.compute_order(step, start, stop))
+            runs = self.schedule.get_runs(step, 0, self.schedule.get_sample_count(step))
+            bounds = indices.searchsorted([run.position for run in runs])
+            runs = list(itertools.compress(runs, np.diff(bounds, append=len(indices))))
+        else:
+            runs = self.schedule.get_runs(step, start, stop)
         return sorted({run.turn % self.host_count for run in runs})
+
+    def compute_order(self, step: int, start: int, stop: int) -> NDArray[np.int64]:
+        sample_count = self.schedule.get_sample_count(step)
+        return compute_interleaved_order(self.job, step, sample_count, start, stop)
 
     def read_pieces(self, step: int) -> dict[int, Buffer]:
         """Return this host's pieces of `step` by destination host. Call it for each step in order.
@@ -113,7 +132,11 @@ class HostFeed:
         `allocate` provides the memory of its bags.
         """
         start, stop = self.schedule.get_host_range(step, self.host_index, self.host_count)
-        return self.codec.decode_pieces(pieces.values(), start, stop, allocate)
+        if not self.is_interleaved or start == stop:
+            return self.codec.decode_pieces(pieces.values(), start, stop, allocate)
+        batch = self.codec.decode_pieces(pieces.values(), start, stop, allocate_array)
+        indices = self.compute_order(step, start, stop)
+        return permute_batch(batch, np.argsort(np.argsort(indices)), allocate)
 
     def close(self) -> None:
         """Make `read_pieces` raise AbortedError. The thread ends after its current read."""
@@ -167,22 +190,53 @@ class HostFeed:
             if (next_step := next(decoder, None)) is not None:
                 heapq.heappush(decoders, (next_step, decoded_turn, decoder))
 
-    def iterate_runs(self, turn: int) -> Iterator[tuple[int, int, Run]]:
-        """Yield the step and destination host of each part of the segment of `turn`."""
+    def iterate_runs(self, turn: int) -> Iterator[tuple[int, Run]]:
+        """Yield the step of each part of the segment of `turn`."""
         steps = self.schedule.get_turn_steps(turn)
         for step in range(
             max(steps.start, self.start_step), min(steps.stop, self.schedule.step_count)
         ):
             for run in self.schedule.get_window_runs(step, turn):
                 if run.turn == turn:
-                    for host_index, part in self.schedule.split_run(step, run, self.host_count):
-                        yield step, host_index, part
+                    yield step, run
+
+    def split_interleaved_run(
+        self, step: int, batch: SampleBatch, run: Run
+    ) -> tuple[SampleBatch, list[tuple[int, Run]]]:
+        """Return the samples of `run` sorted by destination host, and each host's part of them."""
+        sample_count = self.schedule.get_sample_count(step)
+        hosts = np.empty(sample_count, np.int64)
+        position_hosts = self.schedule.get_position_hosts(step, self.host_count)
+        hosts[self.compute_order(step, 0, sample_count)] = position_hosts
+        positions = position_hosts.searchsorted(np.arange(self.host_count))
+        positions += np.bincount(hosts[: run.position], minlength=self.host_count)
+        run_hosts = hosts[run.position : run.position + run.stop - run.start]
+        bounds = [0, *np.bincount(run_hosts).cumsum().tolist()]
+        parts = [
+            (host_index, Run(run.turn, start, stop, int(positions[host_index])))
+            for host_index, (start, stop) in enumerate(itertools.pairwise(bounds))
+            if start < stop
+        ]
+        order = np.argsort(run_hosts, kind="stable")
+        return permute_batch(slice_batch(batch, run.start, run.stop), order), parts
+
+    def encode_run(self, step: int, batch: SampleBatch, run: Run) -> None:
+        """Queue samples `run.start` to `run.stop` of `batch` for the hosts that train on them."""
+        if self.is_interleaved and self.host_count > 1:
+            batch, parts = self.split_interleaved_run(step, batch, run)
+        else:
+            parts = list(self.schedule.split_run(step, run, self.host_count))
+        for host_index, part in parts:
+            fragment = self.codec.encode_fragment(batch, part.start, part.stop, part.position)
+            with self.condition:
+                self.fragments[step].append((host_index, fragment))
+                self.buffered_bytes += len(fragment)
 
     def decode_segment(self, turn: int) -> Iterator[int]:
         """Encode the fragments of `turn`, and yield the step that needs each read before it."""
         batches = batch = None
         batch_start = batch_stop = 0
-        for step, host_index, run in self.iterate_runs(turn):
+        for step, run in self.iterate_runs(turn):
             start = run.start
             if batches is None:
                 batches, batch_stop = self.read_segment(turn, start), start
@@ -194,12 +248,10 @@ class HostFeed:
                     batch = next(batches)
                     batch_start, batch_stop = batch_stop, batch_stop + batch.sample_count
                 stop = min(run.stop, batch_stop)
-                fragment = self.codec.encode_fragment(
-                    batch, start - batch_start, stop - batch_start, run.position + start - run.start
+                position = run.position + start - run.start
+                self.encode_run(
+                    step, batch, Run(turn, start - batch_start, stop - batch_start, position)
                 )
-                with self.condition:
-                    self.fragments[step].append((host_index, fragment))
-                    self.buffered_bytes += len(fragment)
                 start = stop
 
     def read_segment(self, turn: int, start: int) -> Iterator[SampleBatch]:

@@ -94,6 +94,11 @@ class StepSchedule:
         )
         return start, stop
 
+    def get_position_hosts(self, step: int, host_count: int) -> NDArray[np.int64]:
+        """Return the host that trains on each position in `step`."""
+        ranges = [self.get_host_range(step, index, host_count) for index in range(host_count)]
+        return np.arange(host_count).repeat([stop - start for start, stop in ranges])
+
     def split_run(self, step: int, run: Run, host_count: int) -> Iterator[tuple[int, Run]]:
         """Yield each host that trains on a part of `run`, with that part."""
         micro_batch_count = -(-self.get_sample_count(step) // self.micro_batch_size)

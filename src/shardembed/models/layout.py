@@ -55,6 +55,8 @@ class ModelDescription(Struct, frozen=True):
     layout: DenseLayout
     # Hosts with different fingerprints would compute different gradients.
     fingerprint: str
+    # Whether training forms micro-batches in the order of `data.interleaving`.
+    is_interleaved: bool
 
 
 def count_stored_values(shape: tuple[int, ...], dtype: str, is_stored_as_words: bool) -> int:

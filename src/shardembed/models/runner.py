@@ -23,6 +23,7 @@ from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_compiled_model, build_module
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
+from shardembed.models.mixing import detect_sample_mixing
 from shardembed.models.module_state import ModuleState, allocate_dense_values
 from shardembed.models.probe import build_parameter_write_error, probe_model
 from shardembed.models.specification import ModelSpec
@@ -83,7 +84,8 @@ class DenseRunner:
         values = self.get_initial_values()
         self.bind_values(values)
         try:
-            return ModelDescription(self.layout, probe_model(self, values))
+            fingerprint = probe_model(self, values)
+            return ModelDescription(self.layout, fingerprint, detect_sample_mixing(self))
         finally:
             self.bind_values(bound_values)
 

@@ -126,9 +126,9 @@ class HostTrainer:
         run_steps: Callable[[ForwardPass, HostFeed], Coroutine[Any, Any, Result]],
     ) -> Result:
         routing = self._routing
-        feed = HostFeed(
-            self._job, listing, split, routing.host_index, routing.host_count, first_step
-        )
+        is_interleaved = split == "train" and self._pool.describe_model().is_interleaved
+        host = (routing.host_index, routing.host_count)
+        feed = HostFeed(self._job, listing, split, *host, first_step, is_interleaved)
 
         async def run() -> Result:
             runtime = Runtime(self._pool, self._executor, self._tracer)

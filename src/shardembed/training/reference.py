@@ -19,7 +19,8 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
-from shardembed.data.batch import SampleBatch, slice_batch
+from shardembed.data.batch import SampleBatch, permute_batch, slice_batch
+from shardembed.data.interleaving import compute_interleaved_order
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.export.model import isolate_torch_state
@@ -69,7 +70,8 @@ class ReferenceTrainer:
 
         self.job = job
         self.runner = DenseRunner(job)
-        dense_layout = self.runner.describe_model().layout
+        description = self.runner.describe_model()
+        dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self.layouts = build_table_layouts(job, dense_layout.row_count)
         self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
         self.dense_values = self.runner.get_initial_values()
@@ -89,6 +91,9 @@ class ReferenceTrainer:
         """Train on one global batch."""
         step, layout = self.progress.step, self.runner.layout
         micro_batch_count = math.ceil(batch.sample_count / self.job.training.micro_batch_size)
+        if self._is_interleaved:
+            order = compute_interleaved_order(self.job, step, batch.sample_count)
+            batch = permute_batch(batch, order)
         lookups = self._find_rows(batch)
         exponents = self.progress.gradient_exponents or get_initial_exponents(layout)
         while True:
