@@ -1,6 +1,7 @@
 import contextlib
 import math
 import random
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,6 +10,7 @@ import pytest
 
 from shardembed.errors import AbortedError, PeerError
 from shardembed.transport import server as server_module
+from shardembed.transport import tuning as tuning_module
 from shardembed.transport.grid import HostGrid
 from shardembed.transport.mesh import Mesh
 from shardembed.transport.server import Server
@@ -71,6 +73,29 @@ def test_overlapping_exchanges_deliver_every_payload(arena, route, host_count):
             expected[host] = b""
             assert read_payloads(arena, future) == expected
         assert not any(mesh.get_pending_peers() for mesh in meshes)
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_partly_sent_frames_with_empty_segments_arrive_whole(arena, monkeypatch, route):
+    def set_small_send_buffer(connection, queued_bytes):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 16384)
+
+    monkeypatch.setattr(tuning_module, "limit_send_buffer", set_small_send_buffer)
+    generator, hosts = random.Random(0), range(4)
+    segment_lengths = [(300_000, 0), (0,), (0, 300_000), (), (150_000, 0, 150_000, 0, 0)]
+    with connect_meshes([arena] * len(hosts), {route}, 2) as meshes:
+        for step in range(4):
+            payloads = [
+                [list(map(generator.randbytes, generator.choice(segment_lengths))) for _ in hosts]
+                for _ in hosts
+            ]
+            futures = [
+                meshes[host].exchange((step, 0, 0), route, payloads[host], 0) for host in hosts
+            ]
+            for host, future in enumerate(futures):
+                expected = [b"".join(payloads[source][host]) for source in hosts]
+                expected[host] = b""
+                assert read_payloads(arena, future) == expected
 
 
 def test_arrays_and_thousands_of_buffers_are_concatenated(arena):

@@ -94,12 +94,14 @@ def send_frame(state: Any, message: NDArray[np.int64]) -> bool:
         state.error = get_socket_error()
         return False
     state.sent_bytes += byte_count
+    unsent_bytes = 0
     for index in range(count):
         sent_bytes = min(byte_count, segments[index, 1])
         segments[index, 0] += sent_bytes
         segments[index, 1] -= sent_bytes
         byte_count -= sent_bytes
-    if segments[count - 1, 1]:
+        unsent_bytes += segments[index, 1]
+    if unsent_bytes:
         return False
     state.frame = first + PAIR_BYTES * count
     return True
