@@ -4,11 +4,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 import shardembed
 
 KERNEL_SOURCE = """
 from shardembed.kernels.compilation import kernel
-from shardembed.kernels.example_constant import VALUE
+{statement}
 
 @kernel
 def get_value():
@@ -18,11 +20,24 @@ print(get_value(), sum(get_value.stats.cache_hits.values()))
 """
 
 
-def test_cache_is_used_until_an_inlined_file_changes(tmp_path):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "from shardembed.kernels.example_constant import VALUE",
+        "from .example_constant import VALUE",
+        "if True: import shardembed.kernels.example_constant as module; VALUE = module.VALUE",
+        "from .example_package import VALUE",
+    ],
+)
+def test_cache_is_used_until_an_inlined_file_changes(tmp_path, statement):
     ignore = shutil.ignore_patterns("__pycache__")
     shutil.copytree(Path(shardembed.__file__).parent, tmp_path / "shardembed", ignore=ignore)
     directory = tmp_path / "shardembed" / "kernels"
-    (directory / "example.py").write_text(KERNEL_SOURCE)
+    (directory / "example.py").write_text(KERNEL_SOURCE.format(statement=statement))
+    (directory / "example_package").mkdir()
+    (directory / "example_package" / "__init__.py").write_text(
+        "from .. import example, example_constant\nVALUE = example_constant.VALUE\n"  # A cycle.
+    )
 
     def run_kernel(value):
         (directory / "example_constant.py").write_text(f"VALUE = {value}\n")

@@ -1,8 +1,8 @@
 """The compilation options of all kernels."""
 
+import ast
 import functools
-import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -12,20 +12,44 @@ import xxhash
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 PACKAGE_DIRECTORY = Path(__file__).parent.parent
-IMPORT_PATTERN = re.compile(r"^from shardembed\.([\w.]+) import (\([^)]*|.*)", re.MULTILINE)
+
+
+def iterate_imported_paths(node: ast.AST, path: Path) -> Iterator[Path]:
+    """Yield the path, without a suffix, of each name that `node` of the file `path` imports."""
+    root = PACKAGE_DIRECTORY.parent
+    if isinstance(node, ast.Import):
+        yield from (root.joinpath(*alias.name.split(".")) for alias in node.names)
+    elif isinstance(node, ast.ImportFrom):
+        root = path.parents[node.level - 1] if node.level else root
+        module = root.joinpath(*(node.module or "").split("."))
+        yield from (module, *(module / alias.name for alias in node.names))
+    for field in ("body", "orelse", "handlers", "finalbody", "cases"):
+        for child in getattr(node, field, ()):
+            yield from iterate_imported_paths(child, path)
+
+
+@functools.cache
+def read_source(path: Path) -> tuple[bytes, set[Path]]:
+    """Return the hash of the file `path`, and the package's files that it imports directly."""
+    source = path.read_bytes()
+    return xxhash.xxh3_64_digest(source), {
+        candidate
+        for module in iterate_imported_paths(ast.parse(source), path)
+        if module.is_relative_to(PACKAGE_DIRECTORY)
+        for candidate in (module.with_suffix(".py"), module / "__init__.py")
+        if candidate.is_file()
+    }
 
 
 @functools.cache
 def hash_inlined_sources(path: Path) -> str:
     """Return a hash of `path` and of the package's files that it imports, directly or not."""
-    source = path.read_text()
-    hashes: list[str] = []
-    for module_name, names in IMPORT_PATTERN.findall(source):
-        module = PACKAGE_DIRECTORY.joinpath(*module_name.split("."))
-        candidates = [module, *(module / name for name in re.findall(r"\w+", names))]
-        paths = (candidate.with_suffix(".py") for candidate in candidates)
-        hashes += map(hash_inlined_sources, filter(Path.is_file, paths))
-    return xxhash.xxh3_64_hexdigest("".join([source, *hashes]).encode())
+    hashes, pending_paths = dict[Path, bytes](), {path}
+    while pending_paths:
+        current_path = pending_paths.pop()
+        hashes[current_path], imported_paths = read_source(current_path)
+        pending_paths |= imported_paths - hashes.keys()
+    return xxhash.xxh3_64_hexdigest(b"".join(hashes[key] for key in sorted(hashes)))
 
 
 def kernel(function: Function, releases_gil: bool = True) -> Function:
@@ -34,7 +58,8 @@ def kernel(function: Function, releases_gil: bool = True) -> Function:
     # Numba compares only the kernel's own file, so after an upgrade it would load machine code that
     # inlines an old function or constant of another file. It has no public setting for this.
     index_file = dispatcher._cache._cache_file
-    index_file._source_stamp = hash_inlined_sources(Path(function.__code__.co_filename))
+    source_hash = hash_inlined_sources(Path(function.__code__.co_filename))
+    index_file._source_stamp = source_hash, bool(cast(Any, numba.config).BOUNDSCHECK)
     return cast(Function, dispatcher)
 
 
