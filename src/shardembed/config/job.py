@@ -136,6 +136,12 @@ class TableConfig(Section, frozen=True, kw_only=True):
     pooling: Pooling = "sum"
     max_length: BagLength | None = None
     hash: bool = False
+    # An ID, before hashing, that means no lookup. A negative value is not counted from the end.
+    padding_idx: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] | str | None = None
+    # Makes `NA`, `true`, `7.00` and `[1, 2]` ordinary string IDs. It is off because one value then
+    # selects different rows from different file formats. Turn it on for a table whose real IDs have
+    # these forms. See journal/id-decoding.md.
+    verbatim_ids: bool = False
     lr: NonNegativeFloat | None = None
     frozen: bool = False
     initializer: Literal["uniform", "normal", "constant"] = "uniform"
