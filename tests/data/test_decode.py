@@ -20,7 +20,7 @@ HASH_VECTORS = {
     "7.0": 374487,
     "007": 467876,
     -1: 443936,
-    "": 409008,
+    "true": 822465,
     "623049e6": 574738,
     "żółć": 935603,
 }
@@ -96,13 +96,13 @@ def test_id_out_of_range_names_file_row_feature_and_value(value, type_name):
     ("columns", "message"),
     [
         ({"item": ["1", "ab"]}, "row 101, feature 'item': 'ab' is not an integer.*hash = true"),
-        ({"item": [[1.0], [], [2.5]]}, "row 102, column 'item': 2.5 is not an integer"),
+        ({"item": [[1.0], [], [2.5]]}, "row 102, feature 'item': 2.5 is not an integer"),
         ({"item": [[[1]]]}, "column 'item' has type list<item: list"),
         ({"item": [{"a": 1}]}, "column 'item' has type struct"),
         ({"item": [1, 2], "label": [0, None]}, "row 101, column 'label': null"),
         ({"item": [1, 2], "label": [1, -1]}, "row 101, column 'label': -1 is not a label"),
         ({"item": [1], "label": [[1]]}, "column 'label' has type list"),
-        ({"item": [1, 2], "price": [None, math.nan]}, "row 101, column 'price': nan"),
+        ({"item": [1, 2], "price": [None, math.inf]}, "row 101, column 'price': inf"),
         ({"item": [1], "price": [1e300]}, r"row 100, column 'price': 1e\+300"),
         ({"item": [1, 2], "price": ["1", "1,5"]}, "row 101, column 'price': '1,5'"),
         ({"item": [1], "weight": [-2.0]}, "row 100, column 'weight': -2.0"),
@@ -151,7 +151,7 @@ def test_hash_vectors(key, row):
 
 def test_hash_follows_its_specification():
     integers = [0, 7, -7, 10, 2**63 - 1, -(2**63), 2**63, 2**64 - 1]
-    others = [2**64, -(2**63) - 1, "-0", "00", "0.0", ".0", "-", "+7", " 7", "7.00", "7.5", "日本"]
+    others = [2**64, -(2**63) - 1, "-0", "00", "0.0", ".0", "-", "+7", "7 7", "7.01", "7.5", "日本"]
     texts = [*map(str, [*integers, *others])]
     expected = [[compute_specified_row(text, 2**40)] for text in texts]
     settings = {"hash": True, "num_embeddings": 2**40}

@@ -6,7 +6,21 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import types
 
-MISSING_NUMBERS = ("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null", "None", "\\N")
+NULL_TEXTS = (
+    "NA",
+    "N/A",
+    "n/a",
+    "#N/A",
+    "<NA>",
+    "NaN",
+    "nan",
+    "NaT",
+    "NULL",
+    "null",
+    "None",
+    "\\N",
+)
+NULL_MARKERS = pa.array([None, "", *NULL_TEXTS], pa.large_string())
 MAX_SHOWN_VALUE_LENGTH = 100
 
 
@@ -25,6 +39,13 @@ def format_value(value: object) -> str:
     return text if len(text) <= MAX_SHOWN_VALUE_LENGTH else f"{text[:MAX_SHOWN_VALUE_LENGTH]}..."
 
 
+def reject_values(values: pa.Array, is_invalid: pa.BooleanArray, problem: str) -> None:
+    """Raise InvalidValueError for the first of `values` that `is_invalid` selects."""
+    if is_invalid.true_count:
+        index = pc.index(is_invalid, True).as_py()
+        raise InvalidValueError(index, f"{format_value(values[index].as_py())} {problem}")
+
+
 def is_list(data_type: pa.DataType) -> bool:
     return types.is_list(data_type) or types.is_large_list(data_type)
 
@@ -33,16 +54,13 @@ def is_any_list(data_type: pa.DataType) -> bool:
     return is_list(data_type) or types.is_fixed_size_list(data_type)
 
 
-def is_string(data_type: pa.DataType) -> bool:
-    return data_type in (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
+def is_binary(data_type: pa.DataType) -> bool:
+    variable_size_types = (pa.binary(), pa.large_binary(), pa.binary_view())
+    return data_type in variable_size_types or types.is_fixed_size_binary(data_type)
 
 
 def is_any_string(data_type: pa.DataType) -> bool:
-    return (
-        is_string(data_type)
-        or types.is_fixed_size_binary(data_type)
-        or data_type in (pa.string_view(), pa.binary_view())
-    )
+    return data_type in (pa.string(), pa.large_string(), pa.string_view()) or is_binary(data_type)
 
 
 def is_native_number(data_type: pa.DataType) -> bool:
@@ -53,12 +71,17 @@ def get_element_type(data_type: pa.DataType) -> pa.DataType:
     return data_type.value_type if is_any_list(data_type) else data_type
 
 
-def is_convertible(data_type: pa.DataType) -> bool:
-    """Whether `convert_numbers` and `convert_ids` accept scalars of this type."""
-    if types.is_dictionary(data_type):
-        return is_convertible(data_type.value_type)
+def is_numeric(data_type: pa.DataType) -> bool:
+    """Whether `convert_numbers` accepts scalars of this type."""
+    data_type = unwrap_type(data_type)
     checks = (types.is_integer, types.is_floating, types.is_decimal, types.is_boolean)
     return any(check(data_type) for check in (*checks, types.is_null, is_any_string))
+
+
+def is_id_type(data_type: pa.DataType) -> bool:
+    """Whether `ids.convert_ids` accepts scalars of this type."""
+    data_type = unwrap_type(data_type)
+    return is_numeric(data_type) or types.is_date(data_type) or isinstance(data_type, pa.UuidType)
 
 
 def cast_values(values: pa.Array, data_type: pa.DataType, problem: str) -> pa.Array:
@@ -81,52 +104,38 @@ def convert_text(values: pa.Array) -> pa.Array:
     return cast_values(values, pa.large_string(), "is not UTF-8 text. Save the file as UTF-8")
 
 
-def trim_text(values: pa.Array, missing_values: tuple[str, ...]) -> pa.Array:
-    """Remove surrounding whitespace, and replace `missing_values` by null."""
+def normalize_text(values: pa.Array) -> pa.Array:
+    """Remove surrounding whitespace, and replace null markers by null."""
     text = pc.utf8_trim_whitespace(convert_text(values))
-    return pc.if_else(pc.is_in(text, pa.array(missing_values, text.type)), None, text)
+    return pc.if_else(pc.is_in(text, NULL_MARKERS), None, text)
 
 
-def decode_dictionary(values: pa.Array) -> pa.Array:
-    return values.dictionary_decode() if types.is_dictionary(values.type) else values
+def unwrap_type(data_type: pa.DataType) -> pa.DataType:
+    """Return the value type of a dictionary, or the storage type of JSON."""
+    if types.is_dictionary(data_type):
+        return data_type.value_type
+    return data_type.storage_type if isinstance(data_type, pa.JsonType) else data_type
+
+
+def unwrap_values(values: pa.Array) -> pa.Array:
+    """Convert `values` to the type that `unwrap_type` returns."""
+    if types.is_dictionary(values.type):
+        return values.dictionary_decode()
+    return values.storage if isinstance(values.type, pa.JsonType) else values
 
 
 def convert_numbers(values: pa.Array) -> pa.Array:
     """Return scalar `values` as float64."""
-    values = decode_dictionary(values)
+    values = unwrap_values(values)
     if not is_any_string(values.type):
         return values.cast(pa.float64(), safe=False)
-    text = trim_text(values, MISSING_NUMBERS)
+    text = normalize_text(values)
     try:
         return text.cast(pa.float64())
     except pa.ArrowInvalid:
         digits = pc.index_in(pc.ascii_lower(text), pa.array(["false", "true"], text.type))
     text = pc.coalesce(digits.cast(text.type), text)
     return cast_values(text, pa.float64(), "is not a number such as -1234.5")
-
-
-def convert_ids(values: pa.Array, is_text: bool, is_hashed: bool) -> pa.Array:
-    """Return scalar `values` as integers or strings."""
-    values = decode_dictionary(values)
-    if is_any_string(values.type):
-        if is_text:
-            return trim_text(values, ("",) if is_hashed else MISSING_NUMBERS)
-        return values if is_string(values.type) else values.cast(pa.large_binary())
-    if types.is_integer(values.type):
-        return values
-    if types.is_floating(values.type):  # pandas stores integers with missing values as floats.
-        values = values.cast(pa.float64())
-        values = pc.if_else(pc.is_nan(values), None, values)
-    return cast_values(values, pa.int64(), "is not an integer")
-
-
-def split_text(values: pa.Array, separator: str | None) -> pa.Array:
-    """Split a string column such as `1|2` or `[1, 2]` into lists. Other types are unchanged."""
-    values = decode_dictionary(values)
-    if separator is None or not is_any_string(values.type):
-        return values
-    text = pc.ascii_trim(convert_text(values), "[] ")
-    return pc.split_pattern(pc.if_else(pc.equal(text, ""), None, text), separator)
 
 
 def convert_elements(values: pa.Array, convert: Callable[[pa.Array], pa.Array]) -> pa.Array:

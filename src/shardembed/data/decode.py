@@ -4,16 +4,16 @@ import ctypes
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from shardembed.config.job import MAX_BAG_LENGTH, Feature, Job
+from shardembed.config.job import MAX_BAG_LENGTH, Feature, Job, TableConfig
 from shardembed.config.suggestions import suggest_name
-from shardembed.data import columns
+from shardembed.data import columns, nested
 from shardembed.data.batch import (
     SampleBatch,
     allocate_bags,
@@ -21,6 +21,8 @@ from shardembed.data.batch import (
     create_empty_batch,
 )
 from shardembed.data.columns import InvalidValueError, format_value
+from shardembed.data.ids import compute_padding_key, convert_ids, describe_out_of_range_id
+from shardembed.data.list_text import split_text
 from shardembed.errors import InvalidInputError
 from shardembed.kernels import arrow_bags
 from shardembed.kernels.keys import apply_signed_log1p
@@ -30,6 +32,7 @@ get_capsule_pointer = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctype
 )
 
 Conversion = Callable[[pa.Array], pa.Array]
+Converted = TypeVar("Converted")
 
 
 class RawRows(NamedTuple):
@@ -70,36 +73,70 @@ def check_columns(required: Sequence[str], available: Sequence[str], source: str
             raise InvalidInputError(f"{source} has {counts[name]} columns named {name!r}.")
 
 
+def append_nested_columns(job: Job, names: Sequence[str], rows: RawRows) -> RawRows:
+    """Return `rows` with a column for each struct field and vector element in `names`."""
+    if not names or set(rows.batch.schema.names).issuperset(names):
+        return rows
+    rows = rows._replace(batch=nested.append_struct_fields(rows.batch))
+    arrays, array_names = rows.batch.columns, rows.batch.schema.names
+    vectors = nested.find_vector_elements(job.data.dense_features, set(array_names))
+    check_columns(list(vectors), array_names, rows.source)
+    for name, indices in vectors.items():
+        convert = partial(
+            nested.convert_vectors, width=max(indices) + 1, separator=job.data.list_separator
+        )
+        matrix = convert_column(rows, name, convert)
+        arrays += [pa.array(matrix[index]) for index in indices]
+        array_names += [f"{name}[{index}]" for index in indices]
+    return rows._replace(batch=pa.record_batch(arrays, array_names))
+
+
 def check_schema(job: Job, schema: pa.Schema, source: str, has_labels: bool) -> None:
     """Raise InvalidInputError if a column of `job` is missing or has an unsupported type."""
     names = job.get_column_names(has_labels)
+    if nested_names := nested.select_nested_names(names):
+        empty_batch = pa.record_batch([pa.nulls(0, field.type) for field in schema], schema.names)
+        schema = append_nested_columns(job, nested_names, RawRows(empty_batch, source)).batch.schema
     check_columns(names, schema.names, source)
     scalar_names = {*job.data.label_names, job.data.sample_weight, *job.data.dense_features}
     for name in names:
         data_type = schema.field(name).type
-        is_scalar = name in scalar_names
-        if not columns.is_convertible(
-            data_type if is_scalar else columns.get_element_type(data_type)
-        ):
-            expected = "a number" if is_scalar else "a number, a string or a list of them"
-            raise InvalidInputError(
-                f"{source}: column {name!r} has type {data_type}, but must hold {expected}."
-            )
+        if name in scalar_names:
+            is_valid, expected = columns.is_numeric(data_type), "a number"
+        else:
+            is_valid = columns.is_id_type(columns.get_element_type(data_type))
+            expected = "a number, a string, a date, a UUID or a list of them"
+        if is_valid:
+            continue
+        if pa.types.is_struct(data_type) and data_type.num_fields:
+            expected += f'. Name one of its fields, such as "{name}.{data_type[0].name}"'
+        elif columns.is_any_list(data_type) and name in job.data.dense_features:
+            expected += f'. For a vector of 8 numbers, name the dense feature "{name}[{{0..7}}]"'
+        raise InvalidInputError(
+            f"{source}: column {name!r} has type {data_type}, but must hold {expected}."
+        )
 
 
 def get_integer_format(data_type: pa.DataType) -> int:
-    """Return the format of the integers, or of the list or string offsets, of `data_type`."""
+    """Return the format of the integers, or of the list offsets, of `data_type`."""
     if pa.types.is_integer(data_type):
         return data_type.byte_width * (-1 if pa.types.is_signed_integer(data_type) else 1)
-    return -4 if pa.types.is_list(data_type) or data_type in (pa.string(), pa.binary()) else -8
+    return -4 if pa.types.is_list(data_type) else -8
 
 
 class SampleDecoder:
-    """Decodes record batches for one job. Work per column is done once per distinct schema."""
+    """Decodes record batches for one job. Work per column is done once per distinct schema.
 
-    def __init__(self, job: Job, has_labels: bool = True) -> None:
+    With `skips_unseen_ids`, an ID outside a table without `hash` means no lookup instead of an
+    error, and each successful `decode` adds the number of such IDs to `unseen_id_count`.
+    """
+
+    def __init__(self, job: Job, has_labels: bool = True, skips_unseen_ids: bool = False) -> None:
         self.job = job
         self.has_labels = has_labels
+        self.skips_unseen_ids = skips_unseen_ids
+        self.unseen_id_count = 0
+        self.nested_names = nested.select_nested_names(job.get_column_names(has_labels))
         data = job.data
         weight_names = [data.sample_weight] if data.sample_weight else []
         target_names = [*data.label_names, *weight_names] if has_labels else []
@@ -112,6 +149,7 @@ class SampleDecoder:
 
     def decode(self, rows: RawRows) -> SampleBatch:
         """Raise InvalidInputError with the file, row, column and value of an invalid entry."""
+        rows = append_nested_columns(self.job, self.nested_names, rows)
         schema, is_text = rows.batch.schema, rows.line_numbers is not None
         plan = self.plan
         if plan is None or plan.is_text != is_text or not plan.schema.equals(schema):
@@ -121,7 +159,9 @@ class SampleDecoder:
             return create_empty_batch(self.job)
         batch = rows.batch
         if plan.conversions:
-            arrays = [convert_column(rows, name, convert) for name, convert in plan.conversions]
+            arrays = [
+                convert_column(rows, name, convert, "feature") for name, convert in plan.conversions
+            ]
             names = [*schema.names, *(name for name, _ in plan.conversions)]
             batch = pa.record_batch([*batch.columns, *arrays], names)
         if self.descriptors is None:
@@ -130,11 +170,21 @@ class SampleDecoder:
             *self.decode_numbers(rows), *self.decode_bags(rows, batch, self.descriptors)
         )
 
+    def decode_table(
+        self, table: pa.Table | pa.RecordBatch, source: str = "The input", first_row: int = 0
+    ) -> SampleBatch:
+        batches = [create_empty_batch(self.job)]
+        if not table.num_rows:
+            check_schema(self.job, table.schema, source, self.has_labels)
+        for batch in pa.table(table).to_batches():
+            batches.append(self.decode(RawRows(batch, source, first_row)))
+            first_row += batch.num_rows
+        return concatenate_batches(batches)
+
     def plan_schema(self, schema: pa.Schema, is_text: bool, source: str) -> SchemaPlan:
         check_schema(self.job, schema, source, self.has_labels)
         plan = SchemaPlan(schema, is_text, [], [])
         separator = self.job.data.list_separator
-        is_text = is_text or separator is not None or self.job.data.format in ("csv", "tsv")
 
         def select_column(name: str, conversion: Conversion | None) -> int:
             if conversion is None:
@@ -142,17 +192,17 @@ class SampleDecoder:
             plan.conversions.append((name, conversion))
             return len(schema) + len(plan.conversions) - 1
 
-        def convert_bags(values: pa.Array, is_hashed: bool) -> pa.Array:
-            convert = partial(columns.convert_ids, is_text=is_text, is_hashed=is_hashed)
-            return columns.convert_elements(columns.split_text(values, separator), convert)
+        def convert_bags(values: pa.Array, table: TableConfig) -> pa.Array:
+            if is_text and columns.is_binary(values.type):
+                values = columns.convert_text(values)
+            convert = partial(convert_ids, table=table)
+            return columns.convert_elements(split_text(values, separator), convert)
 
         for feature in self.job.features:
             data_type = schema.field(feature.name).type
             element_type = data_type.value_type if columns.is_list(data_type) else data_type
-            is_native = pa.types.is_integer(element_type) or (
-                columns.is_string(element_type) and not is_text
-            )
-            conversion = partial(convert_bags, is_hashed=self.job.tables[feature.table_index].hash)
+            is_native = pa.types.is_integer(element_type)
+            conversion = partial(convert_bags, table=self.job.tables[feature.table_index])
             plan.feature_indices.append(
                 select_column(feature.name, None if is_native else conversion)
             )
@@ -164,14 +214,17 @@ class SampleDecoder:
             table = self.job.tables[feature.table_index]
             data_type = schema.field(column_index).type
             element_type = columns.get_element_type(data_type)
+            padding_key = compute_padding_key(table)
             descriptors.append(
                 (
                     column_index,
                     get_integer_format(data_type) if columns.is_list(data_type) else 0,
                     get_integer_format(element_type),
-                    not pa.types.is_integer(element_type),
                     table.hash,
                     feature.weight_column is not None,
+                    padding_key is not None,
+                    padding_key or 0,
+                    self.skips_unseen_ids and not table.hash,
                     table.num_embeddings,
                     feature.max_length or 0,
                 )
@@ -203,9 +256,7 @@ class SampleDecoder:
                 raise rows.describe_error(index, f"column {name!r}", f"{value} is not {expected}")
 
         if not np.isfinite(values).all():
-            for column in range(dense_count):
-                if batch[column].null_count:
-                    values[batch[column].is_null().to_numpy(zero_copy_only=False), column] = 0
+            np.copyto(values[:, :dense_count], 0, where=np.isnan(values[:, :dense_count]))
             require(np.isfinite(values), 0, "a finite float32 number")
         dense = np.ascontiguousarray(values[:, :dense_count])
         if data.dense_transform == "signed_log1p":
@@ -244,6 +295,7 @@ class SampleDecoder:
         for feature_index, feature in self.weighted_features:
             bounds = offsets[feature_index * sample_count : (feature_index + 1) * sample_count + 1]
             self.gather_weights(rows, feature, np.diff(bounds), id_weights[bounds[0] : bounds[-1]])
+        self.unseen_id_count += value
         return offsets, ids[: offsets[-1]], id_weights[: offsets[-1]]
 
     def describe_bag_problem(
@@ -254,16 +306,9 @@ class SampleDecoder:
                 f"the bag has {value} IDs, more than the limit of {MAX_BAG_LENGTH}. "
                 "Set max_length to truncate it"
             )
-        table = self.job.tables[feature.table_index]
-        valid_range = f"the range [0, {table.num_embeddings}) of table {table.name!r}"
-        if status == arrow_bags.NOT_AN_INTEGER:
-            return (
-                f"{format_value(cell.as_py())} is not an integer in {valid_range}. "
-                "Set hash = true for other IDs, or data.list_separator for lists"
-            )
         if columns.get_element_type(cell.type) == pa.uint64():
             value %= 2**64
-        return f"ID {value} is outside {valid_range}. Raise num_embeddings or set hash = true"
+        return describe_out_of_range_id(value, self.job.tables[feature.table_index])
 
     def gather_weights(
         self, rows: RawRows, feature: Feature, bag_lengths: NDArray, weights: NDArray[np.float32]
@@ -272,12 +317,12 @@ class SampleDecoder:
         name, separator = str(feature.weight_column), self.job.data.list_separator
 
         def convert(values: pa.Array) -> pa.Array:
-            values = columns.split_text(values, separator)
+            values = split_text(values, separator)
             return columns.convert_elements(values, columns.convert_numbers)
 
         values = convert_column(rows, name, convert)
         counts = count_list_elements(values)
-        id_counts = count_list_elements(columns.split_text(rows.batch[feature.name], separator))
+        id_counts = count_list_elements(split_text(rows.batch[feature.name], separator))
         if len(mismatches := np.flatnonzero((counts != id_counts) & (bag_lengths > 0))):
             index = int(mismatches[0])
             problem = f"{counts[index]} weights for {id_counts[index]} IDs of {feature.name!r}"
@@ -299,11 +344,13 @@ def count_list_elements(values: pa.Array) -> NDArray[np.int64]:
     return counts.cast(pa.int64()).fill_null(0).to_numpy()
 
 
-def convert_column(rows: RawRows, name: str, convert: Conversion) -> pa.Array:
+def convert_column(
+    rows: RawRows, name: str, convert: Callable[[pa.Array], Converted], subject: str = "column"
+) -> Converted:
     try:
         return convert(rows.batch[name])
     except InvalidValueError as error:
-        raise rows.describe_error(error.index, f"column {name!r}", str(error)) from None
+        raise rows.describe_error(error.index, f"{subject} {name!r}", str(error)) from None
 
 
 def decode_table(
@@ -317,10 +364,4 @@ def decode_table(
 
     Without `has_labels`, label and sample weight columns are not read: labels are 0, weights 1.
     """
-    check_schema(job, table.schema, source, has_labels)
-    decoder = SampleDecoder(job, has_labels)
-    batches = [create_empty_batch(job)]
-    for batch in pa.table(table).select(job.get_column_names(has_labels)).to_batches():
-        batches.append(decoder.decode(RawRows(batch, source, first_row)))
-        first_row += batch.num_rows
-    return concatenate_batches(batches)
+    return SampleDecoder(job, has_labels).decode_table(table, source, first_row)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import MAX_BAG_LENGTH
 from shardembed.kernels.addresses import load_word, view_memory
 from shardembed.kernels.compilation import inline_kernel, kernel
-from shardembed.kernels.keys import hash_key, hash_text, parse_integer
+from shardembed.kernels.keys import hash_key
 
 # Byte offsets in `struct ArrowArray`.
 NULL_COUNT_FIELD, OFFSET_FIELD, BUFFERS_FIELD, CHILDREN_FIELD = 8, 16, 40, 48
@@ -20,16 +20,18 @@ FEATURE_DTYPE = np.dtype(
     [
         ("column_index", np.int64),
         ("list_offset_format", np.int64),  # 0 for a scalar column
-        ("value_format", np.int64),  # Of the string offsets if `is_string`
-        ("is_string", np.int64),
+        ("value_format", np.int64),
         ("is_hashed", np.int64),
         ("has_weights", np.int64),
+        ("has_padding", np.int64),
+        ("padding_key", np.int64),
+        ("skips_unseen_ids", np.int64),  # Whether an ID outside the table means no lookup
         ("row_count", np.int64),
         ("max_length", np.int64),  # 0 for no truncation
     ]
 )
 
-SUCCESS, OUT_OF_RANGE, NOT_AN_INTEGER, BAG_TOO_LONG = range(4)
+SUCCESS, OUT_OF_RANGE, BAG_TOO_LONG = range(3)
 
 
 @inline_kernel
@@ -101,19 +103,23 @@ def count_elements(batch: int, features: NDArray, sample_count: int) -> int:
 
 
 @inline_kernel
-def read_string_keys(
-    array: int, offset_format: int, start: int, is_hashed: bool, keys: NDArray[np.int64]
-) -> None:
-    """Write the key of each string. Without hashing, -1 marks text that is not an integer."""
-    bounds = np.empty(len(keys) + 1, np.int64)
-    read_integers(array, offset_format, start, bounds)
-    characters = get_buffer(array, 2)
-    for index in range(len(keys)):
-        text = view_memory(characters + bounds[index], bounds[index + 1] - bounds[index], np.uint8)
-        is_integer, key = parse_integer(text, not is_hashed)
-        if not is_integer:
-            key = hash_text(text) if is_hashed else np.int64(-1)
-        keys[index] = key
+def is_padding(feature: np.record, key: np.int64) -> bool:
+    return (feature.has_padding != 0) & (key == feature.padding_key)
+
+
+@inline_kernel
+def is_skipped(feature: np.record, key: np.int64) -> bool:
+    is_unseen = (feature.skips_unseen_ids != 0) & ((key < 0) | (key >= feature.row_count))
+    return is_padding(feature, key) | is_unseen
+
+
+@inline_kernel
+def count_skipped_keys(feature: np.record, keys: NDArray[np.int64]) -> int:
+    """Return an upper bound, because the keys of null elements are arbitrary."""
+    count = 0
+    for index in range(len(keys) if feature.has_padding or feature.skips_unseen_ids else 0):
+        count += is_skipped(feature, keys[index])
+    return count
 
 
 @inline_kernel
@@ -131,12 +137,16 @@ def filter_scalars(array: int, keys: NDArray[np.int64], bounds: NDArray[np.int64
 def filter_lists(
     column: int,
     values: int,
-    max_length: int,
+    feature: np.record,
     keys: NDArray[np.int64],
     bounds: NDArray[np.int64],
     element_indices: NDArray[np.float32],
-) -> None:
-    """Remove null lists, null elements and all but the last `max_length` elements, in place."""
+) -> int:
+    """Remove nulls, skipped IDs and all but the last `max_length` other IDs, in place.
+
+    Return the number of unseen IDs that were skipped. For a scalar column, `values` is `column`.
+    """
+    max_length, unseen_count = feature.max_length, 0
     list_validity, list_offset = get_validity(column), load_word(column + OFFSET_FIELD)
     validity, offset = get_validity(values), load_word(values + OFFSET_FIELD)
     first = stop = bounds[0]
@@ -149,14 +159,20 @@ def filter_lists(
                 kept_start = stop
                 while kept_start > start and kept_count < max_length:
                     kept_start -= 1
-                    kept_count += read_bit(validity, offset + kept_start) if validity else 1
-            for element in range(kept_start, stop):
+                    if not is_skipped(feature, keys[kept_start - first]):
+                        kept_count += read_bit(validity, offset + kept_start) if validity else 1
+            for element in range(start if feature.skips_unseen_ids else kept_start, stop):
                 if not validity or read_bit(validity, offset + element):
-                    keys[count] = keys[element - first]
-                    if len(element_indices):
-                        element_indices[count] = element - start
-                    count += 1
+                    key = keys[element - first]
+                    if is_skipped(feature, key):
+                        unseen_count += not is_padding(feature, key)
+                    elif element >= kept_start:
+                        keys[count] = key
+                        if len(element_indices):
+                            element_indices[count] = element - start
+                        count += 1
         bounds[sample + 1] = count
+    return unseen_count
 
 
 @inline_kernel
@@ -200,10 +216,11 @@ def convert_bags(
 ) -> tuple[int, int, int, int]:
     """Fill the arrays of a SampleBatch. Return the status, feature index, sample and value.
 
+    With the status SUCCESS, the value is the number of unseen IDs that were skipped.
     For a feature with weights, `id_weights` receives each ID's index within its input list.
     """
     bounds = np.empty(sample_count + 1, np.int64)
-    cursor = 0
+    cursor = unseen_count = 0
     for feature_index in range(len(features)):
         feature = features[feature_index]
         column = values = get_child(batch, feature.column_index)
@@ -214,24 +231,23 @@ def convert_bags(
             for sample in range(len(bounds)):
                 bounds[sample] = sample
         keys = ids[cursor : cursor + bounds[sample_count] - bounds[0]]
-        if feature.is_string and len(keys):
-            read_string_keys(values, feature.value_format, bounds[0], feature.is_hashed != 0, keys)
-        else:
-            read_integers(values, feature.value_format, bounds[0], keys)
+        read_integers(values, feature.value_format, bounds[0], keys)
         weights = id_weights[cursor : cursor + len(keys)]
         weights[:] = 0.0 if feature.has_weights else 1.0
         longest = find_max_length(bounds)
-        if not feature.list_offset_format:
+        has_skipped_keys = count_skipped_keys(feature, keys) > 0
+        if not feature.list_offset_format and not has_skipped_keys:
             if get_validity(column):
                 filter_scalars(column, keys, bounds)
         elif (
-            feature.has_weights
+            has_skipped_keys
+            or feature.has_weights
             or get_validity(values)
             or 0 < feature.max_length < longest
             or count_null_list_elements(column, bounds)
         ):
             element_indices = weights[: len(weights) * feature.has_weights]
-            filter_lists(column, values, feature.max_length, keys, bounds, element_indices)
+            unseen_count += filter_lists(column, values, feature, keys, bounds, element_indices)
             longest = find_max_length(bounds)
         first = bounds[0]
         for sample in range(sample_count if longest > MAX_BAG_LENGTH else 0):
@@ -246,10 +262,9 @@ def convert_bags(
             bag, value = 0, rows[invalid_index]
             while bounds[bag + 1] - first <= invalid_index:
                 bag += 1
-            status = NOT_AN_INTEGER if feature.is_string and value < 0 else OUT_OF_RANGE
-            return status, feature_index, bag, value
+            return OUT_OF_RANGE, feature_index, bag, value
         feature_offsets = offsets[feature_index * sample_count :]
         for sample in range(len(bounds)):
             feature_offsets[sample] = bounds[sample] + (cursor - first)
         cursor += len(rows)
-    return SUCCESS, 0, 0, 0
+    return SUCCESS, 0, 0, unseen_count

@@ -1,0 +1,76 @@
+"""Column names that select part of a column: a struct field `a.b` or a vector element `a[0]`.
+
+A column whose own name has one of these forms takes precedence.
+"""
+
+import re
+from collections.abc import Collection, Iterable, Iterator
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from shardembed.data import columns
+from shardembed.data.list_text import split_text
+
+ELEMENT_NAME_PATTERN = re.compile(r"(.+)\[(0|[1-9]\d{0,4})\]")
+
+
+def select_nested_names(names: Iterable[str]) -> list[str]:
+    return [name for name in names if "." in name or "[" in name]
+
+
+def get_vector_name(name: str) -> str:
+    """Return `name` without its element index, if it has one."""
+    return match[1] if (match := ELEMENT_NAME_PATTERN.fullmatch(name)) else name
+
+
+def find_vector_elements(names: Iterable[str], available: Collection[str]) -> dict[str, list[int]]:
+    """Return the element indices that `names` select, by the name of an available column."""
+    indices: dict[str, list[int]] = {}
+    for name in names:
+        match = ELEMENT_NAME_PATTERN.fullmatch(name)
+        if match and name not in available and match[1] in available:
+            indices.setdefault(match[1], []).append(int(match[2]))
+    return indices
+
+
+def iterate_fields(name: str, values: pa.Array) -> Iterator[tuple[str, pa.Array]]:
+    """Yield a column and its struct fields at any depth. The fields of a null struct are null."""
+    yield name, values
+    if pa.types.is_struct(values.type):
+        for field, child in zip(values.type, values.flatten(), strict=True):
+            yield from iterate_fields(f"{name}.{field.name}", child)
+
+
+def append_struct_fields(batch: pa.RecordBatch) -> pa.RecordBatch:
+    names = batch.schema.names
+    existing_names = set(names)
+    fields = {
+        name: values
+        for column in zip(names, batch.columns, strict=True)
+        for name, values in iterate_fields(*column)
+        if name not in existing_names
+    }
+    return pa.record_batch([*batch.columns, *fields.values()], [*names, *fields])
+
+
+def convert_vectors(values: pa.Array, width: int, separator: str | None) -> NDArray[np.float64]:
+    """Return lists of `width` numbers as [width, len(values)]. A null or empty list gives NaN."""
+    if columns.is_any_string(values.type):
+        values = columns.normalize_text(values)
+    lists = split_text(values, separator or ",")
+    matrix = np.full((width, len(lists)), np.nan)
+    if not columns.is_any_list(lists.type) or not columns.is_numeric(lists.type.value_type):
+        columns.reject_values(values, values.is_valid(), "is not a list of numbers")
+        return matrix
+    lengths = pc.list_value_length(lists).fill_null(0).to_numpy()
+    columns.reject_values(
+        values,
+        pa.array((lengths != width) & (lengths > 0)),
+        f"does not have the {width} elements of this dense vector",
+    )
+    elements = columns.convert_elements(lists, columns.convert_numbers).flatten()
+    matrix.T[lengths > 0] = elements.to_numpy(zero_copy_only=False).reshape(-1, width)
+    return matrix
