@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import os
 import subprocess
 import sys
 from pathlib import Path
@@ -13,6 +12,7 @@ import torch
 
 from benchmarks.resource_monitor import MemoryMeter
 from benchmarks.torchrec_baseline.heads import Head
+from shardembed.linux import create_memfd
 from tests.support.etcd import reserve_addresses
 
 SAMPLE_COUNT, FEATURE_COUNT, SPARSE_FEATURE_COUNT, DIM, GROUP_COUNT = 6, 7, 4, 4, 3
@@ -51,7 +51,7 @@ def test_head_has_the_logits_and_gradients_of_the_padded_formula(name):
 
 def test_shared_memory_of_several_processes_counts_once():
     byte_count = 2**26
-    with open(os.memfd_create("test"), "wb", buffering=0) as file:
+    with open(create_memfd("test"), "wb", buffering=0) as file:
         file.write(bytes(byte_count))
         children = [subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file) for _ in range(3)]
         measured_bytes = MemoryMeter().measure_bytes([child.pid for child in children])

@@ -4,8 +4,9 @@ import psutil
 import pytest
 
 from shardembed.errors import InvalidJobError
+from shardembed.linux import read_memory_limit
 from shardembed.planner import calibration
-from shardembed.planner.calibration import describe_host, measure_link, read_memory_limit
+from shardembed.planner.calibration import describe_host, measure_link
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
 from tests.support.mesh import CountingArena, connect_meshes
 

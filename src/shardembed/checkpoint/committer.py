@@ -1,6 +1,5 @@
 """The commits of one host in one generation."""
 
-import os
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
@@ -20,6 +19,7 @@ from shardembed.checkpoint.records import HostCommit, HostView, Segment, get_nex
 from shardembed.checkpoint.stripes import get_piece_size
 from shardembed.checkpoint.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
+from shardembed.linux import get_core_count
 
 # The sweep of a paced commit uses at most this fraction of the host's cores, unless the snapshot
 # buffer is low.
@@ -145,7 +145,7 @@ class HostCommitter:
 
     def _limit_cpu_share(self, chunks: Iterator[ChunkEntry]) -> Iterator[ChunkEntry]:
         """Pause the sweep between `chunks`, unless training waits for it or is about to."""
-        pace, core_share = self._pace, MAX_SWEEP_CPU_FRACTION * len(os.sched_getaffinity(0))
+        pace, core_share = self._pace, MAX_SWEEP_CPU_FRACTION * get_core_count()
         start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
 
         def is_urgent() -> bool:

@@ -1,7 +1,6 @@
 """Loading the rows of a commit into shards of any plan."""
 
 import itertools
-import os
 import threading
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -29,10 +28,11 @@ from shardembed.config.tables import TableLayout
 from shardembed.kernels.chunks import ChunkRows, ShardTarget, place_rows
 from shardembed.kernels.digest import DIGEST_MODULUS
 from shardembed.kernels.rows import initialize_rows
+from shardembed.linux import get_core_count
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 
-CORE_COUNT = len(os.sched_getaffinity(0))
+CORE_COUNT = get_core_count()
 # The threads that load chunks wait for disks and peers about as long as they compute.
 THREAD_COUNT = min(max(8, 2 * CORE_COUNT), 32)
 RANGE_BYTES = 2**24

@@ -1,6 +1,5 @@
 """`shardembed plan`."""
 
-import os
 from typing import Annotated
 
 import typer
@@ -13,6 +12,7 @@ from shardembed.cli.options import (
     OverridesOption,
     WorkersPerHostOption,
 )
+from shardembed.linux import get_core_count
 
 
 def run_plan(
@@ -73,7 +73,7 @@ def run_plan(
     if calibrates:
         from shardembed.training.calibration import measure_new_workers
 
-        worker_count = min(hosts * workers_per_host, len(os.sched_getaffinity(0)))
+        worker_count = min(hosts * workers_per_host, get_core_count())
         times = measure_new_workers(job, worker_count, list_vector_rates(job, statistics))
         host = msgspec.structs.replace(host, kernel_times=times)
     cluster = descriptions.ClusterDescription((host,) * hosts, link)

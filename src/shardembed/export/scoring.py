@@ -29,7 +29,8 @@ from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedErro
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex
 from shardembed.export.model import ExportedModel, open_export
-from shardembed.export.threads import get_core_count, map_bounded
+from shardembed.export.threads import map_bounded
+from shardembed.linux import get_core_count
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 

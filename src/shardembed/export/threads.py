@@ -1,20 +1,17 @@
 """Ordered parallel mapping in bounded memory."""
 
-import os
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import TypeVar
+
+from shardembed.linux import get_core_count
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 # More threads than this do not read, copy or hash faster.
 MAX_THREAD_COUNT = 8
-
-
-def get_core_count() -> int:
-    return len(os.sched_getaffinity(0))
 
 
 def map_bounded(

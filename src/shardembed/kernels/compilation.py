@@ -9,6 +9,8 @@ from typing import Any, TypeVar, cast
 import numba
 import xxhash
 
+from shardembed.kernels.cache_directory import create_temporary_cache_directory
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 PACKAGE_DIRECTORY = Path(__file__).parent.parent
@@ -54,7 +56,12 @@ def hash_inlined_sources(path: Path) -> str:
 
 def kernel(function: Function, releases_gil: bool = True) -> Function:
     """Compile `function` with IEEE semantics, without the GIL, and cache it on disk."""
-    dispatcher: Any = numba.njit(nogil=releases_gil, cache=True, error_model="numpy")(function)
+    dispatcher: Any = numba.njit(nogil=releases_gil, error_model="numpy")(function)
+    try:
+        dispatcher.enable_caching()
+    except RuntimeError:  # Neither the package nor the home directory is writable.
+        cast(Any, numba.config).CACHE_DIR = create_temporary_cache_directory()
+        dispatcher.enable_caching()
     # Numba compares only the kernel's own file, so after an upgrade it would load machine code that
     # inlines an old function or constant of another file. It has no public setting for this.
     index_file = dispatcher._cache._cache_file

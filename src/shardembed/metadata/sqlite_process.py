@@ -33,7 +33,7 @@ SLOW_TRANSACTION_SECONDS = 0.1
 
 class Database:
     def __init__(self, path: str, timeout: float) -> None:
-        self._connection = sqlite3.connect(path, timeout, isolation_level=None)
+        self._connection = sqlite3.connect(path, timeout=timeout, isolation_level=None)
         self._execute = self._connection.execute
         self._execute("PRAGMA journal_mode = WAL")
         self._connection.executescript(SCHEMA)

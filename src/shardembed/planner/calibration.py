@@ -12,6 +12,7 @@ import numpy as np
 import psutil
 
 from shardembed.errors import PeerError
+from shardembed.linux import read_cpu_quota, read_memory_limit
 from shardembed.planner.cluster import HostDescription, LinkDescription
 from shardembed.transport.frames import Buffer
 from shardembed.transport.mesh import Mesh, Received
@@ -31,22 +32,6 @@ SYSTEM_MEMORY_DIVISOR = 8
 MAX_SYSTEM_BYTES = 2**31
 
 
-def read_memory_limit(
-    membership_path: Path = Path("/proc/self/cgroup"), cgroup_root: Path = Path("/sys/fs/cgroup")
-) -> int:
-    """Return the physical memory, or the lowest limit of this process's cgroups if that is less."""
-    limits = [psutil.virtual_memory().total]
-    for line in membership_path.read_text().splitlines():
-        _, controllers, path = line.split(":", 2)
-        name = {"": "memory.max", "memory": "memory.limit_in_bytes"}.get(controllers)
-        group = Path(path.lstrip("/"))
-        for directory in (group, *group.parents) if name else ():
-            limit_path = cgroup_root / controllers / directory / str(name)
-            if limit_path.exists() and (text := limit_path.read_text().strip()).isdigit():
-                limits.append(int(text))
-    return min(limits)
-
-
 def describe_host(
     worker_count: int,
     state_directory: Path,
@@ -61,11 +46,12 @@ def describe_host(
     cores = os.sched_getaffinity(0)
     # Agents that their launcher has not pinned share its cores.
     shares_cores = local_host_count > 1 and cores == os.sched_getaffinity(os.getppid())
+    core_count = len(cores) / (local_host_count if shares_cores else 1)
     return HostDescription(
         worker_count=worker_count,
         memory_bytes=memory_bytes or job_bytes // local_host_count,
         disk_bytes=shutil.disk_usage(state_directory).free // local_host_count + used_bytes,
-        core_count=len(cores) / (local_host_count if shares_cores else 1),
+        core_count=min(core_count, read_cpu_quota() / local_host_count),
     )
 
 

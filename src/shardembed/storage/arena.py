@@ -4,6 +4,7 @@ import ctypes
 import math
 import mmap
 import os
+import resource
 import threading
 from collections import defaultdict
 from collections.abc import Iterable
@@ -12,6 +13,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from shardembed.errors import InvalidJobError
+from shardembed.linux import create_memfd, libc
 from shardembed.transport.buffers import HUGE_PAGE_BYTES
 
 # Virtual size. A page uses memory only after its first access.
@@ -24,7 +27,6 @@ MADV_POPULATE_WRITE = 23
 MADV_COLLAPSE = 25
 
 # The mmap module cannot choose an address, and holds the GIL during madvise.
-libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = ctypes.c_long
 libc.mmap.argtypes = [ctypes.c_long] * 6
 libc.madvise.argtypes = [ctypes.c_long] * 3
@@ -38,6 +40,20 @@ def get_block_size(byte_count: int) -> int:
     """Round up to one of four size classes per power of two, so that blocks are reusable."""
     padded_count = byte_count + PADDING_BYTES
     return round_up(padded_count, max(MIN_BLOCK_BYTES, 1 << padded_count.bit_length() >> 3))
+
+
+def check_resource_limits() -> None:
+    """Raise InvalidJobError if a limit of this process excludes the virtual size of an arena."""
+    for limit, name, option in (
+        (resource.RLIMIT_AS, "address space", "-v"),
+        (resource.RLIMIT_FSIZE, "file size", "-f"),
+    ):
+        if 0 <= (limit_bytes := resource.getrlimit(limit)[0]) < 2 * ARENA_BYTES:
+            raise InvalidJobError(
+                f"The {name} limit is {limit_bytes / 2**30:,.1f} GiB, but each host maps a sparse "
+                f"shared memory file of {ARENA_BYTES >> 40} TiB. Run `ulimit {option} unlimited` "
+                "first. To limit physical memory, use a cgroup."
+            )
 
 
 def map_aligned(descriptor: int) -> memoryview:
@@ -60,7 +76,8 @@ class Arena:
 
     def __init__(self, descriptor: int | None = None) -> None:
         if descriptor is None:
-            descriptor = os.memfd_create("shardembed")
+            check_resource_limits()
+            descriptor = create_memfd("shardembed")
             os.ftruncate(descriptor, ARENA_BYTES + HUGE_PAGE_BYTES)
         self.descriptor = descriptor
         self.memory = map_aligned(descriptor)

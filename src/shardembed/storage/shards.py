@@ -1,6 +1,5 @@
 """The shards that one host owns, in shared memory."""
 
-import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -11,6 +10,7 @@ from numpy.typing import NDArray
 from shardembed.config.tables import ROW_KEY_BITS as ROW_KEY_BITS
 from shardembed.config.tables import TableLayout
 from shardembed.kernels.rows import initialize_rows, permute_rows
+from shardembed.linux import get_core_count
 from shardembed.storage.arena import Arena
 from shardembed.storage.plan import Plan, Shard
 
@@ -99,7 +99,7 @@ class ShardStore:
                 (local, start, min(start + stride, row_count))
                 for start in range(0, row_count, stride)
             ]
-        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        with ThreadPoolExecutor(get_core_count()) as executor:
             list(executor.map(lambda arguments: visit(*arguments), ranges))
 
     def _populate_range(self, local: LocalShard, start: int, stop: int) -> None:

@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.errors import WorkerError
 from shardembed.kernels.task_queue import SLOT_WORDS
+from shardembed.linux import open_pidfd, send_pidfd_signal
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.layout import ModelDescription
 from shardembed.storage.arena import Arena
@@ -139,7 +140,7 @@ class WorkerPool:
                 self._connection.send((self.worker_count, self._slot_offset))
                 reduction.send_handle(self._connection, worker_end.fileno(), self._template.pid)
             for pid in self._receive(FORK_TIMEOUT_SECONDS):
-                self.worker_descriptors[pid] = os.pidfd_open(pid)
+                self.worker_descriptors[pid] = open_pidfd(pid)
                 self._on_worker_started(pid)
         except OSError as error:
             raise WorkerError(f"cannot start {self.worker_count} workers: {error}") from error
@@ -149,7 +150,7 @@ class WorkerPool:
         descriptors, self.worker_descriptors = self.worker_descriptors.values(), {}
         for descriptor in descriptors:
             with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+                send_pidfd_signal(descriptor, signal.SIGKILL)
         for descriptor in descriptors:
             poller = select.poll()
             poller.register(descriptor, select.POLLIN)

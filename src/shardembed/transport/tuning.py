@@ -43,8 +43,12 @@ def set_niceness(niceness: int) -> None:
         os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), niceness)
 
 
+# Absent from the socket module of conda-forge's Python.
+TCP_NOTSENT_LOWAT = 25
+
+
 def tune_connection(connection: socket.socket, tuning: MeshTuning) -> None:
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, tuning.unsent_bytes)
+    connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, tuning.unsent_bytes)
     if algorithm := tuning.congestion_control:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm.encode())
     if tuning.queued_bytes is not None:

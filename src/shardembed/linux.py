@@ -1,0 +1,86 @@
+"""Linux system calls and cgroup limits.
+
+CPython omits `os.memfd_create`, `os.pidfd_open` and `signal.pidfd_send_signal` when it is built
+against old headers, as by conda-forge, so these calls go to the C library of the running system.
+"""
+
+import ctypes
+import functools
+import math
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+MFD_CLOEXEC = 1
+# The same on x86-64 and AArch64. glibc has no wrappers for them before version 2.36.
+SYS_PIDFD_SEND_SIGNAL = 424
+SYS_PIDFD_OPEN = 434
+MEMBERSHIP_PATH = Path("/proc/self/cgroup")
+CGROUP_ROOT = Path("/sys/fs/cgroup")
+
+libc = ctypes.CDLL(None, use_errno=True)
+libc.syscall.argtypes = [ctypes.c_long] * 5
+
+
+def check_result(result: int, call_name: str) -> int:
+    if result < 0:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, f"{call_name}: {os.strerror(error_number)}")
+    return result
+
+
+def create_memfd(name: str) -> int:
+    return check_result(libc.memfd_create(name.encode(), MFD_CLOEXEC), "memfd_create")
+
+
+def open_pidfd(pid: int) -> int:
+    return check_result(libc.syscall(SYS_PIDFD_OPEN, pid, 0, 0, 0), "pidfd_open")
+
+
+def send_pidfd_signal(descriptor: int, signal_number: int) -> None:
+    result = libc.syscall(SYS_PIDFD_SEND_SIGNAL, descriptor, signal_number, 0, 0)
+    check_result(result, "pidfd_send_signal")
+
+
+def read_cgroup_limits(
+    controller: str, v1_names: list[str], v2_name: str, membership_path: Path, cgroup_root: Path
+) -> Iterator[list[int]]:
+    """Yield the numbers in the named files of each limited cgroup at or above this process."""
+    for line in membership_path.read_text().splitlines():
+        _, controllers, path = line.split(":", 2)
+        if controllers and controller not in controllers.split(","):
+            continue
+        group, names = Path(path.lstrip("/")), v1_names if controllers else [v2_name]
+        for directory in (group, *group.parents):
+            paths = [cgroup_root / controllers / directory / name for name in names]
+            if all(os.access(path, os.R_OK) for path in paths):
+                words = [word for path in paths for word in path.read_text().split()]
+                if all(map(str.isdigit, words)):
+                    yield list(map(int, words))
+
+
+def read_memory_limit(
+    membership_path: Path = MEMBERSHIP_PATH, cgroup_root: Path = CGROUP_ROOT
+) -> int:
+    """Return the physical memory, or the lowest limit of this process's cgroups if that is less."""
+    limits = read_cgroup_limits(
+        "memory", ["memory.limit_in_bytes"], "memory.max", membership_path, cgroup_root
+    )
+    physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return min([physical_bytes, *(limit for (limit,) in limits)])
+
+
+@functools.cache
+def read_cpu_quota(
+    membership_path: Path = MEMBERSHIP_PATH, cgroup_root: Path = CGROUP_ROOT
+) -> float:
+    """Return the lowest CPU quota of this process's cgroups in cores, or infinity."""
+    limits = read_cgroup_limits(
+        "cpu", ["cpu.cfs_quota_us", "cpu.cfs_period_us"], "cpu.max", membership_path, cgroup_root
+    )
+    return min((quota / period for quota, period in limits), default=math.inf)
+
+
+def get_core_count() -> int:
+    """Return the number of cores that the CPU affinity and the cgroup quota allow, rounded up."""
+    return math.ceil(min(len(os.sched_getaffinity(0)), read_cpu_quota()))
