@@ -17,6 +17,7 @@ from shardembed.checkpoint.errors import (
     CommitWriteError,
     DigestMismatchError,
 )
+from shardembed.checkpoint.fencing import RunFence
 from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
 from shardembed.checkpoint.locations import (
     REDUNDANT_HOST_COUNT,
@@ -46,6 +47,7 @@ from shardembed.checkpoint.retention import (
     write_head,
 )
 from shardembed.config.job import Job
+from shardembed.config.redaction import redact_job
 from shardembed.errors import PeerError
 from shardembed.kernels.digest import format_digest
 from shardembed.models.layout import DenseLayout
@@ -67,16 +69,26 @@ class CommitCoordinator:
         checkpointer: HostCheckpointer,
         head: CommitHead | None,
         inventories: Sequence[Inventory],
+        fence: RunFence | None = None,
     ) -> None:
         """Read the manifest of `head`, and check that all of its files can be read."""
         self.head = head
         self.manifest: Manifest | None = None
         self._checkpointer = checkpointer
+        self._fence = fence
+        # A superseded run can still write a head, which must then be restorable.
+        self._other_generations = fence.other_generations if fence else frozenset()
         self._shared_store = checkpointer.locations.shared_store
         self._inventories = {inventory.address: inventory for inventory in inventories}
         listings = {inventory.address: inventory.files for inventory in inventories}
         listings[SHARED_ADDRESS] = checkpointer.list_shared_files()
         self._check_head_is_latest(listings)
+        if head is None and (
+            errors := [item.read_error for item in inventories if item.read_error]
+        ):
+            raise CommitUnavailableError(
+                f"found no commit, but a state directory is unreadable: {errors[0]}"
+            )
         self._damaged_files = set().union(*(item.damaged_files for item in inventories))
         self._manifest_file: StoredFile | None = None
         self._proposal: tuple[CommitHead, Manifest, list[list[Segment]]] | None = None
@@ -113,7 +125,9 @@ class CommitCoordinator:
         if self._shared_store:
             job_tag, sequence = self._checkpointer.job_tag, get_next_sequence(self.head)
             with contextlib.suppress(OSError):  # The next confirmed commit deletes them too.
-                delete_abandoned_files(self._shared_store, job_tag, sequence, generation)
+                delete_abandoned_files(
+                    self._shared_store, job_tag, sequence, generation, self._other_generations
+                )
         if self.head:
             self._complete_head(self.head, failures)
         no_segments: list[list[Segment]] = [[] for _ in self._members]
@@ -141,7 +155,7 @@ class CommitCoordinator:
         manifest = Manifest(
             version=1,
             generation=self._generation,
-            job=job,
+            job=redact_job(job),
             dense_layout=dense_layout,
             progress=progress,
             plans={generation: plans[generation] for generation in sorted(generations)},
@@ -208,6 +222,8 @@ class CommitCoordinator:
             except OSError as error:
                 message = f"cannot write the head to {self._shared_store.location}: {error}"
                 raise CommitWriteError(message) from error
+            if self._fence:
+                self._fence.check_token()
         elif len(self._member_set - failures.keys()) < min(
             REDUNDANT_HOST_COUNT, len(self._members)
         ):
@@ -244,7 +260,8 @@ class CommitCoordinator:
                 holder_addresses=() if index is None else list_candidates(self._members, index),
             )
 
-        if self._shared_store and self.head and allows_deletion:
+        is_own_head = self.head and self.head.generation not in self._other_generations
+        if self._shared_store and self.head and is_own_head and allows_deletion:
             maintainer = self._checkpointer.maintainer
             maintainer.schedule_deletion(self._shared_store, self.head, referenced[SHARED_ADDRESS])
         self._call_agents(VIEW_METHOD, build_view)

@@ -26,6 +26,11 @@ def set_direct_io(descriptor: int, is_direct: bool) -> None:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT if is_direct else 0)
 
 
+def open_private_file(path: str, flags: int) -> int:
+    """An `opener` that gives other users no access. The umask determines that of the group."""
+    return os.open(path, flags, 0o660)
+
+
 def sync_directory(path: Path) -> None:
     reach_fault_point("commit.fsync_directory", path=path)
     fsync_directory(path)
@@ -45,7 +50,7 @@ class DurableFile:
         create_directory(path.parent)
         reach_fault_point("commit.create", path=path)
         self._path = path
-        self._file = open(path, "xb", buffering=0)  # noqa: SIM115
+        self._file = open(path, "xb", buffering=0, opener=open_private_file)  # noqa: SIM115
         self._buffer = acquire_buffer(BLOCK_BYTES)
         self._buffered_count = 0
         set_direct_io(self._file.fileno(), True)

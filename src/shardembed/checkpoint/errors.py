@@ -1,6 +1,6 @@
 """The errors of commits and restores."""
 
-from shardembed.errors import RecoverableError
+from shardembed.errors import InvalidJobError, RecoverableError
 
 
 class CommitUnavailableError(RecoverableError):
@@ -13,6 +13,10 @@ class CommitWriteError(RecoverableError):
     def __init__(self, message: str, address: str | None = None) -> None:
         super().__init__(message)
         self.address = address  # Of the host whose disk has failed.
+
+
+class RunSupersededError(InvalidJobError):
+    """A later run of the job has taken over `commit.url`. This one must not be restarted."""
 
 
 class DigestMismatchError(RecoverableError):

@@ -117,17 +117,21 @@ class HostCheckpointer:
         return self._sent_bytes
 
     def get_inventory(self) -> Inventory:
-        sizes = {}
-        with contextlib.suppress(OSError):  # An unreadable disk has no files.
+        sizes, head, read_error = {}, None, None
+        try:
             sizes = self._directory.list_files()
+            head = select_latest_head(read_heads(self._directory, sizes, self.job_tag))
+        except OSError as error:
+            read_error = f"{self.locations.address}: {error}"
         names = select_job_files(sizes, self.job_tag)
         return Inventory(
             address=self.locations.address,
             instance_id=self._instance_id,
             generation=max([self._generation, *(name.generation for name in names.values())]),
-            head=select_latest_head(read_heads(self._directory, sizes, self.job_tag)),
+            head=head,
             files={name: sizes[name] for name in names},
             damaged_files=self.maintainer.damaged_files,
+            read_error=read_error,
         )
 
     def list_shared_files(self) -> dict[str, int]:
@@ -144,7 +148,11 @@ class HostCheckpointer:
         """Return the newest head on these agents or at `commit.url`, without the metadata store."""
         heads = [inventory.head for inventory in inventories]
         if store := self.locations.shared_store:
-            heads += read_heads(store, self.list_shared_files(), self.job_tag)
+            try:
+                heads += read_heads(store, self.list_shared_files(), self.job_tag)
+            except OSError as error:
+                message = f"cannot read a head at {store.location}: {error}"
+                raise CommitUnavailableError(message) from error
         return select_latest_head(heads)
 
     def restore(

@@ -69,9 +69,23 @@ def list_store(store: ManagedFileStore) -> dict[str, int]:
         raise InvalidInputError(f"cannot list {store.location}: {error}") from error
 
 
+def list_heads(store: ManagedFileStore, job_tag: str | None) -> list[CommitHead]:
+    try:
+        return read_heads(store, list_store(store), job_tag)
+    except OSError as error:
+        raise InvalidInputError(f"cannot read a head in {store.location}: {error}") from error
+
+
 def find_head(stores: Sequence[ManagedFileStore], job_id: str | None) -> CommitHead | None:
     job_tag = None if job_id is None else get_job_tag(job_id)
-    heads = [head for store in stores for head in read_heads(store, list_store(store), job_tag)]
+    heads, errors = [], []
+    for store in stores:
+        try:
+            heads += list_heads(store, job_tag)
+        except InvalidInputError as error:
+            errors.append(error)
+    if errors and not heads:  # Otherwise `find_latest_commit` detects a later head by its name.
+        raise errors[0]
     if len(job_ids := sorted({head.job_id for head in heads})) > 1:
         raise InvalidInputError(
             f"{stores[0].location} has commits of several jobs; select one with --job-id: "

@@ -113,6 +113,7 @@ class Inventory(Struct, frozen=True, kw_only=True):
     head: CommitHead | None
     files: dict[str, int]  # Sizes by name.
     damaged_files: frozenset[str]
+    read_error: str | None = None  # Why `files` or `head` is incomplete.
 
 
 class HostCommit(Struct, frozen=True, kw_only=True):

@@ -6,8 +6,8 @@ import secrets
 import time
 from collections.abc import Collection, Iterable
 
+from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import (
-    STORE_ERRORS,
     ManagedFileStore,
     publish_payload,
     verify_file,
@@ -40,11 +40,11 @@ def write_head(store: ManagedFileStore, head: CommitHead) -> None:
 def read_heads(
     store: ManagedFileStore, sizes: dict[str, int], job_tag: str | None
 ) -> list[CommitHead]:
-    """Return the readable heads among the files in `sizes`."""
+    """Return the intact heads among the files in `sizes`. Raise OSError if one is unreadable."""
     heads = []
     for name, parsed in select_job_files(sizes, job_tag).items():
         if parsed.label == HEAD_LABEL:
-            with contextlib.suppress(*STORE_ERRORS):
+            with contextlib.suppress(FileNotFoundError, CorruptFileError):
                 blocks: list[memoryview] = []
                 verify_file(store, name, sizes[name], blocks.append)
                 heads.append(decode_record(b"".join(blocks), CommitHead, name))
@@ -88,10 +88,18 @@ def delete_obsolete_files(
 
 
 def delete_abandoned_files(
-    store: ManagedFileStore, job_tag: str, sequence: int, generation: int
+    store: ManagedFileStore,
+    job_tag: str,
+    sequence: int,
+    generation: int,
+    kept_generations: Collection[int] = (),
 ) -> None:
     """Delete the attempts of earlier generations at `sequence`, which follows the current head."""
     for name, parsed in select_job_files(store.list_files(), job_tag).items():
         is_abandoned = parsed.sequence == sequence and parsed.generation < generation
-        if is_abandoned and parsed.label != HEAD_LABEL:
+        if (
+            is_abandoned
+            and parsed.label != HEAD_LABEL
+            and parsed.generation not in kept_generations
+        ):
             store.delete_file(name)

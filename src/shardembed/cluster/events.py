@@ -4,7 +4,7 @@ import logging
 import time
 from pathlib import Path
 
-import msgspec
+from shardembed.config.redaction import encode_redacted_json
 
 EVENT_FILE_NAME = "events.jsonl"
 
@@ -17,7 +17,7 @@ class EventLog:
 
     def append(self, event: str, **fields: object) -> None:
         """Append one line from any thread. A full disk loses the line but not the job."""
-        line = msgspec.json.encode({"event": event, "time": time.time(), **fields})
+        line = encode_redacted_json({"event": event, "time": time.time(), **fields})
         try:
             with self._path.open("ab", buffering=0) as file:
                 file.write(line + b"\n")

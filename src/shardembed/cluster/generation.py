@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
+from shardembed.checkpoint.fencing import RunFence, RunToken
 from shardembed.checkpoint.records import CommitHead, Inventory, select_latest_head
 from shardembed.cluster.commit_interval import MIN_INTERVAL_SECONDS, adapt_interval
 from shardembed.cluster.host import Host
@@ -32,6 +33,7 @@ from shardembed.cluster.messages import (
 from shardembed.cluster.messenger import map_concurrently
 from shardembed.cluster.outcome import Outcome, StopReason
 from shardembed.cluster.planning import Attachment, Planning, decode_attachment, release_heap_memory
+from shardembed.cluster.resume import check_same_warm_start, check_step_count
 from shardembed.cluster.status import Phase
 from shardembed.cluster.summary import HostTotals, build_summary
 from shardembed.config.progress import TrainingProgress
@@ -85,6 +87,11 @@ class GenerationDriver:
         self.start_step = 0
         self.starts_with_commit = True
         self._warm_start_report: tuple[str, ...] = ()
+        self._fence: RunFence | None = None
+        if (token := host.settings.run_token) and (
+            store := host.checkpointer.locations.shared_store
+        ):
+            self._fence = RunFence(store, host.settings.job_id, RunToken(*token))
         self.commit_count = 0
         self.commit_interval_seconds = request.commit_interval_seconds
         self._store_call_time: float | None = None
@@ -120,6 +127,8 @@ class GenerationDriver:
         if manifest:
             attachment = decode_attachment(manifest)
             check_resumable(attachment.identity, prepared.identity)
+            check_same_warm_start(manifest.job, attachment.warm_start_id, self._host.job)
+            check_step_count(manifest, self._host.job, prepared.step_count)
         members = self.request.members
         disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
         if attachment and attachment.disk_ids != disk_ids:
@@ -160,6 +169,7 @@ class GenerationDriver:
             disk_ids=disk_ids,
             warm_start_report=(attachment or results[0]).warm_start_report,
             kernel_times=hardware.kernel_times,
+            warm_start_id=(attachment or results[0]).warm_start_id,
         )
         self._warm_start_report = attachment.warm_start_report
         progress = self._commit_snapshots(commits, msgspec.msgpack.encode(attachment))
@@ -225,16 +235,19 @@ class GenerationDriver:
             )
             self._run_command(begin, None)
             inventories = self._collect_inventories()
+            if self._fence:
+                self._fence.register_generation(self.generation.number)
             # Hosts know only heads and generations that were stored, so a newer one means that
             # the store was emptied or restored from a backup.
             head = select_latest_head([self.head, host.checkpointer.find_latest_head(inventories)])
             used_numbers = [head.generation if head else 0, *(i.generation for i in inventories)]
+            used_numbers += self._fence.other_generations if self._fence else ()
             min_number, is_recovery = max(used_numbers) + 1, False
             if self.generation.number >= min_number:
                 break
         if head and head != self.head:
             self._publish_head(head)
-        return CommitCoordinator(host.checkpointer, head, inventories)
+        return CommitCoordinator(host.checkpointer, head, inventories, self._fence)
 
     def _collect_inventories(self) -> list[Inventory]:
         member_addresses = set(self.addresses)
@@ -301,6 +314,8 @@ class GenerationDriver:
             host_parts = self._run_command(Export(output), list[PartInfo])
             parts = [part for parts in host_parts for part in parts]
             self._metadata.check_generation(self._get_generation(), self.mailbox.aborted)
+            if self._fence:
+                self._fence.check_token()
             publish_export(
                 output, host.job, prepared.layouts, prepared.dense_layout, parts, summary, progress
             )

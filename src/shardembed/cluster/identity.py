@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic, format_value
 from shardembed.config.job import Job
+from shardembed.config.redaction import redact_text
 from shardembed.data.listing import Listing, check_same_listing
 from shardembed.errors import InvalidJobError
 
@@ -38,11 +39,11 @@ def build_identity(
     run_settings = {
         "training.epochs": format_value(job.training.epochs),
         "training.max_steps": format_value(job.training.max_steps),
-        "[commit]": format_value(job.commit),
+        "[commit]": redact_text(format_value(job.commit)),
         "the hash of the plan settings": describe_plan_settings(job),
         "the hash of the files of data.eval": eval_listing.fingerprint,
         "the presence of warm_start": format_value(job.warm_start is not None),
-        "--output": format_value(output),
+        "--output": redact_text(format_value(output)),
     }
     return JobIdentity(describe_arithmetic(job), listing, model_fingerprint, run_settings)
 

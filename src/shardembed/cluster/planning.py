@@ -50,6 +50,7 @@ class Attachment(Struct, frozen=True):
     disk_ids: tuple[str, ...]
     warm_start_report: tuple[str, ...]
     kernel_times: dict[str, KernelTimes] = {}  # By disk ID.
+    warm_start_id: str | None = None  # The `export_id` of the export that step 0 loaded.
 
 
 def decode_attachment(manifest: Manifest) -> Attachment:

@@ -71,5 +71,7 @@ class AgentSettings(Struct, frozen=True, kw_only=True):
     timeouts: Timeouts = Timeouts()
     # Set by the local launcher: the number of agents on this machine. No other agent will join.
     local_agent_count: int | None = None
+    # Set by the local launcher with `commit.url`: a `checkpoint.fencing.RunToken`.
+    run_token: tuple[int, str] | None = None
     # Replaces the measured bandwidth of the links.
     link_bytes_per_second: float | None = None

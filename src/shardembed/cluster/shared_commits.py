@@ -6,9 +6,10 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from shardembed.checkpoint.fencing import RunToken, acquire_run_token
 from shardembed.checkpoint.files import ManagedFileStore
 from shardembed.checkpoint.names import get_job_tag
 from shardembed.checkpoint.object_store import open_store
@@ -17,12 +18,14 @@ from shardembed.checkpoint.reader import (
     CommitPin,
     StoredCommit,
     find_stores,
+    list_heads,
     list_store,
 )
 from shardembed.checkpoint.records import CommitHead, select_latest_head
-from shardembed.checkpoint.retention import read_heads
+from shardembed.checkpoint.retention import get_proven_sequence, select_job_files
 from shardembed.cluster.identity import hash_value
 from shardembed.cluster.planning import decode_attachment
+from shardembed.cluster.resume import check_same_warm_start
 from shardembed.cluster.state_directory import LOCAL_JOB_ID
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
@@ -37,7 +40,7 @@ LEASE_POLL_SECONDS = 0.5
 
 def list_latest_heads(stores: list[ManagedFileStore]) -> dict[str, CommitHead]:
     """Return the latest head of each `train` job, by job ID."""
-    heads = [head for store in stores for head in read_heads(store, list_store(store), None)]
+    heads = [head for store in stores for head in list_heads(store, None)]
     job_ids = {head.job_id for head in heads if re.fullmatch(r"local(-[0-9a-f]{12})?", head.job_id)}
     return {
         job_id: latest
@@ -48,9 +51,12 @@ def list_latest_heads(stores: list[ManagedFileStore]) -> dict[str, CommitHead]:
 
 def find_difference(job: Job, stores: list[ManagedFileStore], head: CommitHead) -> str | None:
     """Return why `job` trains another model than the job of `head`."""
-    identity = decode_attachment(StoredCommit(stores, head).manifest).identity
+    manifest = StoredCommit(stores, head).manifest
+    attachment = decode_attachment(manifest)
+    identity = attachment.identity
     try:
         check_same_arithmetic(identity.arithmetic, describe_arithmetic(job))
+        check_same_warm_start(manifest.job, attachment.warm_start_id, job)
     except InvalidJobError as error:
         return str(error)
     listing = list_dataset(job, "train", identity.listing)
@@ -59,6 +65,18 @@ def find_difference(job: Job, stores: list[ManagedFileStore], head: CommitHead) 
     except InvalidInputError as error:
         return str(error)
     return None
+
+
+def check_heads_exist(store: ManagedFileStore, names: Iterable[str]) -> None:
+    """A job that has commits in `names` but no intact head may be the one to resume."""
+    job_tags = {get_job_tag(head.job_id) for head in list_heads(store, None)}
+    for name in select_job_files(names, None).values():
+        if name.job_tag not in job_tags and get_proven_sequence([name]) >= 0:
+            raise InvalidInputError(
+                f"commit.url {store.location} has commits whose head file is missing or corrupt. "
+                "Resume their job with its state directory, or, to start at step 0, delete the "
+                f"files {name.job_tag}-* or use another commit.url."
+            )
 
 
 def choose_job_id(job: Job, url: str, state_directory: Path, stored_job_id: str | None) -> str:
@@ -70,11 +88,13 @@ def choose_job_id(job: Job, url: str, state_directory: Path, stored_job_id: str 
     if job_id not in (None, LOCAL_JOB_ID):
         return job_id
     with contextlib.closing(CommitPin([shared_store], ALL_SEQUENCES)):  # Other jobs may be running.
+        names = list_store(shared_store)  # Before the heads, which another job may be writing.
         heads = list_latest_heads([shared_store])
         if job_id is None:
             for head in sorted(heads.values(), key=lambda head: head.step, reverse=True):
                 if find_difference(job, stores, head) is None:
                     return head.job_id
+            check_heads_exist(shared_store, names)
             return f"{LOCAL_JOB_ID}-{secrets.token_hex(6)}"
         if job_id in heads and (difference := find_difference(job, stores, heads[job_id])):
             raise InvalidJobError(
@@ -85,7 +105,10 @@ def choose_job_id(job: Job, url: str, state_directory: Path, stored_job_id: str 
 
 
 class JobLease:
-    """A file at `commit.url` that shows which state directory is running a job."""
+    """A file at `commit.url` that shows which state directory is running a job.
+
+    It only keeps a second run from superseding a live one. Safety rests on the run token.
+    """
 
     def __init__(self, url: str, job_id: str, state_directory: Path) -> None:
         self._store = open_store(url)
@@ -96,7 +119,7 @@ class JobLease:
         self._is_released = threading.Event()
 
     @contextlib.contextmanager
-    def hold(self) -> Iterator[None]:
+    def hold(self) -> Iterator[RunToken]:
         """Raise InvalidJobError if another state directory keeps renewing its lease."""
         thread = threading.Thread(target=self._renew_periodically, name="lease", daemon=True)
         try:
@@ -105,13 +128,14 @@ class JobLease:
             # Of two runs that start together, at least one sees the lease of the other.
             if self._list_other_leases():
                 self._raise_conflict()
+            token = acquire_run_token(self._store, self._job_id)
         except OSError as error:
             raise InvalidJobError(
                 f"Cannot use commit.url {self._store.location}: {error}"
             ) from error
         thread.start()
         try:
-            yield
+            yield token
         finally:
             self._is_released.set()
             thread.join()

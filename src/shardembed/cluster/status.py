@@ -8,6 +8,8 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from shardembed.config.redaction import encode_redacted_json
+
 STATUS_FILE_NAME = "status.json"
 
 # A host is slow if its own work takes this multiple of the median of the other hosts, and the
@@ -91,7 +93,7 @@ def find_slow_hosts(hosts: Sequence[HostStatus]) -> tuple[str, ...]:
 
 def write_status(directory: Path, status: JobStatus) -> None:
     temporary_path = directory / f"{STATUS_FILE_NAME}.tmp"
-    temporary_path.write_bytes(msgspec.json.encode(status))
+    temporary_path.write_bytes(encode_redacted_json(status))
     temporary_path.replace(directory / STATUS_FILE_NAME)
 
 
