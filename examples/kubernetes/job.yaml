@@ -7,7 +7,12 @@ spec:
   completionMode: Indexed
   completions: 8
   parallelism: 8
-  backoffLimit: 32
+  # A host that keeps failing or is refused (exit status 2) loses only its own index.
+  backoffLimitPerIndex: 4
+  # An agent exits with status 0 only after the export is published.
+  successPolicy:
+    rules:
+      - succeededCount: 1
   podFailurePolicy:
     rules:
       # Evictions and preemptions do not count as failures. A new pod joins at the next commit.
@@ -15,12 +20,12 @@ spec:
         onPodConditions:
           - type: DisruptionTarget
             status: "True"
-      # A restart cannot fix an invalid job or input.
+      # These concern all hosts: the export was withheld (3), or the job is stopped (4).
       - action: FailJob
         onExitCodes:
           containerName: agent
           operator: In
-          values: [2]
+          values: [3, 4]
   template:
     metadata:
       labels:

@@ -42,6 +42,15 @@ run_agent() {
 }
 export -f run_agent
 
+summary_file="$(mktemp)"
+trap 'rm -f "$summary_file"' EXIT
+exit_status=0
 # These options keep the other agents running when one exits.
 srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wait=0 --label \
-    bash -c run_agent
+    bash -c run_agent | tee "$summary_file" || exit_status=$?
+# srun returns the highest status of its tasks, but a job can finish without a lost or refused host.
+if grep --quiet --extended-regexp '"stop_reason":"(completed|max_steps|deadline)"' "$summary_file" &&
+    ((exit_status != 3)); then
+    exit 0
+fi
+exit "$exit_status"

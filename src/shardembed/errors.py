@@ -19,6 +19,12 @@ class InvalidInputError(ShardembedError):
     exit_status = 2
 
 
+class JobStoppedError(ShardembedError):
+    """An agent was started after `shardembed stop` and before `shardembed resume`."""
+
+    exit_status = 4
+
+
 class NumericError(ShardembedError):
     """A tensor is not finite, or is outside the range in which sums are exact."""
 

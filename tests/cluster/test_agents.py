@@ -151,6 +151,7 @@ def test_restart_after_stop_does_not_need_min_hosts(harness, etcd):
     agents = start_slow_job(harness, etcd, 4)
     run_control_command(harness, etcd, "stop")
     steps = {agent.get_summary(75)["committed_step"] for agent in agents.values()}
+    run_control_command(harness, etcd, "resume")
     agents = start_agents(harness, etcd, 3, min_host_count=4)
     start = harness.wait_for_event("training_started", host_count=3)
     assert {start["step"]} == steps

@@ -112,6 +112,13 @@ def test_restart_waits_a_bounded_time_for_earlier_members():
     )
 
 
+def test_restart_does_not_wait_for_hosts_that_the_previous_generation_lacked():
+    observation = observe("abc", has_trained=False, probe=CLEAN_PROBE, previous_host_count=3)
+    assert decide_action(observation, POLICY) == decisions.Start(("a", "b", "c"), True)
+    without_record = replace(observation, previous_host_count=0)
+    assert isinstance(decide_action(without_record, POLICY), decisions.Wait)
+
+
 def test_latecomer_joins_at_a_commit_unless_it_is_a_spare():
     observation = observe("abcde", {"e": {"has_trained": False}}, generation=GenerationView(IDS))
     assert decide_action(observation, POLICY) == decisions.Probe((*IDS, "e"))

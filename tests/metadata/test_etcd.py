@@ -73,7 +73,7 @@ def test_authentication_with_a_role_for_one_prefix(tmp_path):
             revision, lease = store.get_revision(), store.grant_lease(600)
             assert store.transact({"/jobs/a": 0}, {"/jobs/a": b"1"}, lease=lease)
             assert store.wait_for_change("/jobs/", revision, 30)
-            store._gateway._token = "expired.1"
+            store._gateway._tokens._token = "expired.1"
             assert store.transact({}, {"/jobs/b": b"2"})
             assert store.renew_lease(lease)
             with pytest.raises(InvalidJobError, match="permission denied"):

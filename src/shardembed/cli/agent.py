@@ -25,6 +25,7 @@ from shardembed.cli.cluster_options import (
 from shardembed.cli.console import report_error
 from shardembed.cli.options import JobArgument, OutputOption, OverridesOption
 from shardembed.cli.train import report_outcome
+from shardembed.cluster.outcome import RESUME_ADVICE
 from shardembed.cluster.settings import AGENT_ENVIRONMENT, DEFAULT_TIMEOUTS, AgentSettings, Timeouts
 from shardembed.errors import InvalidJobError, ShardembedError
 
@@ -96,7 +97,7 @@ def run_agent(
             display.update,
         )
     try:
-        exit_status = report_outcome(outcome)
+        exit_status = report_outcome(outcome, RESUME_ADVICE)
     except ShardembedError as error:
         exit_status = report_error(error)
     sys.stderr.flush()

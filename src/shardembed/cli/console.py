@@ -4,6 +4,7 @@ import msgspec
 from rich.console import Console
 
 from shardembed.errors import ShardembedError
+from shardembed.outages import get_exit_status
 
 # Markup is off because messages contain text from job files and input files.
 error_console = Console(stderr=True, markup=False, highlight=False, emoji=False, soft_wrap=True)
@@ -18,4 +19,4 @@ def print_json(value: object) -> None:
 def report_error(error: ShardembedError) -> int:
     """Print `error` and return its exit status."""
     error_console.print(f"error: {error}")
-    return error.exit_status
+    return get_exit_status(error)

@@ -16,12 +16,14 @@ from shardembed.cli.plan import run_plan
 from shardembed.cli.predict import run_predict
 from shardembed.cli.reference import run_reference
 from shardembed.cli.report import run_report
+from shardembed.cli.resume import run_resume
 from shardembed.cli.status import run_status
 from shardembed.cli.stop import run_stop
 from shardembed.cli.train import run_train
 from shardembed.cli.validate import run_validate
 from shardembed.cli.verify import run_verify
-from shardembed.errors import ShardembedError
+from shardembed.errors import RecoverableError, ShardembedError
+from shardembed.outages import is_outage
 
 app = typer.Typer(
     help="Train recommendation models with sharded embedding tables.",
@@ -35,6 +37,7 @@ app.command("train")(run_train)
 app.command("agent")(run_agent)
 app.command("status")(run_status)
 app.command("stop")(run_stop)
+app.command("resume")(run_resume)
 app.command("reference")(run_reference)
 app.command("plan")(run_plan)
 app.command("generate")(run_generate)
@@ -53,3 +56,7 @@ def main() -> None:
         app(prog_name="shardembed")
     except ShardembedError as error:
         sys.exit(report_error(error))
+    except OSError as error:
+        if not is_outage(error):
+            raise
+        sys.exit(report_error(RecoverableError(f"Storage is unavailable: {error}")))

@@ -32,7 +32,9 @@ def run_stop(
     etcd_key: EtcdKeyOption = None,
     etcd_user: EtcdUserOption = None,
 ) -> None:
-    """Commit the current step and stop all hosts. Starting the job again resumes it.
+    """Commit the current step and stop all hosts.
+
+    A job of agents stays stopped until `shardembed resume`. `train` resumes when it is run again.
 
     Example: shardembed stop --state-dir state
     """
@@ -44,6 +46,6 @@ def run_stop(
     else:
         assert etcd and job_id
         store = open_etcd(etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user)
-    head = control.stop_job(store, job_id, timeout)
+    head = control.stop_job(store, job_id, timeout, requires_agents=bool(state_directory))
     position = f"Step {head.step} is committed" if head else "No step is committed"
     error_console.print(f"The job has stopped. {position}.")

@@ -25,14 +25,17 @@ from shardembed.cli.options import (
 from shardembed.cluster.outcome import Outcome
 from shardembed.cluster.settings import DEFAULT_TIMEOUTS, Timeouts
 
+RESTART_ADVICE = "Run the same command again to resume."
 
-def report_outcome(outcome: Outcome) -> int:
+
+def report_outcome(outcome: Outcome, resume_advice: str = RESTART_ADVICE) -> int:
     """Print the summary and return the exit status, or raise the error that ended the run."""
     summary = outcome.get_summary(time.monotonic() - LAUNCH_TIME)
     for line in summary.get("warm_start_report", ()):
         error_console.print(line)
     if outcome.message:
-        error_console.print(f"{outcome.message} Run the same command again to resume.")
+        advice = resume_advice if summary["stop_reason"] == "stopped" else RESTART_ADVICE
+        error_console.print(f"{outcome.message} {advice}")
     print_json(summary)
     return outcome.exit_status
 

@@ -7,9 +7,10 @@ from pathlib import Path
 import msgspec
 
 from shardembed.checkpoint.records import CommitHead
-from shardembed.cluster.job_metadata import JobMetadata
+from shardembed.cluster.job_metadata import JobMetadata, JobState
 from shardembed.cluster.launcher import METADATA_FILE_NAME, list_host_directories, read_job_id
 from shardembed.cluster.messenger import call_method
+from shardembed.cluster.state_directory import describe_full_disk
 from shardembed.cluster.status import JobStatus, read_latest_status
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.metadata.embedded import EmbeddedStore
@@ -36,6 +37,8 @@ def read_directory_status(state_directory: Path) -> JobStatus:
     status = read_latest_status([state_directory, *list_host_directories(state_directory)])
     if status is None:
         raise InvalidJobError(f"No agent has written a status to {state_directory}.")
+    if status.phase != "finished" and (reason := describe_full_disk(state_directory)):
+        return msgspec.structs.replace(status, phase="waiting", waiting_for=reason)
     if status.phase in ("waiting", "finished") or time.time() < status.time + STALE_STATUS_SECONDS:
         return status
     return msgspec.structs.replace(
@@ -47,12 +50,19 @@ def read_directory_status(state_directory: Path) -> JobStatus:
     )
 
 
+def read_existing_state(metadata: JobMetadata) -> JobState:
+    state = metadata.read_state()
+    if not any(state.revisions.values()):
+        raise InvalidJobError(f"etcd has no job with --job-id {metadata.job_id!r}.")
+    return state
+
+
 def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobStatus:
     """Ask the coordinator. Without one, describe the job from its records."""
-    state = JobMetadata(store, job_id).read_state()
-    if not any(state.revisions.values()):
-        raise InvalidJobError(f"etcd has no job with --job-id {job_id!r}.")
+    state = read_existing_state(JobMetadata(store, job_id))
     waiting_for = f"a restart. {state.outcome.message}" if state.outcome else "agents"
+    if state.is_stop_requested:
+        waiting_for = "`shardembed resume`. The job is stopped."
     if coordinator := state.coordinator:
         try:
             with contextlib.closing(RpcClient(job_id, token)) as client:
@@ -78,11 +88,19 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
     )
 
 
-def stop_job(store: MetadataStore, job_id: str, timeout: float) -> CommitHead | None:
-    """Request a commit and a stop, wait until the run has ended, and return the last head."""
+def stop_job(
+    store: MetadataStore, job_id: str, timeout: float, requires_agents: bool
+) -> CommitHead | None:
+    """Request a commit and a stop, wait until the run has ended, and return the last head.
+
+    Unless `requires_agents`, an unfinished job is also stopped while its agents are restarting.
+    """
     metadata = JobMetadata(store, job_id)
-    previous_outcome = metadata.read_state().outcome
-    if not metadata.list_members():
+    state = metadata.read_state()
+    previous_outcome = state.outcome
+    is_finished = previous_outcome is not None and previous_outcome.exit_status == 0
+    may_restart = any(state.revisions.values()) and not is_finished and not requires_agents
+    if not may_restart and not metadata.list_members():
         raise ShardembedError(f"The job {job_id!r} has no running agent.")
     metadata.request_stop()
     deadline = time.monotonic() + timeout
@@ -93,3 +111,11 @@ def stop_job(store: MetadataStore, job_id: str, timeout: float) -> CommitHead | 
         if time.monotonic() >= deadline:
             raise ShardembedError(f"The job {job_id!r} has not stopped after {timeout:g} s.")
         store.wait_for_change(metadata.state_prefix, revision, POLL_SECONDS)
+
+
+def resume_job(store: MetadataStore, job_id: str) -> bool:
+    """Delete the stop request, and return whether there was one."""
+    metadata = JobMetadata(store, job_id)
+    if is_stopped := read_existing_state(metadata).is_stop_requested:
+        metadata.clear_stop_request()
+    return is_stopped

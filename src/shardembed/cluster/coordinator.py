@@ -224,7 +224,7 @@ class Coordinator:
             previous_host_count=previous.host_count if previous else 0,
             probe=self._probe_result,
             blocker=self._history.get_blocker(now),
-            is_stop_requested=snapshot.is_stop_requested,
+            is_stop_requested=snapshot.state.is_stop_requested,
             term_seconds=now - self._election_time,
             ready_seconds=now - (now if self._ready_time is None else self._ready_time),
             idle_seconds=now - self._training_time,

@@ -36,6 +36,7 @@ class AgentView:
     has_trained: bool = False
     is_backing_off: bool = False
     has_failed_disk: bool = False
+    waiting_for: str = ""
 
 
 @dataclass(frozen=True)
@@ -189,6 +190,11 @@ def select_starting(agents: Iterable[AgentView]) -> list[AgentView]:
     return [a for a in agents if a.worker_count and a.fingerprint is None and not a.is_leaving]
 
 
+def describe_startup(agents: Iterable[AgentView]) -> str:
+    reasons = (f"{a.name}: {a.waiting_for}" for a in select_starting(agents) if a.waiting_for)
+    return next(reasons, "workers are starting")
+
+
 def find_refusal(ready: Sequence[AgentView]) -> Refuse | None:
     """Hosts that have trained define the job, and otherwise the largest and oldest group does."""
     counts = Counter(agent.fingerprint for agent in ready)
@@ -297,7 +303,8 @@ def find_restart_delay(
     if policy.fixed_agent_count:
         expected_count, timeout = policy.fixed_agent_count, policy.timeouts.progress
     else:
-        expected_count = max(policy.min_host_count, observation.previous_host_count)
+        # Hosts that were lost before the previous generation are not expected back.
+        expected_count = observation.previous_host_count or policy.min_host_count
         timeout = policy.timeouts.restart
     if not observation.has_head and len(ready) + len(starting) < policy.min_host_count:
         host_count = len(ready) + len(starting)
@@ -305,7 +312,7 @@ def find_restart_delay(
     is_gated = not observation.has_head and len(ready) < policy.min_host_count
     is_time_left = observation.ready_seconds < timeout
     if starting and (is_time_left or is_gated):
-        return Wait("workers are starting")
+        return Wait(describe_startup(connected))
     if len(connected) < expected_count and is_time_left:
         return Wait(f"{len(connected)} of {expected_count} expected hosts have joined")
     return None
@@ -343,7 +350,9 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     ready = select_ready(connected)
     # The coordinator plans with the model description that its own workers report.
     if any(agent.agent_id == observation.coordinator_id for agent in select_starting(connected)):
-        return Resign("its workers are still starting") if ready else Wait("workers are starting")
+        return (
+            Resign("its workers are still starting") if ready else Wait(describe_startup(connected))
+        )
     if observation.coordinator_id not in {agent.agent_id for agent in ready}:
         return Wait("the coordinator's own heartbeat")
     if refusal := find_refusal(ready):

@@ -2,6 +2,7 @@
 
 from shardembed.cluster.decisions import Blocker
 from shardembed.cluster.messages import Failure
+from shardembed.errors import RecoverableError
 
 # Faults often come in pairs, such as a crash during a recovery, so these retries are immediate.
 IMMEDIATE_RETRY_COUNT = 2
@@ -77,7 +78,8 @@ class FailureHistory:
         failure = self.last_failure
         if failure is None:
             return None
-        is_persistent = failure.kind in ("unavailable", "corruption")
+        is_outage = failure.exit_status == RecoverableError.exit_status
+        is_persistent = failure.kind in ("unavailable", "corruption") and not is_outage
         return Blocker(
             message=self.describe_failure(),
             exit_status=failure.exit_status if is_persistent else None,

@@ -19,6 +19,7 @@ from shardembed.errors import (
     WorkerError,
 )
 from shardembed.export.index import ExportError
+from shardembed.outages import is_outage
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +44,12 @@ def classify_error(error: Exception, addresses: Sequence[str]) -> Failure:
     peer_index = error.host_index if isinstance(error, PeerError) else None
     peer_address = None if peer_index is None else addresses[peer_index]
     disk_address = error.address if isinstance(error, CommitWriteError) else None
+    # An OSError with an errno is a fault of this host's own disk.
+    if is_outage(error) and not getattr(error, "errno", None):
+        if isinstance(error, CommitUnavailableError):
+            return Failure(kind="unavailable", message=str(error), exit_status=error.exit_status)
+        if not isinstance(error, RecoverableError):
+            return Failure(kind="storage", message=describe_error(error))
     for error_type, kind in RECOVERABLE_KINDS:
         if isinstance(error, error_type):
             return Failure(

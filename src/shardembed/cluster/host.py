@@ -2,6 +2,7 @@
 
 import datetime
 import secrets
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,6 +25,7 @@ from shardembed.data.listing import Listing
 from shardembed.data.schedule import StepSchedule
 from shardembed.export.writer import check_output
 from shardembed.models.layout import DenseLayout
+from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.calibration import describe_host
 from shardembed.planner.cluster import HostDescription
 from shardembed.storage.arena import Arena
@@ -83,6 +85,8 @@ class Host:
         )
         self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
         self.prepared: PreparedJob | None = None
+        # What delays `prepare_job`. Heartbeats carry it to the job's status.
+        self.startup_wait_reason = ""
         self.messenger.register_method(
             "inventory", type(None), lambda _: self.checkpointer.get_inventory()
         )
@@ -91,11 +95,11 @@ class Host:
         """Check the input and the output while the workers start."""
         job, settings = self.job, self.settings
         kernels = start_task("kernels", load_kernels, workers.arena)
-        if settings.output:
-            check_output(settings.output)
+        if output := settings.output:
+            self.retry_storage(lambda: check_output(output))
         local_host_count = settings.min_host_count if settings.local_agent_count else 1
         description = describe_host(settings.worker_count, self.directory, local_host_count)
-        listings = self.listing_provider.load_listings(self.timeouts)
+        listings = self.retry_storage(lambda: self.listing_provider.load_listings(self.timeouts))
         listing = listings.train
         model = workers.describe_model()
         kernels.result()
@@ -113,6 +117,17 @@ class Host:
             identity=identity,
             fingerprint=identity.get_fingerprint(),
         )
+
+    def retry_storage(self, operation: Callable[[], Result]) -> Result:
+        """Repeat a startup `operation` during a storage outage, for up to the wait timeout."""
+
+        def report_wait(reason: str) -> None:
+            self.startup_wait_reason = reason
+            self.events.append("waiting", reason=reason)
+
+        result = retry_during_outage(operation, self.timeouts.wait, report_wait)
+        self.startup_wait_reason = ""
+        return result
 
     def get_prepared_job(self) -> PreparedJob:
         assert self.prepared, "the coordinator selects only hosts that are ready"

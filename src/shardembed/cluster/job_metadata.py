@@ -22,6 +22,8 @@ from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataStore, MetadataUnavailableError
 
 RETRY_SECONDS = 0.2
+# A failed write that is not repeated in this time no longer blocks anything.
+WRITE_FAILURE_EXPIRY_SECONDS = 10.0
 
 Record = TypeVar("Record")
 
@@ -61,6 +63,19 @@ class JobState:
     # By record name. 0 for an absent record.
     revisions: dict[str, int]
 
+    @property
+    def is_stop_requested(self) -> bool:
+        return self.revisions["stop"] > 0
+
+
+@dataclass(frozen=True)
+class WriteFailure:
+    """Consecutive failed transactions. The times are those of `time.monotonic`."""
+
+    message: str
+    first_time: float
+    last_time: float
+
 
 class JobMetadata:
     def __init__(self, store: MetadataStore, job_id: str) -> None:
@@ -74,6 +89,14 @@ class JobMetadata:
         self.prefix = f"/shardembed/{job_id}/"
         self.state_prefix = f"{self.prefix}state/"
         self.member_prefix = f"{self.prefix}members/"
+        self._write_failure: WriteFailure | None = None
+
+    def get_write_failure(self) -> WriteFailure | None:
+        """Return the failure of a transaction that is still being retried."""
+        failure = self._write_failure
+        if failure and time.monotonic() - failure.last_time < WRITE_FAILURE_EXPIRY_SECONDS:
+            return failure
+        return None
 
     def read_state(self) -> JobState:
         entries = self.store.list_prefix(self.state_prefix)
@@ -131,6 +154,9 @@ class JobMetadata:
 
     def request_stop(self) -> None:
         self.store.transact({}, {self.state_prefix + "stop": b""})
+
+    def clear_stop_request(self) -> None:
+        self.store.transact({}, {}, [self.state_prefix + "stop"])
 
     def clear_requests(self) -> None:
         """Delete the records that concern only a run whose agents have all exited."""
@@ -201,7 +227,9 @@ class JobMetadata:
         if state.outcome and state.outcome.nonce == outcome.nonce:
             return True
         check_coordinator(state, coordinator)
-        return self._attempt("outcome", state, ("coordinator",), {"outcome": outcome}, ("stop",))
+        # A stop request outlives the run, unless the job has finished.
+        deletes = () if outcome.exit_status else ("stop",)
+        return self._attempt("outcome", state, ("coordinator",), {"outcome": outcome}, deletes)
 
     def _read_settled_state(self, aborted: threading.Event) -> JobState:
         while not aborted.is_set():
@@ -236,12 +264,22 @@ class JobMetadata:
         lease: int | None = None,
     ) -> bool:
         reach_fault_point("metadata.before_write", operation=operation)
-        is_applied = self.store.transact(
-            {self.state_prefix + name: state.revisions[name] for name in compared},
-            {self.state_prefix + name: msgspec.json.encode(value) for name, value in puts.items()},
-            [self.state_prefix + name for name in deletes],
-            lease,
-        )
+        try:
+            is_applied = self.store.transact(
+                {self.state_prefix + name: state.revisions[name] for name in compared},
+                {
+                    self.state_prefix + name: msgspec.json.encode(value)
+                    for name, value in puts.items()
+                },
+                [self.state_prefix + name for name in deletes],
+                lease,
+            )
+        except MetadataUnavailableError as error:
+            previous, now = self.get_write_failure(), time.monotonic()
+            first_time = previous.first_time if previous else now
+            self._write_failure = WriteFailure(str(error), first_time, now)
+            raise
+        self._write_failure = None
         reach_fault_point("metadata.after_write", operation=operation)
         return is_applied
 

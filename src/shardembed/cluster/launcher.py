@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from shardembed.cluster.job_metadata import JobMetadata
 from shardembed.cluster.local_agent import LaunchRequest
@@ -20,6 +20,7 @@ from shardembed.cluster.settings import AgentSettings, Timeouts
 from shardembed.cluster.signals import catch_stop_signals
 from shardembed.cluster.state_directory import (
     LOCAL_JOB_ID,
+    describe_full_disk,
     load_disk_id,
     lock_directory,
     read_identity,
@@ -28,10 +29,13 @@ from shardembed.cluster.status import JobStatus, read_latest_status
 from shardembed.config.job import Job
 from shardembed.errors import InvalidJobError, RecoverableError
 from shardembed.metadata.embedded import EmbeddedStore
+from shardembed.outages import retry_during_outage
 
 METADATA_FILE_NAME = "metadata.sqlite"
 POLL_SECONDS = 0.02
 STATUS_SECONDS = 0.25
+# Agents on a full disk cannot write their status. After this time the launcher probes the disk.
+DISK_PROBE_DELAY_SECONDS = 1.0
 # After the job has ended, an agent that has not exited in this time is hung.
 EXIT_TIMEOUT_SECONDS = 5.0
 # A crashed agent is restarted, but not if it has never started this many times in a row.
@@ -128,13 +132,19 @@ class Launcher:
     """Restarts agents that die. Everything else is the agents' own recovery."""
 
     def __init__(
-        self, hosts: list[LocalHost], metadata: JobMetadata, on_status: Callable[[JobStatus], None]
+        self,
+        cluster: LocalCluster,
+        hosts: list[LocalHost],
+        metadata: JobMetadata,
+        on_status: Callable[[JobStatus], None],
     ) -> None:
+        self._cluster = cluster
         self._hosts = hosts
         self._metadata = metadata
         self._on_status = on_status
         self._launch_time = time.time()
         self._status_time = 0.0
+        self._writable_time = time.monotonic()
         self._has_trained = False
         self._is_stopping = False
         self._stop_outcome = Outcome(exit_status=75, message="Interrupted before training began.")
@@ -159,6 +169,14 @@ class Launcher:
                 return self._stop_outcome
             if time.monotonic() - self._status_time >= STATUS_SECONDS:
                 self._update_status()
+                # On a full disk, the commit that a signal requests cannot succeed.
+                timeouts = self._cluster.timeouts
+                timeout = timeouts.host if self._is_stopping else timeouts.wait
+                if self._status_time - self._writable_time > timeout:
+                    message = (
+                        f"Gave up after {timeout:g} s of waiting for {self.status.waiting_for}."
+                    )
+                    return Outcome(exit_status=75, message=message)
 
     def _supervise_host(self, host: LocalHost) -> Outcome | None:
         """Return the outcome of the run if the agent of `host` has determined it."""
@@ -197,6 +215,11 @@ class Launcher:
         if status and status.time >= self._launch_time:
             self.status = status
             self._has_trained |= status.phase not in ("waiting", "planning", "restoring")
+        is_stale = time.time() - self.status.time > DISK_PROBE_DELAY_SECONDS
+        if is_stale and (reason := describe_full_disk(self._cluster.state_directory)):
+            self.status = structs.replace(self.status, phase="waiting", waiting_for=reason)
+        else:
+            self._writable_time = self._status_time
         self._on_status(self.status)
 
 
@@ -212,11 +235,16 @@ def run_local_cluster(
     with contextlib.ExitStack() as stack:
         stop_requested = stack.enter_context(catch_stop_signals())
         stack.enter_context(lock_directory(cluster.state_directory))
-        job_id = acquire_job_id(job, cluster.state_directory, stack)
+        job_id = retry_during_outage(
+            lambda: acquire_job_id(job, cluster.state_directory, stack),
+            cluster.timeouts.wait,
+            lambda reason: on_status(JobStatus(job_id="", time=0.0, waiting_for=reason)),
+            stop_requested,
+        )
         store = EmbeddedStore(cluster.state_directory / METADATA_FILE_NAME)
         metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), job_id)
         metadata.clear_requests()
-        launcher = Launcher(create_hosts(job, job_id, cluster, stack), metadata, on_status)
+        launcher = Launcher(cluster, create_hosts(job, job_id, cluster, stack), metadata, on_status)
         if cluster.metrics_address:
             from shardembed.cluster.monitoring import MonitoringServer
 

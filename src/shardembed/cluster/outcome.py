@@ -5,7 +5,10 @@ from typing import Any, Literal
 
 from msgspec import Struct, field
 
-from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+from shardembed.errors import InvalidJobError, JobStoppedError, RecoverableError, ShardembedError
+from shardembed.outages import get_exit_status
+
+RESUME_ADVICE = "To continue, run `shardembed resume` and start the agents again."
 
 StopReason = Literal["completed", "max_steps", "deadline", "stopped", "signal"]
 
@@ -24,7 +27,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
     def get_summary(self, wall_seconds: float) -> dict[str, Any]:
         """Return the summary, or raise the error that ended the run."""
         if self.summary is None:
-            error_types = {2: InvalidJobError, 75: RecoverableError}
+            error_types = {2: InvalidJobError, 4: JobStoppedError, 75: RecoverableError}
             raise error_types.get(self.exit_status, ShardembedError)(self.message)
         return self.summary | {"wall_seconds": round(wall_seconds, 3)}
 
@@ -34,7 +37,7 @@ def describe_error(error: BaseException) -> str:
 
 
 def build_error_outcome(error: BaseException, is_job_ended: bool = True) -> Outcome:
-    exit_status = error.exit_status if isinstance(error, ShardembedError) else 1
+    exit_status = get_exit_status(error)
     return Outcome(
         exit_status=exit_status, message=describe_error(error), is_job_ended=is_job_ended
     )

@@ -104,6 +104,7 @@ class Roster:
                 is_leaving=heartbeat.is_leaving,
                 has_trained=heartbeat.generation is not None,
                 has_failed_disk=member.agent_id in self.failed_disk_ids,
+                waiting_for=heartbeat.waiting_for,
                 is_backing_off=bool(offense and now < offense.time + offense.backoff_seconds),
             )
             views.append(view)

@@ -1,9 +1,11 @@
 """The lock and the identity of a state directory."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import secrets
+import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -75,3 +77,14 @@ def load_disk_id(directory: Path, job_id: str) -> str:
             f"{job_id!r}. Pass that --job-id, or use a new state directory."
         )
     return identity.disk_id
+
+
+def describe_full_disk(directory: Path) -> str | None:
+    """Return what a job waits for if no file can be written in `directory` for lack of space."""
+    try:
+        with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+            file.write(b"\0")
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            return f"free space in the state directory {directory}: {error.strerror}"
+    return None

@@ -17,7 +17,6 @@ PAUSE_SECONDS_PER_MEMBER = 0.001
 class StoreSnapshot:
     state: JobState
     registered_ids: frozenset[str]
-    is_stop_requested: bool
 
 
 class StoreWatcher:
@@ -37,10 +36,8 @@ class StoreWatcher:
             try:
                 revision = metadata.store.get_revision()
                 members, state = metadata.list_members(), metadata.read_state()
-                # A request that is older than all members was meant for an earlier run.
-                is_stop_requested = any(state.revisions["stop"] > r for r in members.values())
                 registered_ids = frozenset(member.agent_id for member in members)
-                self.snapshot = StoreSnapshot(state, registered_ids, is_stop_requested)
+                self.snapshot = StoreSnapshot(state, registered_ids)
                 self._on_change()
                 time.sleep(PAUSE_SECONDS_PER_MEMBER * len(members))
                 metadata.store.wait_for_change(metadata.prefix, revision, WATCH_SECONDS)

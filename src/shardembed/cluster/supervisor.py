@@ -1,6 +1,7 @@
 """The main loop of an agent. It connects the host, its membership and its coordinator."""
 
 import contextlib
+import functools
 import threading
 import time
 from collections.abc import Callable
@@ -15,14 +16,14 @@ from shardembed.cluster.job_metadata import RETRY_SECONDS, JobMetadata, JobState
 from shardembed.cluster.membership import Membership
 from shardembed.cluster.messages import Failure, Heartbeat, ResultHeader
 from shardembed.cluster.messenger import start_task
-from shardembed.cluster.outcome import Outcome, build_error_outcome
+from shardembed.cluster.outcome import RESUME_ADVICE, Outcome, build_error_outcome
 from shardembed.cluster.participant import Participant
 from shardembed.cluster.planning import Planning
 from shardembed.cluster.status import JobStatus, write_status
 from shardembed.cluster.summary import build_summary
 from shardembed.cluster.watchdog import Watchdog
 from shardembed.cluster.workers import Workers
-from shardembed.errors import PeerError, RecoverableError
+from shardembed.errors import JobStoppedError, PeerError, RecoverableError
 from shardembed.export.inspection import has_model
 from shardembed.metadata.store import MetadataUnavailableError
 
@@ -92,12 +93,18 @@ class Supervisor:
 
     def get_status(self) -> JobStatus:
         host, coordinator, directive = self._host, self._coordinator, self._participant.directive
+        failure = self._metadata.get_write_failure()
         if coordinator and not coordinator.is_closed:
-            return coordinator.status
+            if failure is None:
+                return coordinator.status
+            waiting_for = f"the metadata store: {failure.message}"
+            return msgspec.structs.replace(
+                coordinator.status, phase="waiting", waiting_for=waiting_for
+            )
         if directive and self.is_healthy():
             return directive.status
         status = directive.status if directive else JobStatus(job_id=host.settings.job_id, time=0)
-        error = self._store_error or self._membership.last_error
+        error = failure.message if failure else self._store_error or self._membership.last_error
         waiting_for = f"the metadata store: {error}" if error else "a coordinator"
         # The old time lets a reader prefer the status of an agent that has a coordinator.
         return msgspec.structs.replace(status, phase="waiting", waiting_for=waiting_for)
@@ -128,7 +135,10 @@ class Supervisor:
         )
         if preparation:
             preparation.add_done_callback(self._check_task)
-        previous = self._read_initial_state().outcome
+        state = self._read_initial_state()
+        if state.is_stop_requested and not host.settings.local_agent_count:
+            raise JobStoppedError(f"The job {host.settings.job_id!r} is stopped. {RESUME_ADVICE}")
+        previous = state.outcome
         self._membership.start(previous)
         if preparation is None:
             return
@@ -137,7 +147,12 @@ class Supervisor:
             previous
             and previous.summary
             and previous.completed_fingerprint == prepared.fingerprint
-            and (output is None or has_model(output, previous.summary["model_digest"]))
+            and (
+                output is None
+                or host.retry_storage(
+                    functools.partial(has_model, output, previous.summary["model_digest"])
+                )
+            )
         ):
             self._set_outcome(previous)
         else:
@@ -177,7 +192,9 @@ class Supervisor:
         self._log_progress(now)
         if self._leave_requested.is_set():
             self._continue_leaving(now)
-        if now - self._participant.contact_time > timeouts.wait:
+        failure = self._metadata.get_write_failure()
+        blocked_seconds = failure.last_time - failure.first_time if failure else 0.0
+        if max(now - self._participant.contact_time, blocked_seconds) > timeouts.wait:
             message = f"Gave up after {timeouts.wait:g} s of waiting for {status.waiting_for}."
             self._set_outcome(Outcome(exit_status=75, message=message, is_job_ended=False))
         if self._check is None or self._check.done():

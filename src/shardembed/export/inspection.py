@@ -9,6 +9,7 @@ from shardembed.export.publication import get_export_id
 from shardembed.export.reader import TableReader, create_table_readers, verify_part
 from shardembed.export.threads import map_in_threads
 from shardembed.kernels.digest import format_digest, hash_rows
+from shardembed.outages import is_outage
 
 
 def is_export(url: str | os.PathLike[str]) -> bool:
@@ -26,7 +27,9 @@ def has_model(url: str | os.PathLike[str], model_digest: str) -> bool:
     try:
         index = directory.read_index()
         directory.check_file_sizes(index.get_files())
-    except (InvalidExportError, OSError):
+    except (InvalidExportError, OSError) as error:
+        if is_outage(error):
+            raise
         return False
     return index.summary.get("model_digest") == model_digest
 

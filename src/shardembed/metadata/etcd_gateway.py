@@ -11,16 +11,20 @@ from typing import Any, NamedTuple
 import httpx
 
 from shardembed.errors import InvalidJobError
+from shardembed.metadata.etcd_tokens import AttemptError, TokenCache
 from shardembed.metadata.store import LeaseExpiredError, MetadataUnavailableError
 
 # The first timeout of a repeatable request. It doubles after each round over all endpoints.
 FIRST_ATTEMPT_SECONDS = 1.0
 RETRY_SECONDS = 0.1
+# etcd hashes the passwords of all hosts that start together before it answers most of them.
+AUTHENTICATION_TIMEOUT = httpx.Timeout(120.0, connect=8.0)
 # A member without a leader then refuses a request before proposing it, and ends a watch.
 REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
 # gRPC status codes.
 INVALID_ARGUMENT, NOT_FOUND, PERMISSION_DENIED, FAILED_PRECONDITION = 3, 5, 7, 9
 UNAUTHENTICATED = 16
+NO_SPACE_MESSAGE = "database space exceeded"
 
 
 class EtcdTls(NamedTuple):
@@ -28,14 +32,6 @@ class EtcdTls(NamedTuple):
     ca_file: str | None = None
     certificate_file: str | None = None
     key_file: str | None = None
-
-
-class AttemptError(Exception):
-    """One request to one endpoint failed. Another attempt may succeed."""
-
-    def __init__(self, message: str, may_have_applied: bool) -> None:
-        super().__init__(message)
-        self.may_have_applied = may_have_applied
 
 
 def create_tls_context(tls: EtcdTls) -> ssl.SSLContext:
@@ -73,7 +69,7 @@ class EtcdGateway:
         self._auth = auth
         self._timeout = timeout
         self._url_index = 0
-        self._token: str | None = None
+        self._tokens = TokenCache(self._request_token)
         # The environment's proxy settings are for the internet, not for the cluster's network.
         self._client = httpx.Client(
             verify=create_tls_context(tls or EtcdTls()),
@@ -119,8 +115,7 @@ class EtcdGateway:
                 for reply in replies:
                     if "events" in reply or "compact_revision" in reply:
                         return True
-                    if reply.get("canceled"):  # A watch reports an expired token in this way.
-                        self._token = None
+                    if reply.get("canceled"):  # If the token expired, the next read renews it.
                         break
         except AttemptError as error:
             if isinstance(error.__cause__, httpx.ReadTimeout):
@@ -139,15 +134,14 @@ class EtcdGateway:
     def _iterate_replies(
         self, url: str, path: str, body: dict[str, Any], timeout: httpx.Timeout
     ) -> Generator[Any, None, None]:
-        token = self._token
-        if self._auth and token is None:
-            credentials = {"name": self._auth[0], "password": self._auth[1]}
-            try:
-                reply, *_ = self._post_body(url, "auth/authenticate", credentials, timeout, None)
-            except AttemptError as error:
-                raise AttemptError(f"authentication: {error}", may_have_applied=False) from error
-            token = self._token = reply["token"]
+        token = self._tokens.get_token(url, timeout.connect) if self._auth else None
         yield from self._post_body(url, path, body, timeout, token)
+
+    def _request_token(self, url: str) -> str:
+        assert self._auth
+        body = {"name": self._auth[0], "password": self._auth[1]}
+        reply, *_ = self._post_body(url, "auth/authenticate", body, AUTHENTICATION_TIMEOUT, None)
+        return reply["token"]
 
     def _post_body(
         self, url: str, path: str, body: dict[str, Any], timeout: httpx.Timeout, token: str | None
@@ -162,7 +156,7 @@ class EtcdGateway:
                 "POST", f"{url}/v3/{path}", json=body, headers=headers, timeout=timeout
             ) as response:
                 for line in filter(None, response.iter_lines()):
-                    reply = self._decode_reply(url, response.status_code, line)
+                    reply = self._decode_reply(url, response.status_code, line, token)
                     yield reply
         except httpx.HTTPError as error:
             was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
@@ -170,7 +164,7 @@ class EtcdGateway:
         if reply is None:
             raise AttemptError(f"HTTP {response.status_code} with no body", may_have_applied=True)
 
-    def _decode_reply(self, url: str, status_code: int, line: str) -> Any:
+    def _decode_reply(self, url: str, status_code: int, line: str, token: str | None) -> Any:
         reply = {}
         with contextlib.suppress(ValueError, TypeError):
             reply = dict(json.loads(line))
@@ -180,8 +174,13 @@ class EtcdGateway:
         status = reply["error"] if isinstance(reply.get("error"), dict) else reply
         code, message = status.get("grpc_code", status.get("code")), status.get("message", line)
         if self._auth and (code == UNAUTHENTICATED or "revision of auth store is old" in message):
-            self._token = None
+            self._tokens.invalidate_token(token)
             raise AttemptError(message, may_have_applied=False)
+        if NO_SPACE_MESSAGE in message:
+            raise MetadataUnavailableError(
+                f"etcd at {url} refuses writes because of its NOSPACE alarm ({NO_SPACE_MESSAGE}). "
+                "Run `etcdctl compact REVISION`, `etcdctl defrag` and `etcdctl alarm disarm`"
+            )
         if code == NOT_FOUND and "lease" in message:
             raise LeaseExpiredError(message)
         if code in (INVALID_ARGUMENT, PERMISSION_DENIED, FAILED_PRECONDITION) or (

@@ -1,0 +1,92 @@
+"""Recognizes and retries transient failures of storage, whichever exception wraps them."""
+
+import errno
+import random
+import re
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+
+OUTAGE_ERROR_NUMBERS = (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
+# Arrow reports the error type of the AWS SDK only in its message.
+S3_OUTAGE_PATTERN = re.compile(
+    r"AWS Error (NETWORK_CONNECTION|REQUEST_TIMEOUT|SLOW_DOWN|THROTTLING|SERVICE_UNAVAILABLE"
+    r"|INTERNAL_FAILURE|UNKNOWN \(HTTP status (5\d\d|429)\))"
+)
+# These describe the state of one machine, not the job.
+RESOURCE_ERROR_NUMBERS = (
+    errno.ENOSPC,
+    errno.EDQUOT,
+    errno.ENFILE,
+    errno.EADDRINUSE,
+    socket.EAI_AGAIN,
+)
+MIN_BACKOFF_SECONDS = 0.5
+MAX_BACKOFF_SECONDS = 10.0
+
+Result = TypeVar("Result")
+
+
+def iterate_causes(error: BaseException | None) -> Iterator[BaseException]:
+    """Yield `error` and its chain, including the context that `from None` suppresses."""
+    visited_ids = set()
+    while error is not None and id(error) not in visited_ids:
+        visited_ids.add(id(error))
+        yield error
+        error = error.__cause__ or error.__context__
+
+
+def is_outage(error: BaseException) -> bool:
+    """Return whether `error` was caused by storage that is unreachable or overloaded."""
+    return any(
+        getattr(cause, "errno", None) in OUTAGE_ERROR_NUMBERS
+        or S3_OUTAGE_PATTERN.search(str(cause))
+        for cause in iterate_causes(error)
+        if isinstance(cause, OSError | RecoverableError)
+    )
+
+
+def get_exit_status(error: BaseException) -> int:
+    """Return the exit status of the type of `error`, or 75 if a restart can fix its cause."""
+    exit_status = error.exit_status if isinstance(error, ShardembedError) else 1
+    lacks_resource = exit_status == InvalidJobError.exit_status and any(
+        getattr(cause, "errno", None) in RESOURCE_ERROR_NUMBERS for cause in iterate_causes(error)
+    )
+    return RecoverableError.exit_status if lacks_resource or is_outage(error) else exit_status
+
+
+def draw_backoff_seconds(failure_count: int) -> float:
+    """Return an exponential delay with jitter after `failure_count` consecutive failures."""
+    limit = min(MIN_BACKOFF_SECONDS * 2 ** min(failure_count - 1, 16), MAX_BACKOFF_SECONDS)
+    # Model code may seed the global generator equally on all hosts.
+    return random.SystemRandom().uniform(limit / 2, limit)
+
+
+def retry_during_outage(
+    operation: Callable[[], Result],
+    timeout: float,
+    on_wait: Callable[[str], None],
+    canceled: threading.Event | None = None,
+) -> Result:
+    """Repeat the idempotent `operation`. Raise RecoverableError after `timeout` or `canceled`."""
+    deadline, failure_count = time.monotonic() + timeout, 0
+    canceled = canceled or threading.Event()
+    while True:
+        try:
+            return operation()
+        except (OSError, ShardembedError) as error:
+            if not is_outage(error):
+                raise
+            failure_count += 1
+            reason = f"storage is unavailable: {error}"
+            on_wait(reason)
+            if time.monotonic() >= deadline:
+                raise RecoverableError(
+                    f"Gave up after {timeout:g} s of waiting: {reason}"
+                ) from error
+            if canceled.wait(draw_backoff_seconds(failure_count)):
+                raise RecoverableError(f"Interrupted while {reason}") from error

@@ -1,0 +1,48 @@
+"""A loopback proxy in front of the test S3 server that can simulate an outage."""
+
+import contextlib
+import os
+import select
+import socket
+import socketserver
+import threading
+from unittest import mock
+from urllib.parse import urlsplit
+
+UNAVAILABLE_RESPONSE = (
+    b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+)
+
+
+class ProxyHandler(socketserver.BaseRequestHandler):
+    def handle(self):
+        address = self.server.upstream_address
+        with contextlib.suppress(OSError), socket.create_connection(address) as upstream:
+            while True:
+                source = select.select([self.request, upstream], [], [])[0][0]
+                if not (content := source.recv(2**16)):
+                    return
+                if source is upstream:
+                    self.request.sendall(content)
+                elif self.server.outage.is_set():
+                    self.request.sendall(UNAVAILABLE_RESPONSE)
+                    return
+                else:
+                    upstream.sendall(content)
+
+
+@contextlib.contextmanager
+def start_outage_proxy():
+    """Use inside `start_s3`. Yield an event; while it is set, all requests get HTTP status 503."""
+    endpoint = urlsplit(os.environ["AWS_ENDPOINT_URL"])
+    with socketserver.ThreadingTCPServer((endpoint.hostname, 0), ProxyHandler) as server:
+        server.daemon_threads = True
+        server.upstream_address = (endpoint.hostname, endpoint.port)
+        server.outage = threading.Event()
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://{endpoint.hostname}:{server.server_address[1]}"
+        try:
+            with mock.patch.dict(os.environ, AWS_ENDPOINT_URL=url, AWS_ENDPOINT_URL_S3=url):
+                yield server.outage
+        finally:
+            server.shutdown()
