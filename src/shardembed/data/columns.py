@@ -6,22 +6,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import types
 
-NULL_TEXTS = (
-    "NA",
-    "N/A",
-    "n/a",
-    "#N/A",
-    "<NA>",
-    "NaN",
-    "nan",
-    "NaT",
-    "NULL",
-    "null",
-    "None",
-    "\\N",
-)
+from shardembed.config.null_markers import NULL_TEXTS
+
 NULL_MARKERS = pa.array([None, "", *NULL_TEXTS], pa.large_string())
 MAX_SHOWN_VALUE_LENGTH = 100
+DENSE_VECTOR_HINT = 'For a vector of 8 numbers, name the dense feature "{name}[{{0..7}}]"'
 
 
 class InvalidValueError(Exception):
@@ -135,7 +124,10 @@ def convert_numbers(values: pa.Array) -> pa.Array:
     except pa.ArrowInvalid:
         digits = pc.index_in(pc.ascii_lower(text), pa.array(["false", "true"], text.type))
     text = pc.coalesce(digits.cast(text.type), text)
-    return cast_values(text, pa.float64(), "is not a number such as -1234.5")
+    problem = "is not a number such as -1234.5"
+    if pc.starts_with(text, "[").true_count:
+        problem += f". {DENSE_VECTOR_HINT.format(name='NAME')}"
+    return cast_values(text, pa.float64(), problem)
 
 
 def convert_elements(values: pa.Array, convert: Callable[[pa.Array], pa.Array]) -> pa.Array:

@@ -95,7 +95,7 @@ def check_schema(job: Job, schema: pa.Schema, source: str, has_labels: bool) -> 
     """Raise InvalidInputError if a column of `job` is missing or has an unsupported type."""
     names = job.get_column_names(has_labels)
     if nested_names := nested.select_nested_names(names):
-        empty_batch = pa.record_batch([pa.nulls(0, field.type) for field in schema], schema.names)
+        empty_batch = nested.create_empty_record_batch(schema)
         schema = append_nested_columns(job, nested_names, RawRows(empty_batch, source)).batch.schema
     check_columns(names, schema.names, source)
     scalar_names = {*job.data.label_names, job.data.sample_weight, *job.data.dense_features}
@@ -111,17 +111,17 @@ def check_schema(job: Job, schema: pa.Schema, source: str, has_labels: bool) -> 
         if pa.types.is_struct(data_type) and data_type.num_fields:
             expected += f'. Name one of its fields, such as "{name}.{data_type[0].name}"'
         elif columns.is_any_list(data_type) and name in job.data.dense_features:
-            expected += f'. For a vector of 8 numbers, name the dense feature "{name}[{{0..7}}]"'
+            expected += f". {columns.DENSE_VECTOR_HINT.format(name=name)}"
         raise InvalidInputError(
             f"{source}: column {name!r} has type {data_type}, but must hold {expected}."
         )
 
 
 def get_integer_format(data_type: pa.DataType) -> int:
-    """Return the format of the integers, or of the list offsets, of `data_type`."""
+    """Return the format of the integers, or of the list or string offsets, of `data_type`."""
     if pa.types.is_integer(data_type):
         return data_type.byte_width * (-1 if pa.types.is_signed_integer(data_type) else 1)
-    return -4 if pa.types.is_list(data_type) else -8
+    return -4 if pa.types.is_list(data_type) or data_type == pa.string() else -8
 
 
 class SampleDecoder:
@@ -144,6 +144,8 @@ class SampleDecoder:
         self.weighted_features = [
             (index, feature) for index, feature in enumerate(job.features) if feature.weight_column
         ]
+        # String columns are read in place until one of their values needs `convert_ids`.
+        self.converted_names: set[str] = set()
         self.plan: SchemaPlan | None = None
         self.descriptors: NDArray | None = None
 
@@ -166,9 +168,13 @@ class SampleDecoder:
             batch = pa.record_batch([*batch.columns, *arrays], names)
         if self.descriptors is None:
             self.descriptors = self.describe_features(batch.schema, plan.feature_indices)
-        return SampleBatch(
-            *self.decode_numbers(rows), *self.decode_bags(rows, batch, self.descriptors)
-        )
+        numbers = self.decode_numbers(rows)
+        if bags := self.decode_bags(rows, batch, self.descriptors):
+            return SampleBatch(*numbers, *bags)
+        for index in np.flatnonzero(self.descriptors["needs_conversion"]):
+            self.converted_names.add(self.job.features[index].name)
+        self.plan = None
+        return self.decode(rows)
 
     def decode_table(
         self, table: pa.Table | pa.RecordBatch, source: str = "The input", first_row: int = 0
@@ -192,20 +198,27 @@ class SampleDecoder:
             plan.conversions.append((name, conversion))
             return len(schema) + len(plan.conversions) - 1
 
+        def split_strings(values: pa.Array) -> pa.Array:
+            return split_text(columns.convert_text(values) if is_text else values, separator)
+
         def convert_bags(values: pa.Array, table: TableConfig) -> pa.Array:
-            if is_text and columns.is_binary(values.type):
-                values = columns.convert_text(values)
-            convert = partial(convert_ids, table=table)
-            return columns.convert_elements(split_text(values, separator), convert)
+            return columns.convert_elements(
+                split_strings(values), partial(convert_ids, table=table)
+            )
 
         for feature in self.job.features:
             data_type = schema.field(feature.name).type
             element_type = data_type.value_type if columns.is_list(data_type) else data_type
-            is_native = pa.types.is_integer(element_type)
-            conversion = partial(convert_bags, table=self.job.tables[feature.table_index])
-            plan.feature_indices.append(
-                select_column(feature.name, None if is_native else conversion)
-            )
+            table = self.job.tables[feature.table_index]
+            conversion: Conversion | None = partial(convert_bags, table=table)
+            if pa.types.is_integer(element_type):
+                conversion = None
+            elif feature.name not in self.converted_names:
+                if is_text or (separator and columns.is_any_string(data_type)):
+                    conversion = split_strings
+                elif element_type in (pa.string(), pa.large_string()):
+                    conversion = None
+            plan.feature_indices.append(select_column(feature.name, conversion))
         return plan
 
     def describe_features(self, schema: pa.Schema, column_indices: list[int]) -> NDArray:
@@ -220,6 +233,9 @@ class SampleDecoder:
                     column_index,
                     get_integer_format(data_type) if columns.is_list(data_type) else 0,
                     get_integer_format(element_type),
+                    not pa.types.is_integer(element_type),
+                    table.hash and bool(table.verbatim_ids),
+                    False,
                     table.hash,
                     feature.weight_column is not None,
                     padding_key is not None,
@@ -274,7 +290,8 @@ class SampleDecoder:
 
     def decode_bags(
         self, rows: RawRows, batch: pa.RecordBatch, descriptors: NDArray
-    ) -> tuple[NDArray[np.int32], NDArray[np.int64], NDArray[np.float32]]:
+    ) -> tuple[NDArray[np.int32], NDArray[np.int64], NDArray[np.float32]] | None:
+        """Return None after setting `needs_conversion` in one or more of `descriptors`."""
         sample_count = batch.num_rows
         capsules = batch.__arrow_c_array__()  # They own the structs until this method returns.
         address = get_capsule_pointer(capsules[1], b"arrow_array")
@@ -286,6 +303,8 @@ class SampleDecoder:
         status, feature_index, index, value = arrow_bags.convert_bags(
             address, descriptors, sample_count, offsets, ids, id_weights
         )
+        if status == arrow_bags.NEEDS_CONVERSION:
+            return None
         if status != arrow_bags.SUCCESS:
             feature = self.job.features[feature_index]
             problem = self.describe_bag_problem(

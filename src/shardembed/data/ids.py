@@ -55,8 +55,9 @@ def convert_ids(values: pa.Array, table: TableConfig) -> pa.Array:
         values = values.cast(pa.large_binary())
         return parse_strings(values, pc.equal(pc.binary_length(values), 0), table.hash, True)
     text = pc.utf8_trim_whitespace(columns.convert_text(values))
-    is_null = pc.equal(text, "") if table.verbatim_ids else pc.is_in(text, columns.NULL_MARKERS)
-    return parse_strings(text, is_null, table.hash, table.verbatim_ids)
+    is_verbatim = table.hash and bool(table.verbatim_ids)
+    is_null = pc.equal(text, "") if is_verbatim else pc.is_in(text, columns.NULL_MARKERS)
+    return parse_strings(text, is_null, table.hash, is_verbatim)
 
 
 def convert_float_ids(values: pa.Array) -> pa.Array:

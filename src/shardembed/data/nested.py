@@ -3,8 +3,9 @@
 A column whose own name has one of these forms takes precedence.
 """
 
+import itertools
 import re
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -34,6 +35,30 @@ def find_vector_elements(names: Iterable[str], available: Collection[str]) -> di
         if match and name not in available and match[1] in available:
             indices.setdefault(match[1], []).append(int(match[2]))
     return indices
+
+
+def select_source_names(names: Iterable[str], available: Iterable[str]) -> list[str]:
+    """Return the distinct columns to read for `names`: for a vector element, its vector."""
+    available = set(available)
+    return list(
+        dict.fromkeys(
+            name
+            if name in available or get_vector_name(name) not in available
+            else get_vector_name(name)
+            for name in names
+        )
+    )
+
+
+def select_leaves(names: Iterable[str], paths: Iterable[Sequence[str]]) -> list[int]:
+    """Return the indices of the Parquet column `paths` that hold the values of `names`."""
+    prefixes = [list(itertools.accumulate(path, "{}.{}".format)) for path in paths]
+    source_names = set(select_source_names(names, itertools.chain.from_iterable(prefixes)))
+    return [index for index, item in enumerate(prefixes) if not source_names.isdisjoint(item)]
+
+
+def create_empty_record_batch(schema: pa.Schema) -> pa.RecordBatch:
+    return pa.record_batch([pa.nulls(0, field.type) for field in schema], schema.names)
 
 
 def iterate_fields(name: str, values: pa.Array) -> Iterator[tuple[str, pa.Array]]:

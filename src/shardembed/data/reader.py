@@ -16,9 +16,15 @@ def iterate_batches(
     job: Job, listing: Listing, split: Split, start_step: int = 0
 ) -> Iterator[SampleBatch]:
     """Yield the global batch of each step from `start_step` on. A thread decodes ahead."""
-    feed = HostFeed(job, listing, split, host_index=0, host_count=1, start_step=start_step)
+    yield from iterate_feed(
+        HostFeed(job, listing, split, host_index=0, host_count=1, start_step=start_step)
+    )
+
+
+def iterate_feed(feed: HostFeed) -> Iterator[SampleBatch]:
+    """Yield the batches of the feed of a single host, and close it."""
     try:
-        for step in range(start_step, feed.schedule.step_count):
+        for step in range(feed.start_step, feed.schedule.step_count):
             yield feed.assemble_batch(step, feed.read_pieces(step))
     finally:
         feed.close()

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import MAX_BAG_LENGTH
 from shardembed.kernels.addresses import load_word, view_memory
 from shardembed.kernels.compilation import inline_kernel, kernel
+from shardembed.kernels.id_strings import INTEGER, TEXT, is_normalized, parse_id
 from shardembed.kernels.keys import hash_key
 
 # Byte offsets in `struct ArrowArray`.
@@ -20,7 +21,10 @@ FEATURE_DTYPE = np.dtype(
     [
         ("column_index", np.int64),
         ("list_offset_format", np.int64),  # 0 for a scalar column
-        ("value_format", np.int64),
+        ("value_format", np.int64),  # Of the string offsets if `is_string`
+        ("is_string", np.int64),
+        ("is_verbatim", np.int64),
+        ("needs_conversion", np.int64),  # Set by `convert_bags`
         ("is_hashed", np.int64),
         ("has_weights", np.int64),
         ("has_padding", np.int64),
@@ -31,7 +35,7 @@ FEATURE_DTYPE = np.dtype(
     ]
 )
 
-SUCCESS, OUT_OF_RANGE, BAG_TOO_LONG = range(3)
+SUCCESS, OUT_OF_RANGE, BAG_TOO_LONG, NEEDS_CONVERSION = range(4)
 
 
 @inline_kernel
@@ -100,6 +104,23 @@ def count_elements(batch: int, features: NDArray, sample_count: int) -> int:
         else:
             total += sample_count
     return total
+
+
+@inline_kernel
+def read_string_keys(array: int, feature: np.record, start: int, keys: NDArray[np.int64]) -> bool:
+    """Write the key of each string. Return False if one needs `data.ids.convert_ids` instead."""
+    bounds = np.empty(len(keys) + 1, np.int64)
+    read_integers(array, feature.value_format, start, bounds)
+    characters, validity = get_buffer(array, 2), get_validity(array)
+    first_bit = load_word(array + OFFSET_FIELD) + start
+    max_kind = TEXT if feature.is_hashed else INTEGER
+    for index in range(len(keys)):
+        text = view_memory(characters + bounds[index], bounds[index + 1] - bounds[index], np.uint8)
+        kind, keys[index] = parse_id(text, feature.is_hashed == 0, feature.is_verbatim != 0)
+        is_exceptional = kind > max_kind or not is_normalized(text)
+        if is_exceptional and (not validity or read_bit(validity, first_bit + index)):
+            return False
+    return True
 
 
 @inline_kernel
@@ -221,6 +242,7 @@ def convert_bags(
     """
     bounds = np.empty(sample_count + 1, np.int64)
     cursor = unseen_count = 0
+    status = SUCCESS
     for feature_index in range(len(features)):
         feature = features[feature_index]
         column = values = get_child(batch, feature.column_index)
@@ -231,7 +253,11 @@ def convert_bags(
             for sample in range(len(bounds)):
                 bounds[sample] = sample
         keys = ids[cursor : cursor + bounds[sample_count] - bounds[0]]
-        read_integers(values, feature.value_format, bounds[0], keys)
+        if not feature.is_string:
+            read_integers(values, feature.value_format, bounds[0], keys)
+        elif len(keys) and not read_string_keys(values, feature, bounds[0], keys):
+            feature.needs_conversion, status = 1, NEEDS_CONVERSION
+            continue
         weights = id_weights[cursor : cursor + len(keys)]
         weights[:] = 0.0 if feature.has_weights else 1.0
         longest = find_max_length(bounds)
@@ -267,4 +293,4 @@ def convert_bags(
         for sample in range(len(bounds)):
             feature_offsets[sample] = bounds[sample] + (cursor - first)
         cursor += len(rows)
-    return SUCCESS, 0, 0, unseen_count
+    return status, 0, 0, unseen_count

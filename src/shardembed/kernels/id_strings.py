@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.null_markers import NULL_TEXTS
 from shardembed.kernels.addresses import view_memory
 from shardembed.kernels.compilation import inline_kernel, kernel
 
@@ -15,6 +16,9 @@ EXACT_FLOAT64_LIMIT = 2**53
 MAX_EXPONENT_DIGIT_COUNT = 3
 ZERO, NINE, MINUS, PLUS, POINT, EXPONENT_MARKER = b"09-+.e"
 LOWERCASE_BIT = 0x20
+SPACE, ASCII_LIMIT = 0x20, 0x80
+MAX_NULL_TEXT_LENGTH = max(map(len, NULL_TEXTS))
+NULL_TEXT_INITIALS = tuple(sorted({ord(text[0]) for text in NULL_TEXTS}))
 CLOSING_BRACKETS = tuple(b")]}")
 TRUE_LETTERS, FALSE_LETTERS = tuple(b"true"), tuple(b"false")
 
@@ -112,6 +116,40 @@ def matches_letters(text: NDArray[np.uint8], letters: tuple[int, ...]) -> bool:
     return index == len(letters)
 
 
+@inline_kernel
+def parse_id(
+    text: NDArray[np.uint8], allows_leading_zeros: bool, is_verbatim: bool
+) -> tuple[int, np.int64]:
+    """Return the kind and the key of `text`. `is_verbatim` parses only the forms `7` and `7.0`."""
+    stop = find_zero_fraction(text)
+    if is_verbatim and stop < len(text) - 2:
+        stop = len(text)
+    is_integer, key = parse_integer(text, stop, allows_leading_zeros)
+    kind = INTEGER if is_integer else TEXT
+    if len(text) > 1 and not is_verbatim:
+        if is_integer:
+            magnitude = -key if text[0] == MINUS else key
+            if stop < len(text) and not 0 <= magnitude < EXACT_FLOAT64_LIMIT:
+                kind = INEXACT_FLOAT
+        elif text[-1] in CLOSING_BRACKETS:
+            kind = BRACKETED
+        elif matches_letters(text, TRUE_LETTERS):
+            kind, key = INTEGER, np.int64(1)
+        elif matches_letters(text, FALSE_LETTERS):
+            kind, key = INTEGER, np.int64(0)
+        elif len(text) > 3 and (text[0] == MINUS or text[1] == POINT or text[2] == PLUS):
+            kind, key = parse_scientific(text)
+    return kind, key if kind == INTEGER else hash_text(text)
+
+
+@inline_kernel
+def is_normalized(text: NDArray[np.uint8]) -> bool:
+    """Return False if `text` may be a null marker, or may begin or end with Unicode whitespace."""
+    if len(text) == 0 or (len(text) <= MAX_NULL_TEXT_LENGTH and text[0] in NULL_TEXT_INITIALS):
+        return False
+    return bool(SPACE < text[0] < ASCII_LIMIT and SPACE < text[-1] < ASCII_LIMIT)
+
+
 @kernel
 def parse_id_strings(
     offset_address: int,
@@ -121,28 +159,9 @@ def parse_id_strings(
     keys: NDArray[np.int64],
     kinds: NDArray[np.uint8],
 ) -> None:
-    """Write the key and the kind of each string. `is_verbatim` parses only `7` and `7.0`."""
+    """Write the key and the kind of each string of an Arrow array with 64-bit offsets."""
     offsets = view_memory(offset_address, len(keys) + 1, np.int64)
     for index in range(len(keys)):
         length = offsets[index + 1] - offsets[index]
         text = view_memory(character_address + offsets[index], length, np.uint8)
-        stop = find_zero_fraction(text)
-        if is_verbatim and stop < len(text) - 2:
-            stop = len(text)
-        is_integer, key = parse_integer(text, stop, allows_leading_zeros)
-        kind = INTEGER if is_integer else TEXT
-        if len(text) > 1 and not is_verbatim:
-            if is_integer:
-                magnitude = -key if text[0] == MINUS else key
-                if stop < len(text) and not 0 <= magnitude < EXACT_FLOAT64_LIMIT:
-                    kind = INEXACT_FLOAT
-            elif text[-1] in CLOSING_BRACKETS:
-                kind = BRACKETED
-            elif matches_letters(text, TRUE_LETTERS):
-                kind, key = INTEGER, np.int64(1)
-            elif matches_letters(text, FALSE_LETTERS):
-                kind, key = INTEGER, np.int64(0)
-            elif len(text) > 3 and (text[0] == MINUS or text[1] == POINT or text[2] == PLUS):
-                kind, key = parse_scientific(text)
-        keys[index] = key if kind == INTEGER else hash_text(text)
-        kinds[index] = kind
+        kinds[index], keys[index] = parse_id(text, allows_leading_zeros, is_verbatim)

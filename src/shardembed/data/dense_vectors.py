@@ -1,0 +1,70 @@
+"""Expansion of dense features that are list columns to one dense feature per element."""
+
+import os
+from collections.abc import Sequence
+
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from msgspec.structs import replace
+
+from shardembed.config.job import Job
+from shardembed.config.loader import MAX_EXPANDED_NAME_COUNT, load_job
+from shardembed.data import columns
+from shardembed.data.files import get_file_format, translate_read_errors
+from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.nested import append_struct_fields, create_empty_record_batch
+from shardembed.data.patterns import find_files, join_url, split_pattern
+from shardembed.errors import InvalidInputError
+
+
+def load_expanded_job(path: str | os.PathLike[str], overrides: Sequence[str] = ()) -> Job:
+    return expand_dense_vectors(load_job(path, overrides))
+
+
+def expand_dense_vectors(job: Job) -> Job:
+    """Replace a dense feature `x` by `x[0]`, `x[1]`, ... if the training data has lists in `x`."""
+    try:
+        widths = find_vector_widths(job) if job.data.dense_features else {}
+    except InvalidInputError:  # The listing diagnoses missing and unreadable files.
+        return job
+    names = []
+    for name in job.data.dense_features:
+        if (width := widths.get(name, 0)) > MAX_EXPANDED_NAME_COUNT:
+            raise InvalidInputError(
+                f"The dense feature {name!r} has {width} elements, more than the limit of "
+                f"{MAX_EXPANDED_NAME_COUNT}."
+            )
+        names += [f"{name}[{index}]" for index in range(width)] or [name]
+    return replace(job, data=replace(job.data, dense_features=tuple(names)))
+
+
+def find_vector_widths(job: Job) -> dict[str, int]:
+    """Return the length of the first non-empty list of each vector in the training files."""
+    widths: dict[str, int] = {}
+    for pattern in (job.data.train,) if isinstance(job.data.train, str) else job.data.train:
+        directory = split_pattern(pattern, job.base_directory)[0]
+        for file in find_files(pattern, job.base_directory, lambda: None):
+            url = join_url(directory, file.name)
+            if file.size and (
+                get_file_format(job.data, url) != "parquet"
+                or read_vector_widths(url, job.data.dense_features, widths)
+            ):
+                return widths
+    return widths
+
+
+def read_vector_widths(url: str, dense_names: Sequence[str], widths: dict[str, int]) -> bool:
+    """Add the widths that a Parquet file determines to `widths`. Return whether all are known."""
+    filesystem, path = resolve_filesystem(url)
+    with translate_read_errors(url), filesystem.open_input_file(path) as stream:
+        file = pq.ParquetFile(stream)
+        schema = append_struct_fields(create_empty_record_batch(file.schema_arrow)).schema
+        list_names = {field.name for field in schema if columns.is_any_list(field.type)}
+        unknown_names = list_names.intersection(dense_names).difference(widths)
+        for name in unknown_names:
+            for batch in file.iter_batches(1024, columns=[name], use_threads=False):
+                lengths = pc.list_value_length(append_struct_fields(batch)[name])
+                if len(lengths := lengths.filter(pc.greater(lengths, 0))):
+                    widths[name] = lengths[0].as_py()
+                    break
+        return file.metadata.num_rows > 0 and unknown_names.issubset(widths)

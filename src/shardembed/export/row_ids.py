@@ -1,0 +1,54 @@
+"""Decoding of the `ids` argument of `read_rows`, with the decoder that training uses."""
+
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from shardembed.config.job import DataConfig, Job, TableConfig
+from shardembed.data.columns import format_value
+from shardembed.data.decode import decode_table
+from shardembed.errors import InvalidInputError
+
+
+def convert_to_arrow(ids: Any) -> pa.Array | pa.ChunkedArray:
+    if isinstance(ids, pa.Array | pa.ChunkedArray):
+        return ids
+    if isinstance(ids, str | bytes):
+        raise InvalidInputError(f"ids must be a sequence of IDs, such as [{format_value(ids)}]")
+    try:
+        ids = np.asarray(ids) if hasattr(ids, "__array__") else list(ids)
+        return pa.array(ids)
+    except OverflowError:  # Arrow infers int64. A larger integer has the key of its decimal form.
+        return pa.array([value if value is None else str(value) for value in ids])
+    except (pa.ArrowException, TypeError) as error:
+        raise InvalidInputError(f"ids must be a sequence of IDs: {error}") from None
+
+
+def decode_row_ids(
+    job: Job, table: TableConfig, ids: Any, hash_ids: bool
+) -> tuple[NDArray[np.int64], NDArray[np.intp]]:
+    """Return the rows of the IDs that have a lookup, and the indices of those IDs in `ids`."""
+    values = convert_to_arrow(ids)
+    if values.null_count or pa.types.is_nested(values.type):
+        raise InvalidInputError(
+            f"ids must be a flat sequence without nulls, but has the type {values.type} and "
+            f"{values.null_count} nulls"
+        )
+    table = replace(table, feature_names=("ids",), features={}, pooling="sum", max_length=None)
+    if not hash_ids:
+        table = replace(table, hash=False, padding_idx=None)
+    data = DataConfig(train=(), list_separator=job.data.list_separator)
+    batch = decode_table(
+        Job(data=data, tables=(table,)), pa.table({"ids": values}), "read_rows", has_labels=False
+    )
+    id_counts = np.diff(batch.offsets)
+    if len(list_indices := np.flatnonzero(id_counts > 1)):
+        value = format_value(values[int(list_indices[0])].as_py())
+        raise InvalidInputError(
+            f"ids must be single IDs, but {value} is a list with data.list_separator = "
+            f"{data.list_separator!r}"
+        )
+    return batch.ids, np.flatnonzero(id_counts)
