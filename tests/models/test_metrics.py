@@ -1,3 +1,4 @@
+import msgspec
 import numpy as np
 import pytest
 
@@ -57,3 +58,20 @@ def test_non_finite_logit_names_the_label():
     logits[2, 1] = np.nan
     with pytest.raises(NumericError, match="'purchase'"):
         MetricAccumulator(LABELS).add(logits, labels, weights)
+
+
+@pytest.mark.parametrize("scale", [1e-35, 1e-9, 1e19, 1e37])
+def test_metrics_are_independent_of_the_scale_of_the_weights(scale):
+    logits, labels, weights = draw_predictions(2000)
+    expected, actual = (MetricAccumulator(LABELS, raw_labels=["purchase"]) for _ in range(2))
+    expected.add(logits, labels, weights)
+    actual.add(logits, labels, weights * np.float32(scale))
+    for name, metrics in msgspec.to_builtins(actual.get_result().labels).items():
+        assert metrics == pytest.approx(msgspec.to_builtins(expected.get_result().labels[name]))
+
+
+def test_regression_metrics_cover_the_range_of_float32():
+    accumulator, largest = MetricAccumulator(["value"], ["value"]), np.float32([3.4e38])
+    accumulator.add(-largest, largest, largest)
+    metrics = accumulator.get_result().labels["value"]
+    assert (metrics.rmse, metrics.mae, metrics.calibration) == pytest.approx((6.8e38, 6.8e38, -1))

@@ -32,7 +32,8 @@ def run_evaluate(
 ) -> None:
     """Print the AUC, log loss and calibration of an exported model for each label.
 
-    Calibration is the sum of predicted probabilities divided by the sum of labels.
+    Calibration is the sum of predictions divided by the sum of labels. A regression label has
+    RMSE and MAE instead of log loss.
 
     Example: shardembed evaluate model 'holdout/*.parquet' --json
     """
@@ -51,11 +52,13 @@ def run_evaluate(
     if as_json:
         print_json(result)
         return
-    headers = ("Samples", "AUC", "Log loss", "Calibration")
-    columns = (Column(header, justify="right") for header in headers)
+    headers = {"auc": "AUC", "log_loss": "Log loss", "calibration": "Calibration"}
+    if any(metrics.rmse is not None for metrics in result.labels.values()):
+        headers |= {"rmse": "RMSE", "mae": "MAE"}
+    columns = (Column(header, justify="right") for header in ("Samples", *headers.values()))
     table = Table("Label", *columns, box=None, pad_edge=False)
     for name, metrics in result.labels.items():
-        values = (metrics.auc, metrics.log_loss, metrics.calibration)
+        values = (getattr(metrics, key) for key in headers)
         cells = ("undefined" if value is None else f"{value:.5f}" for value in values)
         table.add_row(Text(name), f"{result.sample_count:,}", *cells)
     output_console.print(table)

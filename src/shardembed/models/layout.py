@@ -42,13 +42,36 @@ class DenseTensor(Struct, frozen=True):
         self.get_stored_values(values)[:] = flat.view("<u2") if self.is_stored_as_words else flat
 
 
-class DenseLayout(Struct, frozen=True):
+class SourceFingerprint(Struct, frozen=True):
+    content_hash: str
+    # Ignores comments and formatting, but can differ between Python versions.
+    syntax_hash: str
+
+    def is_equivalent(self, other: "SourceFingerprint") -> bool:
+        return self.content_hash == other.content_hash or self.syntax_hash == other.syntax_hash
+
+
+class ModelCode(Struct, frozen=True):
+    """The code of `model.factory` and `model.loss` that gives the dense tensors their meaning."""
+
+    sources: dict[str, SourceFingerprint]  # By module name.
+    raw_labels: tuple[str, ...]  # The labels whose output is not a logit.
+
+
+# Without `omit_defaults`, `code` would change the model fingerprints in existing commits.
+class DenseLayout(Struct, frozen=True, omit_defaults=True):
     """Trained parameters come first, then buffers, then constants such as frozen parameters."""
 
     tensors: tuple[DenseTensor, ...]
     row_count: int
     buffer_row_start: int
     constant_row_start: int
+    # None without user code, in `DenseRunner.layout`, and in files of releases before 0.3.0.
+    code: ModelCode | None = None
+
+    @property
+    def raw_labels(self) -> tuple[str, ...]:
+        return self.code.raw_labels if self.code else ()
 
 
 class ModelDescription(Struct, frozen=True):

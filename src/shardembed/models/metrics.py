@@ -1,11 +1,12 @@
 """Evaluation metrics in bounded memory. Does not import torch.
 
 All sums are fixed-point integers, so the result does not depend on how the samples are divided
-among accumulators, or on the order in which accumulators are merged.
+among accumulators, or on the order in which accumulators are merged, or on the weights' scale.
 """
 
 import zlib
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -13,20 +14,23 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from shardembed.errors import NumericError
+from shardembed.models.exact_sums import ExactSums
 
 # AUC treats the logits in one bin as ties. A bin is 6e-5 wide at logit 0, and 2e-4 at logit 4.
 BIN_COUNT = 2**17
 BIN_LOGIT_SCALE = 4.0
-FRACTION_SCALE = 2.0**32
 
 
-class LabelMetrics(Struct, frozen=True):
+class LabelMetrics(Struct, frozen=True, omit_defaults=True):
     """A metric is None if it is undefined, such as the AUC of samples that are all negative."""
 
     auc: float | None
     log_loss: float | None
-    # The sum of predicted probabilities divided by the sum of labels.
+    # The sum of predictions divided by the sum of labels.
     calibration: float | None
+    # Root mean squared error and mean absolute error. A raw output has them instead of `log_loss`.
+    rmse: float | None = None
+    mae: float | None = None
 
 
 class EvaluationResult(Struct, frozen=True):
@@ -44,19 +48,30 @@ class EvaluationResult(Struct, frozen=True):
 
 class EncodedMetrics(Struct, array_like=True):
     sample_count: int
-    index_deltas: bytes
-    sums: bytes
+    histograms: bytes
+    totals: bytes
+
+
+class LabelTotals(NamedTuple):
+    """Weighted sums over all samples."""
+
+    weight: float
+    loss: float  # Cross-entropy, or the squared error of a raw output.
+    prediction: float
+    absolute_error: float
+    out_of_range_weight: float  # Of the labels outside [0, 1], for which AUC is undefined.
 
 
 class MetricAccumulator:
-    """Weighted AUC, log loss and calibration for each label."""
+    """Weighted metrics for each label. Outputs are logits, except those of `raw_labels`."""
 
-    def __init__(self, label_names: Sequence[str]) -> None:
+    def __init__(self, label_names: Sequence[str], raw_labels: Sequence[str] = ()) -> None:
         self.label_names = tuple(label_names)
         self.sample_count = 0
-        # Per label and bin: negative weight, positive weight, loss and predicted probability.
-        # The last axis is the integer part and the fraction, in units of 1 / FRACTION_SCALE.
-        self._sums = np.zeros((len(self.label_names) * BIN_COUNT, 4, 2), np.int64)
+        self._is_raw = np.array([name in raw_labels for name in label_names])
+        # Per label and bin: the negative weight and the positive weight.
+        self._histograms = ExactSums(len(label_names) * BIN_COUNT * 2)
+        self._totals = ExactSums(len(LabelTotals._fields) * len(label_names))
 
     def add(
         self,
@@ -72,53 +87,59 @@ class MetricAccumulator:
             raise NumericError(f"evaluation: a logit of label {name!r} is NaN or infinite")
         targets = labels.astype(np.float64).reshape(shape)
         softplus = np.logaddexp(0, scores)
-        terms = np.stack(
-            [1 - targets, targets, softplus - targets * scores, np.exp(scores - softplus)], axis=-1
-        )
-        fractions, integers = np.modf(terms * sample_weights[:, None, None])
-        parts = np.stack([integers, np.rint(fractions * FRACTION_SCALE)], axis=-1)
+        predictions = np.where(self._is_raw, scores, np.exp(scores - softplus))
+        errors = np.abs(predictions - targets)
+        losses = np.where(self._is_raw, errors**2, softplus - targets * scores)
+        terms = np.stack([np.ones(shape), losses, predictions, errors, np.abs(targets - 0.5) > 0.5])
+        weights = sample_weights[:, None]
+        total_indices = np.arange(len(terms) * shape[1]).reshape(len(terms), 1, -1)
+        self._totals.add_values(total_indices, terms * weights)
         positions = (scores / (BIN_LOGIT_SCALE + np.abs(scores)) + 1) * (BIN_COUNT // 2)
         bins = np.minimum(positions.astype(np.int64), BIN_COUNT - 1)
-        rows = bins + np.arange(shape[1]) * BIN_COUNT
-        # One-dimensional indices select NumPy's fast path.
-        indices = (rows[..., None] * 8 + np.arange(8)).reshape(-1)
-        np.add.at(self._sums.reshape(-1), indices, parts.astype(np.int64).reshape(-1))
+        indices = 2 * (bins + np.arange(shape[1]) * BIN_COUNT)
+        self._histograms.add_values(
+            np.stack([indices, indices + 1]), np.stack([1 - targets, targets]) * weights
+        )
         self.sample_count += shape[0]
 
     def encode(self) -> bytes:
         """Return the state for `merge`. Only occupied bins take space."""
-        indices = np.flatnonzero(self._sums.any(axis=(1, 2)))
         encoded = EncodedMetrics(
-            self.sample_count,
-            np.diff(indices, prepend=0).astype("<u4").tobytes(),
-            np.moveaxis(self._sums[indices], 0, -1).astype("<i8").tobytes(),
+            self.sample_count, self._histograms.encode_state(), self._totals.encode_state()
         )
         return zlib.compress(msgspec.msgpack.encode(encoded), 1)
 
     def merge(self, encoded: bytes | memoryview) -> None:
         state = msgspec.msgpack.decode(zlib.decompress(encoded), type=EncodedMetrics)
-        indices = np.frombuffer(state.index_deltas, "<u4").cumsum(dtype=np.int64)
-        sums = np.frombuffer(state.sums, "<i8").reshape(4, 2, len(indices))
-        self._sums[indices] += np.moveaxis(sums, -1, 0)
+        self._histograms.merge_state(state.histograms)
+        self._totals.merge_state(state.totals)
         self.sample_count += state.sample_count
 
     def get_result(self) -> EvaluationResult:
-        sums = (self._sums[..., 0] + self._sums[..., 1] / FRACTION_SCALE).reshape(-1, BIN_COUNT, 4)
-        metrics = map(compute_label_metrics, sums)
+        histograms = self._histograms.get_sums().reshape(-1, BIN_COUNT, 2)
+        totals = self._totals.get_sums().reshape(-1, len(self.label_names)).T.tolist()
+        metrics = map(
+            compute_label_metrics, histograms, map(LabelTotals._make, totals), self._is_raw
+        )
         return EvaluationResult(
             self.sample_count, dict(zip(self.label_names, metrics, strict=True))
         )
 
 
-def compute_label_metrics(bin_sums: NDArray[np.float64]) -> LabelMetrics:
-    negatives, positives = bin_sums[:, 0], bin_sums[:, 1]
-    negative_sum, positive_sum, loss_sum, probability_sum = bin_sums.sum(axis=0).tolist()
+def compute_label_metrics(
+    histogram: NDArray[np.float64], totals: LabelTotals, is_raw: bool
+) -> LabelMetrics:
+    negatives, positives = histogram.T
+    negative_sum, label_sum = histogram.sum(axis=0).tolist()
     ordered_pair_sum = float((positives * (negatives.cumsum() - negatives / 2)).sum())
-    return LabelMetrics(
-        auc=divide_if_positive(ordered_pair_sum, negative_sum * positive_sum),
-        log_loss=divide_if_positive(loss_sum, negative_sum + positive_sum),
-        calibration=divide_if_positive(probability_sum, positive_sum),
-    )
+    pair_sum = 0 if totals.out_of_range_weight else negative_sum * label_sum
+    auc = divide_if_positive(ordered_pair_sum, pair_sum)
+    calibration = divide_if_positive(totals.prediction, label_sum)
+    loss = divide_if_positive(totals.loss, totals.weight)
+    if not is_raw or loss is None:
+        return LabelMetrics(auc, loss, calibration)
+    mean_absolute_error = totals.absolute_error / totals.weight
+    return LabelMetrics(auc, None, calibration, rmse=loss**0.5, mae=mean_absolute_error)
 
 
 def divide_if_positive(numerator: float, denominator: float) -> float | None:

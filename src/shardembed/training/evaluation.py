@@ -14,7 +14,7 @@ from shardembed.training.prefetch import Prefetcher
 
 
 async def evaluate_model(
-    job: Job, forward: ForwardPass, feed: HostFeed, scope: Scope
+    job: Job, raw_labels: tuple[str, ...], forward: ForwardPass, feed: HostFeed, scope: Scope
 ) -> EvaluationResult:
     runtime, label_names = forward.runtime, job.data.label_names
     runtime.waiting_for = "evaluation"
@@ -24,7 +24,7 @@ async def evaluate_model(
     )
     steps = range(feed.schedule.step_count)
     prefetcher = Prefetcher(runtime, forward.links, builder, feed, steps, scope, is_training=False)
-    own_metrics = MetricAccumulator(label_names)
+    own_metrics = MetricAccumulator(label_names, raw_labels)
     for step in steps:
         prepared = await prefetcher.take_step(step)
         batch, replies = prepared.batch, forward.start_replies(prepared)
@@ -37,7 +37,7 @@ async def evaluate_model(
     await wait_for_all(forward.replicas_ready, forward.buffers.wait_until_sent())
     payload = scope.copy_array(np.frombuffer(own_metrics.encode(), np.uint8))
     received = await forward.links.gather(0, Phase.METRICS, payload, scope)
-    metrics = MetricAccumulator(label_names)
+    metrics = MetricAccumulator(label_names, raw_labels)
     for host in range(forward.routing.host_count):
         metrics.merge(forward.links.get_payload(received, host))
     return metrics.get_result()

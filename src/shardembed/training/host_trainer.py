@@ -93,7 +93,9 @@ class HostTrainer:
             listing,
             "eval",
             0,
-            lambda forward, feed: evaluate_model(self._job, forward, feed, self._scope),
+            lambda forward, feed: evaluate_model(
+                self._job, self._dense_layout.raw_labels, forward, feed, self._scope
+            ),
         )
 
     def abort(self) -> None:
