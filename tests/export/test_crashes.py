@@ -15,6 +15,7 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportError, InvalidExportError
 from shardembed.export.inspection import verify_export
 from shardembed.export.model import load_model
+from shardembed.export.rollback import restore_previous_export
 from tests.support.exports import (
     draw_model_values,
     publish_parts,
@@ -52,7 +53,7 @@ class DiskModel:
         """Return the durable contents of each current entry."""
         entries = {}
         for path in self.directory.iterdir():
-            is_index = path.name == "model.json"
+            is_index = path.name == "model.json" or path.suffix == ".previous"
             name = self.names_by_inode.get(path.stat().st_ino) if is_index else path.name
             entries[path.name] = self.contents.get(name, b"")
         return entries
@@ -83,6 +84,14 @@ def read_digest(directory):
     return None
 
 
+def check_old_export_survives(directory, old_digest):
+    if read_digest(directory) != old_digest:
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            monkeypatch.setattr(os, "fsync", lambda descriptor: None)
+            restore_previous_export(directory)
+        assert read_digest(directory) == old_digest
+
+
 def restore_files(directory, entries):
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir()
@@ -99,7 +108,11 @@ def test_failure_at_every_fault_point(
     monkeypatch.setattr(writer, "WRITER_THREAD_COUNT", 1)
     monkeypatch.setattr(os, "fsync", lambda descriptor: None)
     directory.mkdir()
-    old_digest = write_sharded_export(directory, job, 1).get_digest() if has_old_export else None
+    old_digest, retained_file_count = None, 0
+    if has_old_export:
+        write_sharded_export(directory, job, 3)
+        old_digest = write_sharded_export(directory, job, 1).get_digest()
+        retained_file_count = verify_export(directory)["file_count"] + 2
     old_files = {path.name: path.read_bytes() for path in directory.iterdir()}
     values = draw_model_values(job, np.random.default_rng(2))
     reached_names = []
@@ -131,10 +144,15 @@ def test_failure_at_every_fault_point(
         for entries in disk.iterate_outcomes():
             restore_files(tmp_path / "recovered", entries)
             assert read_digest(tmp_path / "recovered") in allowed_digests, reached_names[-1]
+            if has_old_export:
+                check_old_export_survives(tmp_path / "recovered", old_digest)
         export_values()
         report = verify_export(directory)
         assert report["model_digest"] == values.get_digest()
-        assert len(list(directory.iterdir())) == report["file_count"] + 1
+        # The old export is retained, with a copy of its index.
+        assert len(list(directory.iterdir())) == report["file_count"] + 1 + retained_file_count
+        if has_old_export:
+            check_old_export_survives(directory, old_digest)
         if len(allowed_digests) == 1:
             break
     assert set(reached_names) == FAULT_POINTS - (set() if has_old_export else {"export.delete"})

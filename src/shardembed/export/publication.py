@@ -11,16 +11,38 @@ paused coordinator of an earlier generation continues its own publication at any
 
 If the pending index was written before the deleter's step 2, then either the rename fails or the
 deleter's step 3 sees it. Otherwise the publisher sees the tombstone, or the files are gone.
+
+Before step 1, the publisher saves the index that it replaces as A's previous index. `model.json`
+references that export too, so it survives until the next publication. A rollback publishes it
+again, by the same steps.
 """
 
 import re
 import secrets
+from typing import NamedTuple
+
+import msgspec
 
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import INDEX_FILE_NAME, ExportError, ExportIndex, encode_index
+from shardembed.export.index import (
+    INDEX_FILE_NAME,
+    ExportError,
+    ExportIndex,
+    FileInfo,
+    encode_index,
+)
 
 # Only files that match this pattern are ever deleted.
-FILE_NAME_PATTERN = re.compile(r"export-([0-9a-f]{16})-[\w.-]+\.(?:safetensors|pending|tombstone)")
+FILE_NAME_PATTERN = re.compile(
+    r"export-([0-9a-f]{16})-[\w.-]+\.(?:safetensors|previous|pending|tombstone)"
+)
+
+
+class EncodedIndex(NamedTuple):
+    content: bytes
+    export_id: str
+    # Equal for two exports of the same weights, settings and model code.
+    model_identity: tuple[object, ...]
 
 
 def get_file_name(export_id: str, suffix: str) -> str:
@@ -32,28 +54,86 @@ def get_export_id(file_name: str) -> str | None:
     return match[1] if match else None
 
 
-def list_attempt_files(directory: ExportDirectory, export_ids: set[str], kind: str) -> list[str]:
+def list_attempt_files(directory: ExportDirectory, export_ids: set[str], *kinds: str) -> list[str]:
     return [
         name
         for name in directory.list_files()
-        if get_export_id(name) in export_ids and name.endswith(kind)
+        if get_export_id(name) in export_ids and name.endswith(kinds)
     ]
 
 
-def publish_index(directory: ExportDirectory, index: ExportIndex) -> None:
-    pending_name = get_file_name(index.export_id, f"{secrets.token_hex(8)}.pending")
-    directory.write_file(pending_name, encode_index(index))
+def get_previous_index_name(export_id: str) -> str:
+    return get_file_name(export_id, "index.previous")
+
+
+def identify_index(content: bytes) -> EncodedIndex:
+    """Read only a few keys, so that an export of a later release is retained as well."""
+    document = msgspec.json.decode(content)
+    digest = document["summary"].get("model_digest") or document["export_id"]
+    identity = (digest, document["job"]["model"], document["dense_layout"])
+    return EncodedIndex(content, document["export_id"], identity)
+
+
+def read_encoded_index(directory: ExportDirectory, name: str) -> EncodedIndex | None:
+    """Return None if the file is absent or is not an index. A failed read raises OSError."""
+    try:
+        with directory.filesystem.open_input_file(directory.get_path(name)) as file:
+            content = file.read()
+    except FileNotFoundError:
+        return None
+    try:
+        return identify_index(content)
+    except (msgspec.DecodeError, UnicodeDecodeError, AttributeError, KeyError, TypeError):
+        return None
+
+
+def read_retained_indexes(
+    directory: ExportDirectory,
+) -> tuple[EncodedIndex | None, EncodedIndex | None]:
+    """Return the published index and the one that it replaced."""
+    if (current := read_encoded_index(directory, INDEX_FILE_NAME)) is None:
+        return None, None
+    return current, read_encoded_index(directory, get_previous_index_name(current.export_id))
+
+
+def write_pending_file(directory: ExportDirectory, export_id: str, content: bytes) -> str:
+    name = get_file_name(export_id, f"{secrets.token_hex(8)}.pending")
+    directory.write_file(name, content)
+    return name
+
+
+def replace_index(
+    directory: ExportDirectory,
+    index: EncodedIndex,
+    previous: EncodedIndex | None,
+    required_files: list[FileInfo],
+) -> None:
+    if previous is not None:
+        pending_name = write_pending_file(directory, index.export_id, previous.content)
+        directory.rename(pending_name, get_previous_index_name(index.export_id))
+    pending_name = write_pending_file(directory, index.export_id, index.content)
     directory.sync()
     if list_attempt_files(directory, {index.export_id}, "tombstone"):
         raise ExportError(f"another export to {directory.url} superseded export {index.export_id}")
-    directory.check_file_sizes(index.get_files())
+    directory.check_file_sizes(required_files)
     directory.rename(pending_name, INDEX_FILE_NAME)
 
 
+def publish_index(directory: ExportDirectory, index: ExportIndex) -> None:
+    encoded = identify_index(encode_index(index))
+    current, previous = read_retained_indexes(directory)
+    # A repeated export of one model, as after a failover, must not evict the model before it.
+    if current is not None and current.model_identity != encoded.model_identity:
+        previous = current
+    replace_index(directory, encoded, previous, index.get_files())
+
+
 def delete_other_attempts(directory: ExportDirectory, published_id: str) -> None:
-    """Delete the files of replaced exports and of attempts that did not finish."""
+    """Delete the files of unfinished attempts, and of exports older than the previous one."""
     export_ids = {name for name in map(get_export_id, directory.list_files()) if name}
     export_ids.discard(published_id)
+    if previous := read_encoded_index(directory, get_previous_index_name(published_id)):
+        export_ids.discard(previous.export_id)
     if not export_ids:
         return
     own_tombstones = [
@@ -63,9 +143,12 @@ def delete_other_attempts(directory: ExportDirectory, published_id: str) -> None
         directory.write_file(name, b"")
     for name in list_attempt_files(directory, export_ids, "pending"):
         directory.delete(name)
-    export_ids.discard(directory.read_index().export_id)
+    current, previous = read_retained_indexes(directory)
+    if current is None:
+        raise ExportError(f"{directory.get_url(INDEX_FILE_NAME)} was deleted or overwritten")
+    export_ids -= {index.export_id for index in (current, previous) if index}
     directory.sync()  # The index that was just read may be another process's unsynced rename.
-    for name in list_attempt_files(directory, export_ids, "safetensors"):
+    for name in list_attempt_files(directory, export_ids, "safetensors", "previous"):
         directory.delete(name)
     for name in {*own_tombstones, *list_attempt_files(directory, export_ids, "tombstone")}:
         directory.delete(name)
