@@ -51,8 +51,13 @@ def train(
     return run_local_cluster(job, cluster).get_summary(time.monotonic() - start_time)
 
 
-def load_model(url: str | os.PathLike[str]) -> "ExportedModel":
-    """Open an exported model in a directory or at a URL."""
+def load_model(
+    url: str | os.PathLike[str],
+    *,
+    code_directory: str | os.PathLike[str] | None = None,
+    verify_checksums: bool = True,
+) -> "ExportedModel":
+    """Open an exported model in a directory or at a URL. See docs/export-format.md."""
     from shardembed.export import model
 
-    return model.load_model(url)
+    return model.load_model(url, code_directory=code_directory, verify_checksums=verify_checksums)

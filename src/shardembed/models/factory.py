@@ -11,7 +11,7 @@ from shardembed.errors import InvalidJobError
 from shardembed.models.builtin import BUILTIN_MODELS, DeepFM, MultilayerPerceptron
 from shardembed.models.compiled import CompiledDeepFM, CompiledPerceptron
 from shardembed.models.specification import ModelSpec
-from shardembed.models.user_code import import_function, report_model_errors
+from shardembed.models.user_code import import_function, prepend_search_path, report_model_errors
 
 
 def build_module(job: Job, spec: ModelSpec) -> nn.Module:
@@ -23,7 +23,10 @@ def build_module(job: Job, spec: ModelSpec) -> nn.Module:
         factory = import_function("model.factory", job.model.factory, job.base_directory)
         # The import can draw random numbers, and runs only once in a process.
         torch.default_generator.manual_seed(job.seed % 2**64)
-        with report_model_errors(f'model.factory = "{job.model.factory}"'):
+        with (
+            report_model_errors(f'model.factory = "{job.model.factory}"'),
+            prepend_search_path(job.base_directory),
+        ):
             module = factory(spec, **job.model.kwargs)
     if not isinstance(module, nn.Module):
         raise InvalidJobError(

@@ -7,7 +7,7 @@ import inspect
 import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator
-from importlib.machinery import PathFinder
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -15,11 +15,27 @@ from typing import Any
 import torch
 
 from shardembed.errors import InvalidJobError, ShardembedError
+from shardembed.models.sources import SourceFile, find_sources, get_top_level_name, is_local_module
 
 LIBRARY_DIRECTORIES = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parents[1]}/")
 
-# The top-level modules that were imported from the directory of a job file.
-imported_module_names: set[str] = set()
+# The source of each module of the user's code, at the time when it was last made importable.
+imported_sources: dict[str, SourceFile] = {}
+
+
+class ModelCodeFinder:
+    """Finds only the model's own modules, for imports that run after the factory has returned."""
+
+    def __init__(self) -> None:
+        self.directories: dict[str, str] = {}  # By top-level module name.
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
+        directory = self.directories.get(name)
+        return None if directory is None else PathFinder.find_spec(name, [directory])
+
+
+model_code_finder = ModelCodeFinder()
+sys.meta_path.insert(0, model_code_finder)
 
 
 @contextlib.contextmanager
@@ -41,30 +57,46 @@ def report_model_errors(activity: str) -> Iterator[None]:
         ) from error
 
 
+@contextlib.contextmanager
+def prepend_search_path(directory: str) -> Iterator[None]:
+    sys.path.insert(0, directory)
+    try:
+        yield
+    finally:
+        sys.path.remove(directory)
+
+
 def import_function(setting: str, reference: str, base_directory: str) -> Callable[..., Any]:
     """Import `package.module:function`, searching `base_directory` first."""
     module_name, _, function_name = reference.partition(":")
     with report_model_errors(f'importing {setting} = "{reference}"'):
-        sys.path[:] = [base_directory, *(path for path in sys.path if path != base_directory)]
-        importlib.invalidate_caches()
-        remove_conflicting_module(module_name.partition(".")[0], base_directory)
-        return getattr(importlib.import_module(module_name), function_name)
+        register_sources(find_sources([module_name], base_directory), base_directory)
+        with prepend_search_path(base_directory):
+            return getattr(importlib.import_module(module_name), function_name)
 
 
-def remove_conflicting_module(name: str, base_directory: str) -> None:
-    """Ensure that a second job in this process does not get the first job's module `name`."""
-    module_spec = PathFinder.find_spec(name, [base_directory])
-    if module_spec is None or module_spec.origin is None:
-        return
-    loaded_path = getattr(sys.modules.get(name, None), "__file__", None)
-    if name in sys.modules and loaded_path != module_spec.origin:
-        if name not in imported_module_names:
-            raise InvalidJobError(
-                f"{module_spec.origin} has the name of the imported module {name!r}; rename it"
-            )
-        for loaded in [key for key in sys.modules if key.partition(".")[0] == name]:
-            del sys.modules[loaded]
-    imported_module_names.add(name)
+def register_sources(sources: dict[str, SourceFile], base_directory: str) -> None:
+    """Ensure that imports get `sources`, not the modules of another job or of an edited file."""
+    is_stale = False
+    for name, source in sources.items():
+        if name in imported_sources:
+            is_stale |= imported_sources[name] != source
+        elif name in sys.modules:
+            loaded_path = getattr(sys.modules[name], "__file__", None) or ""
+            if Path(loaded_path).resolve() != Path(source.path).resolve():
+                raise InvalidJobError(
+                    f"{source.path} has the name of the imported module {name!r}; rename it"
+                )
+    packages = set(map(get_top_level_name, sources))
+    if is_stale:  # Any other module of the user's code can hold a reference to a stale one.
+        for name in {*imported_sources, *sources, *packages}:
+            sys.modules.pop(name, None)
+    imported_sources.update(sources)
+    for package in packages:
+        if is_local_module(package, base_directory):
+            model_code_finder.directories[package] = base_directory
+        else:
+            model_code_finder.directories.pop(package, None)
 
 
 def read_normalized_sources(functions: Iterable[Callable[..., Any]]) -> list[str]:
