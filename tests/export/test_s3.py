@@ -1,11 +1,14 @@
+import boto3
 import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 from shardembed.config.job import WarmStartConfig
+from shardembed.data import s3_upload
 from shardembed.data.filesystem import resolve_filesystem
-from shardembed.errors import InvalidJobError
+from shardembed.errors import InvalidJobError, ShardembedError
+from shardembed.export.atomic_output import open_atomic_output
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
 from shardembed.export.inspection import is_export, verify_export
@@ -29,7 +32,7 @@ def test_export_replace_load_and_warm_start(tmp_path):
             with pytest.raises(InvalidJobError, match="not writable"):
                 check_output(url)
         check_output(url)
-        write_sharded_export(url, job, seed=1)
+        old_digest = write_sharded_export(url, job, seed=1).get_digest()
         old_file_count = len(ExportDirectory(url).list_files())
         values = write_sharded_export(url, job, seed=2)
 
@@ -46,3 +49,35 @@ def test_export_replace_load_and_warm_start(tmp_path):
         filesystem, path = resolve_filesystem(f"{bucket_url}/scores.parquet")
         scores = pq.read_table(path, filesystem=filesystem)["label_probability"]
         np.testing.assert_array_equal(scores, model.predict(pq.read_table(tmp_path / "eval")))
+
+        run_command("rollback", url)
+        assert verify_export(url)["model_digest"] == old_digest
+
+
+def test_part_sizes_reach_five_tebibytes_within_the_limits_of_s3():
+    sizes = [s3_upload.get_part_size(index) for index in range(10_000)]
+    assert sum(sizes) > 5 * 2**40 and min(sizes) >= 5 * 2**20 and max(sizes) <= 5 * 2**30
+
+
+def test_upload_with_growing_parts_is_atomic(tmp_path, monkeypatch):
+    monkeypatch.setattr(s3_upload, "EQUAL_PART_COUNT", 1)
+    content = np.random.default_rng(0).bytes(55 * 2**20)
+    with start_s3(tmp_path / "s3") as bucket_url:
+        client, bucket = boto3.Session().client("s3"), bucket_url.removeprefix("s3://")
+        with open_atomic_output(f"{bucket_url}/scores.csv") as stream:
+            stream.write(content[:1000])
+            stream.write(content[1000:])
+        with pytest.raises(KeyError), open_atomic_output(f"{bucket_url}/scores.csv") as stream:
+            stream.write(bytes(11 * 2**20))
+            raise KeyError
+        reply = client.get_object(Bucket=bucket, Key="scores.csv")
+        assert reply["ETag"].endswith('-4"')  # Parts of 10, 20, 20 and 5 MiB.
+        assert reply["Body"].read() == content
+        assert not client.list_multipart_uploads(Bucket=bucket).get("Uploads")
+        with pytest.MonkeyPatch.context() as environment:
+            environment.setenv("AWS_ACCESS_KEY_ID", "unknown")
+            with (
+                pytest.raises(ShardembedError, match="cannot write"),
+                open_atomic_output(f"{bucket_url}/scores.csv") as stream,
+            ):
+                stream.write(b"refused")

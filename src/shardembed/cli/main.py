@@ -17,6 +17,7 @@ from shardembed.cli.predict import run_predict
 from shardembed.cli.reference import run_reference
 from shardembed.cli.report import run_report
 from shardembed.cli.resume import run_resume
+from shardembed.cli.rollback import run_rollback
 from shardembed.cli.status import run_status
 from shardembed.cli.stop import run_stop
 from shardembed.cli.train import run_train
@@ -44,6 +45,7 @@ app.command("generate")(run_generate)
 app.command("inspect")(run_inspect)
 app.command("verify")(run_verify)
 app.command("export")(run_export)
+app.command("rollback")(run_rollback)
 app.command("evaluate")(run_evaluate)
 app.command("predict")(run_predict)
 app.command("validate")(run_validate)

@@ -36,6 +36,8 @@ def run_predict(
 ) -> None:
     """Write a column LABEL_probability for each label, with one row per input row, in order.
 
+    The column of a regression label is LABEL_prediction.
+
     Example: shardembed predict model 'requests/*.parquet' --keep request_id --output scores.parquet
     """
     from shardembed.export.predictions import write_predictions

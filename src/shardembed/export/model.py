@@ -4,9 +4,9 @@ import contextlib
 import os
 import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -27,6 +27,7 @@ from shardembed.export.reader import create_table_readers
 from shardembed.export.threads import map_in_threads
 from shardembed.kernels.gradients import FeatureArrays, build_feature_arrays
 from shardembed.models.layout import DenseLayout
+from shardembed.models.sources import verify_sources
 from shardembed.models.vectors import index_engine_vectors
 
 if TYPE_CHECKING:
@@ -36,6 +37,11 @@ if TYPE_CHECKING:
 
 # The rows that are decoded or copied at once, which bounds the memory used besides the result.
 CHUNK_ROW_COUNT = 8192
+
+
+class DenseModel(NamedTuple):
+    runner: "DenseRunner"
+    raw_labels: tuple[str, ...]
 
 
 class ExportedModel:
@@ -61,7 +67,13 @@ class ExportedModel:
     def dense_module(self) -> "torch.nn.Module":
         """The dense model with its trained tensors, in evaluation mode."""
         with self._lock:
-            return self._runner.module
+            return self._dense_model.runner.module
+
+    @property
+    def raw_labels(self) -> tuple[str, ...]:
+        """The labels for which `predict` returns the model's output instead of its sigmoid."""
+        with self._lock:
+            return self._dense_model.raw_labels
 
     def read_rows(self, table_name: str, ids: Any, *, hash_ids: bool = True) -> NDArray[np.float32]:
         """Return the vectors of a sequence of IDs, with the shape [len(ids), embedding_dim].
@@ -89,6 +101,8 @@ class ExportedModel:
     def predict(self, table: Any) -> NDArray[np.float32]:
         """Return probabilities, with the shape [rows] for one label or [rows, labels] for several.
 
+        For `raw_labels`, such as those of a regression, the values are the model's outputs.
+
         `table` is an Arrow table, or a value that `pyarrow.table` accepts, with the job's feature
         columns. Hashing, truncation and transforms are applied as in training.
         """
@@ -98,14 +112,15 @@ class ExportedModel:
             rows = table.slice(start, CHUNK_ROW_COUNT)
             batch = decode_table(self.job, rows, first_row=start, has_labels=False)
             logits[start : start + rows.num_rows] = self.predict_logits(batch)
-        return compute_probabilities(logits[:, 0] if len(self.label_names) == 1 else logits)
+        predictions = compute_predictions(logits, self.label_names, self.raw_labels)
+        return predictions[:, 0] if len(self.label_names) == 1 else predictions
 
     def predict_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
         """Return [sample_count, label_count], in micro-batches of the size used in training."""
         logits = np.empty((batch.sample_count, len(self.label_names)), np.float32)
         size = self.job.training.micro_batch_size
         with self._lock, isolate_torch_state():
-            runner = self._runner
+            runner = self._dense_model.runner
             for start in range(0, batch.sample_count, size):
                 part = slice_batch(batch, start, start + size)
                 vectors = self._tables.pool_bags(self._features, part.offsets, part.ids)
@@ -114,12 +129,17 @@ class ExportedModel:
         return logits
 
     @cached_property
-    def _runner(self) -> "DenseRunner":
+    def _dense_model(self) -> DenseModel:
         from shardembed.models.module_state import allocate_dense_values
+        from shardembed.models.output_types import find_raw_labels
         from shardembed.models.runner import DenseRunner
+        from shardembed.models.user_code import register_sources
 
+        if code := self._dense_layout.code:
+            register_sources(verify_sources(self.job, code.sources), self.job.base_directory)
         with isolate_torch_state():
             runner = DenseRunner(self.job)
+            raw_labels = code.raw_labels if code else find_raw_labels(runner)
         values = allocate_dense_values(runner.layout.row_count)
         check_same_tensors(self._dense_layout, runner.layout)
         stored_tensors = {tensor.name: tensor for tensor in self._dense_layout.tensors}
@@ -127,7 +147,7 @@ class ExportedModel:
             tensor.write(values, stored_tensors[tensor.name].read(self._dense_values))
         runner.bind_values(values)
         runner.module.eval()
-        return runner
+        return DenseModel(runner, raw_labels)
 
 
 @contextlib.contextmanager
@@ -182,8 +202,12 @@ def convert_to_row_ids(table: TableConfig, ids: Any, is_hashed: bool) -> NDArray
     return row_ids
 
 
-def compute_probabilities(logits: NDArray[np.float32]) -> NDArray[np.float32]:
-    return np.exp(-np.logaddexp(0, -logits.astype(np.float64))).astype(np.float32)
+def compute_predictions(
+    outputs: NDArray[np.float32], label_names: Sequence[str], raw_labels: Sequence[str]
+) -> NDArray[np.float32]:
+    """Apply the sigmoid to each column of `outputs` that is not one of `raw_labels`."""
+    probabilities = np.exp(-np.logaddexp(0, -outputs.astype(np.float64))).astype(np.float32)
+    return np.where([name in raw_labels for name in label_names], outputs, probabilities)
 
 
 def download_weights(source: ExportDirectory, index: ExportIndex, path: str) -> None:

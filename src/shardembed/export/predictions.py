@@ -1,53 +1,34 @@
-"""Files of predicted probabilities."""
+"""Files of predictions."""
 
 import contextlib
 import itertools
-import posixpath
-import secrets
 import sys
-from collections.abc import Iterator
-from typing import Any
 
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
 
-from shardembed.data.filesystem import resolve_filesystem
-from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
-from shardembed.export.model import compute_probabilities
+from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.export.atomic_output import open_atomic_output
+from shardembed.export.csv_escaping import escape_formulas
+from shardembed.export.model import compute_predictions
 from shardembed.export.scoring import ScoredRows, ScoringRequest, score_files
 
 EXTENSIONS = (".parquet", ".csv")
 
 
 def build_prediction_table(rows: ScoredRows) -> pa.Table:
-    probabilities = compute_probabilities(rows.logits)
-    return pa.table(
-        dict(zip(rows.kept_columns.column_names, rows.kept_columns.columns, strict=True))
-        | {f"{name}_probability": probabilities[:, i] for i, name in enumerate(rows.label_names)}
-    )
-
-
-@contextlib.contextmanager
-def open_output(url: str | None) -> Iterator[Any]:
-    """Yield a stream that becomes the file `url` only if the block succeeds."""
-    if url is None:
-        yield sys.stdout.buffer
-        return
-    filesystem, path = resolve_filesystem(url)
-    directory, name = posixpath.split(path)
-    temporary_path = f"{directory}/.{name}.{secrets.token_hex(4)}.tmp"
-    try:
-        if filesystem.type_name == "local":
-            filesystem.create_dir(directory)
-        with filesystem.open_output_stream(temporary_path) as stream:
-            yield stream
-        filesystem.move(temporary_path, path)
-    except OSError as error:
-        raise ShardembedError(f"cannot write {url}: {error}") from error
-    finally:
-        with contextlib.suppress(OSError):
-            filesystem.delete_file(temporary_path)
+    columns = dict(zip(rows.kept_columns.column_names, rows.kept_columns.columns, strict=True))
+    predictions = compute_predictions(rows.logits, rows.label_names, rows.raw_labels)
+    for label, values in zip(rows.label_names, predictions.T, strict=True):
+        name = f"{label}_prediction" if label in rows.raw_labels else f"{label}_probability"
+        if name in columns:
+            raise InvalidJobError(
+                f"--keep {name}: the output column of label {label!r} has the same name. Rename "
+                "the input column, or do not keep it."
+            )
+        columns[name] = values
+    return pa.table(columns)
 
 
 def write_predictions(request: ScoringRequest, url: str | None) -> int:
@@ -57,13 +38,16 @@ def write_predictions(request: ScoringRequest, url: str | None) -> int:
     is_parquet = url is not None and url.lower().endswith(".parquet")
     create_writer = pyarrow.parquet.ParquetWriter if is_parquet else pyarrow.csv.CSVWriter
     row_count = 0
-    with open_output(url) as stream:
+    output = contextlib.nullcontext(sys.stdout.buffer) if url is None else open_atomic_output(url)
+    with output as stream:
         tables = map(build_prediction_table, score_files(request))
         first = next(tables)
         try:
-            with create_writer(stream, first.schema) as writer:
+            schema = first.schema if is_parquet else escape_formulas(first).schema
+            with create_writer(stream, schema) as writer:
                 for table in itertools.chain([first], tables):
-                    writer.write_table(table.cast(first.schema))
+                    table = table.cast(first.schema)
+                    writer.write_table(table if is_parquet else escape_formulas(table))
                     row_count += table.num_rows
         except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
             raise InvalidInputError(

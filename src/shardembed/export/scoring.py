@@ -53,6 +53,7 @@ class ScoringRequest(NamedTuple):
 
 class ScoredRows(NamedTuple):
     label_names: tuple[str, ...]
+    raw_labels: tuple[str, ...]
     logits: NDArray[np.float32]
     labels: NDArray[np.float32]
     sample_weights: NDArray[np.float32]
@@ -88,7 +89,12 @@ class Scorer:
             logits = self.model.predict_logits(batch)
             results.append(
                 ScoredRows(
-                    self.model.label_names, logits, batch.labels, batch.sample_weights, kept_columns
+                    self.model.label_names,
+                    self.model.raw_labels,
+                    logits,
+                    batch.labels,
+                    batch.sample_weights,
+                    kept_columns,
                 )
             )
         return results
@@ -199,7 +205,7 @@ def score_files(request: ScoringRequest) -> Iterator[ScoredRows]:
 def evaluate_files(request: ScoringRequest) -> EvaluationResult:
     results = score_files(request)
     first = next(results)
-    metrics = MetricAccumulator(first.label_names)
+    metrics = MetricAccumulator(first.label_names, first.raw_labels)
     for rows in itertools.chain([first], results):
         metrics.add(rows.logits, rows.labels, rows.sample_weights)
     return metrics.get_result()

@@ -23,6 +23,7 @@ from shardembed.export.rows import RowChunk, Rows, RowSource, build_array_source
 from shardembed.export.warm_start import WarmStartEntry
 from shardembed.export.writer import check_output, create_attempt_id, publish_export, write_part
 from shardembed.kernels.rows import initialize_rows
+from shardembed.models.code_description import build_stored_layout
 from shardembed.models.runner import DenseRunner
 
 # The keys of EmbeddingBagCollection and EmbeddingCollection, below any parent modules.
@@ -192,7 +193,8 @@ def import_checkpoint(
     """
     checkpoint = open_checkpoint(path)
     runner = DenseRunner(job)
-    layouts = build_table_layouts(job, runner.layout.row_count)
+    dense_layout = build_stored_layout(runner)
+    layouts = build_table_layouts(job, dense_layout.row_count)
     table_keys, entries = match_tables(job, layouts, checkpoint)
     values = read_dense_values(checkpoint, runner, dense_prefix)
     entries += [
@@ -211,5 +213,5 @@ def import_checkpoint(
         parts += write_part(output_url, job, layouts, attempt_id, table_index, sources)
         del sources  # Free this table before the next one is read.
     summary = {"stop_reason": "imported"}
-    publish_export(output_url, job, layouts, runner.layout, parts, summary, TrainingProgress())
+    publish_export(output_url, job, layouts, dense_layout, parts, summary, TrainingProgress())
     return entries

@@ -1,0 +1,62 @@
+"""An output file that appears only when it is complete."""
+
+import contextlib
+import os
+import posixpath
+import secrets
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from pyarrow import fs
+
+from shardembed.data.durability import fsync_directory
+from shardembed.data.filesystem import resolve_filesystem
+from shardembed.errors import ShardembedError
+from shardembed.export.directory import open_local_output
+from shardembed.faults import reach_fault_point
+
+
+@contextlib.contextmanager
+def open_atomic_output(url: str) -> Iterator[Any]:
+    """Yield a binary stream that replaces the file `url` only if the block succeeds."""
+    filesystem, path = resolve_filesystem(url)
+    try:
+        if filesystem.type_name == "s3":
+            from shardembed.data.s3_upload import S3Upload  # boto3 is slow to import.
+
+            with S3Upload(filesystem, path) as upload:
+                yield upload
+                upload.complete()
+        else:
+            with open_renamed_output(filesystem, path) as stream:
+                yield stream
+    except OSError as error:
+        raise ShardembedError(f"cannot write {url}: {error}") from error
+
+
+@contextlib.contextmanager
+def open_renamed_output(filesystem: fs.FileSystem, path: str) -> Iterator[Any]:
+    """Write a temporary file and rename it to `path`. A complete file is never deleted."""
+    directory, name = posixpath.split(path)
+    temporary_path = f"{directory}/.{name}.{secrets.token_hex(4)}.tmp"
+    if is_local := filesystem.type_name == "local":
+        filesystem.create_dir(directory)
+    open_stream = open_local_output if is_local else filesystem.open_output_stream
+    try:
+        with open_stream(temporary_path) as stream:
+            yield stream
+            if is_local:
+                stream.flush()
+                os.fsync(stream.fileno())
+    except BaseException:
+        with contextlib.suppress(OSError):
+            filesystem.delete_file(temporary_path)
+        raise
+    try:
+        reach_fault_point("output.rename", path=path)
+        filesystem.move(temporary_path, path)
+    except OSError as error:
+        raise OSError(f"{error}. The complete output is in {temporary_path}") from error
+    if is_local:
+        fsync_directory(Path(directory))
