@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from shardembed.config.job import CommitConfig, FeatureConfig, OptimizerConfig, OptimizersConfig
 from shardembed.data.workloads import SyntheticTable
 from shardembed.planner.cluster import ClusterDescription, HostDescription
+from shardembed.planner.demand import Demand
 from shardembed.planner.options import get_sharding
 from shardembed.planner.statistics import compute_statistics
 from tests.support.planning import (
@@ -215,6 +216,18 @@ def test_forced_relocation_skips_the_tables_that_do_not_support_it():
     assert list_relocated_tables(change_table(job, 3, frozen=True)) == [0]
     adam = OptimizersConfig(sparse=OptimizerConfig(name="adam"))
     assert list_relocated_tables(replace(job, optimizer=adam)) == []
+
+
+@pytest.mark.parametrize(("row_count", "expected_count"), [(3 * 10**9, 2**30 - 1), (5 * 10**9, 0)])
+def test_guest_pools_respect_the_limits_of_the_directory(monkeypatch, row_count, expected_count):
+    monkeypatch.setattr(Demand, "count_required_guests", lambda *_: row_count / 2)
+    tables = (SyntheticTable("item", row_count),)
+    job = force_settings(
+        build_job(tables, width=4), relocation=True, scheme="dedup", hot_rows=0, sharding="row_wise"
+    )
+    cluster = build_cluster(2, memory_bytes=1024 * GIB)
+    plan = create_checked_plan(job, draw_statistics(tables), cluster).plan
+    assert plan.guest_row_count == expected_count
 
 
 def test_a_table_whose_rows_are_used_once_between_commits_is_not_relocated():

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.job import Job
+from shardembed.config.job import MAX_BAG_LENGTH, Job
 from shardembed.data.batch import Allocator, SampleBatch, allocate_array, allocate_bags
 from shardembed.errors import PeerError
 from shardembed.kernels.fragments import measure_bags, pack_bags, unpack_bags
@@ -32,9 +32,12 @@ class Fragment(NamedTuple):
 class PieceCodec:
     def __init__(self, job: Job) -> None:
         tables, features = job.tables, job.features
-        self.id_widths = np.array(
-            [(tables[feature.table_index].num_embeddings - 1).bit_length() for feature in features]
-        )
+        row_counts = [tables[feature.table_index].num_embeddings for feature in features]
+        self.row_counts = np.array(row_counts)
+        self.id_widths = np.array([(row_count - 1).bit_length() for row_count in row_counts])
+        self.max_lengths = np.array([feature.max_length or MAX_BAG_LENGTH for feature in features])
+        # The IDs of a table with one row take no bits.
+        self.max_zero_width_ids_per_sample = int(self.max_lengths[self.id_widths == 0].sum())
         self.has_weights = np.array([feature.weight_column is not None for feature in features])
         self.has_id_weights = bool(self.has_weights.any())
         self.label_count = len(job.data.label_names)
@@ -75,6 +78,12 @@ class PieceCodec:
                 content
             ):
                 raise PeerError(f"A fragment of {sample_count} samples has {len(content)} bytes.")
+            if (
+                not 0
+                <= id_count
+                <= 8 * byte_count + sample_count * self.max_zero_width_ids_per_sample
+            ):
+                raise PeerError(f"A fragment of {byte_count} bytes has an ID count of {id_count}.")
             yield Fragment(position, sample_count, id_count, content[:byte_count])
             content = content[byte_count:]
 
@@ -98,14 +107,17 @@ class PieceCodec:
             allocate,
         )
         floats = np.empty((stop - start, self.float_count), np.float32)
-        addresses, sample_counts = np.empty((2, len(fragments)), np.int64)
+        addresses, end_addresses, sample_counts = np.empty((3, len(fragments)), np.int64)
         for index, (position, count, _, content) in enumerate(fragments):
             floats[position - start : position - start + count] = self.view_floats(content, count)
-            addresses[index] = content.ctypes.data + self.get_prefix_bytes(count)
-            sample_counts[index] = count
-        unpack_bags(
-            addresses, sample_counts, self.id_widths, self.has_weights, offsets, ids, id_weights
-        )
+            address = content.ctypes.data
+            addresses[index] = address + self.get_prefix_bytes(count)
+            end_addresses[index], sample_counts[index] = address + len(content), count
+        features = (self.id_widths, self.has_weights, self.row_counts, self.max_lengths)
+        if not unpack_bags(
+            addresses, end_addresses, sample_counts, *features, offsets, ids, id_weights
+        ):
+            raise PeerError(f"The bags of samples {start} to {stop} of a step are malformed.")
         has_sample_weights = self.dense_start > self.label_count
         return SampleBatch(
             floats[:, : self.label_count].copy(),

@@ -95,4 +95,7 @@ class BlockSumLayout:
                     total += column
                 unread[host] = unread[host][size:]
             totals += [total] * len(block.local_indices)
+        for host in self.peers:
+            if len(unread[host]) or received.lengths[host] % 4:
+                raise PeerError(f"host {host} sent too many block sums", host)
         return scope.copy_array(np.concatenate(totals))

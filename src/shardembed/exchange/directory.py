@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.serving import check_message
+from shardembed.exchange.serving import check_message, check_messages
 from shardembed.kernels import directory
 from shardembed.kernels.directory import AT_HOME, ORDER_KIND_COUNT, USED_ROW_COLUMN_COUNT
 from shardembed.storage.arena import Scope
@@ -63,6 +63,7 @@ class RowDirectory:
 
         A scheduled snapshot follows after `deadline_step_count` steps, this one included.
         """
+        check_messages(lengths % 4 != 0, "row queries")
         request_starts = np.concatenate([[0], np.cumsum(lengths // 4)])
         request_count = int(request_starts[-1])
         is_draining, return_count = self._choose_returns(request_count, deadline_step_count)

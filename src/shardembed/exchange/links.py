@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.serving import check_message
+from shardembed.exchange.serving import check_message, check_messages
 from shardembed.exchange.trace import Tracer
 from shardembed.kernels.request_messages import Incoming
 from shardembed.kernels.sums import SumList, list_segments, locate_vectors
@@ -64,10 +64,11 @@ class Phase(enum.IntEnum):
     QUERIES = 6
     REPLIES = 7
     DENSE_GRADIENTS = 8
-    GRADIENTS = 9
-    BLOCK_SUMS = 10
-    SAMPLES = 11
-    METRICS = 12
+    GRADIENT_NORM = 9
+    GRADIENTS = 10
+    BLOCK_SUMS = 11
+    SAMPLES = 12
+    METRICS = 13
 
 
 # These phases get the priority of the step that precedes their own by this many steps. Indexing is
@@ -154,6 +155,14 @@ class Links:
         """Send the arena array `payload` to all hosts."""
         starts = np.full(self._routing.host_count, self._arena.get_offset(payload))
         return await self.exchange_ranges(step, phase, starts, starts + len(payload), scope)
+
+    async def gather_words(
+        self, step: int, phase: Phase, words: NDArray[Any], scope: Scope
+    ) -> NDArray[Any]:
+        """Return one row per host with its 8-byte `words`, whose count all hosts share."""
+        received = await self.gather(step, phase, scope.copy_array(words.view(np.uint8)), scope)
+        check_messages(received.lengths != words.nbytes, f"{phase.name.lower()} words")
+        return self._arena.read_words(received.offsets, len(words)).view(words.dtype)
 
     def get_payload(self, received: Received, host: int) -> memoryview:
         offset = received.offsets[host]

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from shardembed.data.batch import SampleBatch
 from shardembed.exchange.requests import create_hash_slots, create_outgoing
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.serving import check_message
+from shardembed.exchange.serving import check_message, check_messages
 from shardembed.kernels import relocation
 from shardembed.kernels.directory import ORDER_KIND_COUNT, RECEIVE_EARLY, SEND_EARLY
 from shardembed.kernels.relocation import RowQueries
@@ -62,9 +62,14 @@ def read_locations(
         base, offsets, lengths, queries.home_starts, slot_limits, order_counts
     )
     check_message(invalid_host, host_count, "row locations")
-    relocation.resolve_queries(
+    own_order_counts = order_counts[
+        :, routing.host_index :: host_count
+    ]  # From this host to itself.
+    check_messages(own_order_counts.sum(axis=1) > 0, "row locations")
+    invalid_host = relocation.resolve_queries(
         base, routing.routes.shards, offsets + lengths, quota, routing.guest_slot_bits, queries
     )
+    check_message(invalid_host, host_count, "row locations")
     starts = np.concatenate([[0], np.cumsum(order_counts.sum(axis=0))])
     row_keys = scope.create_array(np.int64, int(starts[-1]))
     relocation.list_moved_rows(

@@ -7,6 +7,8 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job, Route
 from shardembed.config.tables import get_relocation_class
+from shardembed.errors import PeerError
+from shardembed.kernels.directory import MAX_ENTRY_COUNT, get_max_guest_quota
 from shardembed.kernels.gradients import build_feature_arrays
 from shardembed.kernels.requests import MAX_ROUND_COUNT, SHARD_ROUTE, TABLE_ROUTE, Routes
 from shardembed.kernels.rows import permute_rows
@@ -21,11 +23,23 @@ def list_routes(plan: Plan) -> list[Route]:
     return list(dict.fromkeys([plan.control_route, *(table.route for table in plan.tables[:-1])]))
 
 
+def check_directory_limits(plan: Plan) -> None:
+    """Refuse a coordinator's plan whose directory entries or locations overflow an int32."""
+    quota = plan.guest_row_count // (plan.host_count - 1)
+    for name, count, limit in (
+        ("guest slots per home", quota, get_max_guest_quota(plan.host_count)),
+        ("relocated rows on one host", max(plan.count_relocated_rows()), MAX_ENTRY_COUNT),
+    ):
+        if count > limit:
+            raise PeerError(f"the plan has {count} {name}, more than the limit of {limit}")
+
+
 def create_guest_pool(plan: Plan, store: ShardStore, scope: Scope) -> LocalShard | None:
     """Return the slots for other hosts' rows, as a shard of the first relocated table."""
     indices = [index for index, table in enumerate(plan.tables) if table.is_relocated]
     if not indices or not 0 < plan.host_count - 1 <= plan.guest_row_count:
         return None
+    check_directory_limits(plan)
     first = store.layouts[indices[0]]
     for index in indices:
         table, layout = plan.tables[index], store.layouts[index]

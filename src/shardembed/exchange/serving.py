@@ -38,6 +38,11 @@ def check_message(invalid_channel: int, host_count: int, contents: str) -> None:
         raise PeerError(f"host {host} sent {contents} that do not match the plan", host)
 
 
+def check_messages(is_invalid: NDArray[np.bool_], contents: str) -> None:
+    """Raise for the first host whose element of `is_invalid` is true."""
+    check_message(int(is_invalid.argmax()) if is_invalid.any() else -1, len(is_invalid), contents)
+
+
 def build_owner_index(
     routing: Routing,
     offsets: NDArray[np.int64],
@@ -74,6 +79,11 @@ def build_owner_index(
         row_groups = temporary.create_array(np.uint8, row_count)
         serving.arrange_updates(shards, entries, scratch, row_groups, updates, shard_row_counts)
     return OwnerIndex(replies, gradients, updates, shard_row_counts, row_count)
+
+
+def expect_split_replies(replies: Incoming) -> None:
+    """Allow each of `replies` to be absent from either the early or the late message."""
+    replies.widths[: replies.group_starts[-1]] *= -1
 
 
 def take_early_replies(

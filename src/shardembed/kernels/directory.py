@@ -26,6 +26,7 @@ SEND_EARLY, SEND_LATE, RECEIVE_EARLY, RECEIVE_LATE = range(4)
 ORDER_KIND_COUNT = 4
 ENTRY_PREFETCH_DISTANCE = 16
 STAMP_MASK = 2**32 - 1
+MAX_ENTRY_COUNT = 2**31 - 1
 
 # Columns of Directory.entries. A stamp is the running number of the row's latest use.
 LOCATION, STAMP = range(2)
@@ -44,6 +45,11 @@ class Directory(NamedTuple):
     free_slots: NDArray[np.int32]  # A stack per holder.
     free_counts: NDArray[np.int64]
     counters: NDArray[np.int64]
+
+
+def get_max_guest_quota(host_count: int) -> int:
+    """Return the most slots per home and holder for which every location fits in an int32."""
+    return (1 << 31 - (host_count - 1).bit_length()) - 1
 
 
 @inline_kernel

@@ -1,8 +1,8 @@
 """The bit-packed form in which consecutive samples wait in memory and cross between hosts.
 
-Each feature has 3 bytes with its shortest bag length and the
-bit width of the differences from it, these differences, its IDs at the bit width of its table, and
-its float32 weights if it has any. Each section begins at a byte boundary.
+Each feature has 3 bytes with its shortest bag length, at most MAX_SHORTEST_LENGTH, and the bit
+width of the differences from it, these differences, its IDs at the bit width of its table, and its
+float32 weights if it has any. Each section begins at a byte boundary.
 """
 
 import numpy as np
@@ -14,6 +14,8 @@ from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.simd import get_address, load_scalar, store
 
 FEATURE_HEADER_BYTES = 3
+MAX_SHORTEST_LENGTH = 2**16 - 1
+MAX_LENGTH_WIDTH = 31
 # Sections are read and written in 8-byte words, which may extend past their end.
 PADDING_BYTES = 8
 
@@ -71,12 +73,14 @@ def pack_lengths(bounds: NDArray[np.int32], shortest: int, width: int, address: 
 @inline_kernel
 def unpack_lengths(
     address: int, shortest: int, width: int, cursor: int, stops: NDArray[np.int32]
-) -> int:
-    """Write the end offset of each bag, counting from `cursor`, and return the last one."""
+) -> tuple[int, int]:
+    """Write each bag's end offset, counting from `cursor`. Return the last, and the most IDs."""
+    longest = 0
     for index in range(len(stops)):
-        cursor += shortest + unpack_value(address, index, width)
+        length = shortest + unpack_value(address, index, width)
+        cursor, longest = cursor + length, max(longest, length)
         stops[index] = cursor
-    return cursor
+    return cursor, longest
 
 
 @kernel
@@ -95,7 +99,7 @@ def measure_bags(
     id_count = 0
     for feature in range(feature_count):
         bounds = offsets[feature * sample_count + start : feature * sample_count + stop + 1]
-        shortest = longest = np.int32(bounds[1] - bounds[0])
+        shortest, longest = np.int32(MAX_SHORTEST_LENGTH), np.int32(0)
         for index in range(len(bounds) - 1):
             length = np.int32(bounds[index + 1] - bounds[index])
             shortest, longest = min(shortest, length), max(longest, length)
@@ -141,28 +145,46 @@ def pack_bags(
 @kernel
 def unpack_bags(
     addresses: NDArray[np.int64],
+    end_addresses: NDArray[np.int64],
     sample_counts: NDArray[np.int64],
     id_widths: NDArray[np.int64],
     has_weights: NDArray[np.bool_],
+    row_counts: NDArray[np.int64],
+    max_lengths: NDArray[np.int64],
     offsets: NDArray[np.int32],
     ids: NDArray[np.int64],
     id_weights: NDArray[np.float32],
-) -> None:
-    """Concatenate the fragments whose first features are at `addresses`, which are advanced."""
+) -> bool:
+    """Concatenate the fragments whose first features are at `addresses`, which are advanced.
+
+    Return whether they end before `end_addresses`, fill `ids` exactly, and respect each feature's
+    element of `row_counts` and `max_lengths`.
+    """
     offsets[0] = bag = cursor = 0
     for feature in range(len(id_widths)):
         id_width = id_widths[feature]
         for fragment in range(len(addresses)):
             address, sample_count = addresses[fragment], sample_counts[fragment]
+            end = end_addresses[fragment] - PADDING_BYTES
+            if address > end:
+                return False
             header = load_word(address)
-            shortest, width = (header >> 8) & 0xFFFF, header & 255
+            shortest, width = (header >> 8) & MAX_SHORTEST_LENGTH, header & 255
             address += FEATURE_HEADER_BYTES
+            if width > MAX_LENGTH_WIDTH or address + count_bytes(sample_count, width) > end:
+                return False
             stops = offsets[bag + 1 : bag + 1 + sample_count]
-            stop = unpack_lengths(address, shortest, width, cursor, stops)
+            stop, longest = unpack_lengths(address, shortest, width, cursor, stops)
             address += count_bytes(sample_count, width)
-            output = ids[cursor:stop]
+            byte_count = count_bytes(stop - cursor, id_width + 32 * has_weights[feature])
+            if longest > max_lengths[feature] or stop > len(ids) or address + byte_count > end:
+                return False
+            output, largest_id = ids[cursor:stop], 0
             for index in range(len(output)):
-                output[index] = unpack_value(address, index, id_width)
+                output[index] = row_id = unpack_value(address, index, id_width)
+                largest_id = max(largest_id, row_id)
+            if largest_id >= row_counts[feature]:
+                return False
             address += count_bytes(len(output), id_width)
             if has_weights[feature]:
                 weights = id_weights[cursor:stop].view(np.uint8)
@@ -173,3 +195,4 @@ def unpack_bags(
             addresses[fragment] = address
             bag += sample_count
             cursor = stop
+    return cursor == len(ids)

@@ -111,8 +111,11 @@ def resolve_queries(
     quota: int,
     slot_bits: int,
     queries: RowQueries,
-) -> None:
-    """Replace each key by that of the row at its holder. The last `shards` are the guest pools."""
+) -> int:
+    """Replace each key by that of the row at its holder. The last `shards` are the guest pools.
+
+    Return the first home that sent an invalid location, or -1.
+    """
     _, keys, _, home_starts = queries
     host_count = len(message_ends)
     addresses = np.empty(host_count, np.int64)
@@ -125,10 +128,12 @@ def resolve_queries(
         location = np.int64(simd.load_scalar(addresses[home], np.int32))
         addresses[home] += 4
         if location != AT_HOME:
-            holder = (location & ROW_MASK) >> slot_bits
-            shard = len(shards) - host_count + min(holder, host_count - 1)
-            slot = min(location & (1 << slot_bits) - 1, quota - 1)
+            holder, slot = location >> slot_bits, location & (1 << slot_bits) - 1
+            if not 0 <= holder < host_count or holder == home or slot >= quota:
+                return home
+            shard = len(shards) - host_count + holder
             keys[query] = shard << ROW_KEY_BITS | get_guest_row(holder, home, quota, slot)
+    return -1
 
 
 @kernel

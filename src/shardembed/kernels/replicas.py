@@ -100,6 +100,8 @@ def install_replica_messages(
             running_checksum[0] += compute_checksum(address, float_index, width)
             copy_floats(simd.get_narrow_lanes(), address, replica, width)
             address += 4 * width
+        if address != end:
+            return host
     return -1
 
 

@@ -33,7 +33,7 @@ class Incoming(NamedTuple):
     """Vectors to receive, grouped like `Outgoing`. References are filled in on arrival."""
 
     references: NDArray[np.int64]
-    widths: NDArray[np.int16]
+    widths: NDArray[np.int16]  # Negative if the vector is absent from one of two messages.
     group_starts: NDArray[np.int64]
 
 

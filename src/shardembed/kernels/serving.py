@@ -102,7 +102,7 @@ def validate_requests(
 ) -> int:
     """Count replies and gradients per group, and row gradients per shard.
 
-    Return the first channel whose message names an invalid shard, row or round, or -1.
+    Return the first channel whose message has an invalid count, shard, row or round, or -1.
     """
     channel_count = len(offsets)
     for channel in range(channel_count):
@@ -135,6 +135,8 @@ def validate_requests(
                     shard_counts[shard_index] += row_count
                     if not is_local[channel]:
                         gradient_counts[gradient_round * channel_count + channel] += 1
+        if rows != rows_end or rounds != end:
+            return channel
     return -1
 
 

@@ -13,7 +13,11 @@ from shardembed.config.tables import COLUMN_BLOCK_WIDTH, ROW_KEY_BITS
 from shardembed.kernels import simd
 from shardembed.kernels.codec import (
     ABSENT_HEADER,
+    BIT_COUNT_MASK,
     FLOAT32_HEADER,
+    FLOAT64_HEADER,
+    MAX_MAGNITUDE_BITS,
+    MIN_BIT_COUNT,
     add_vector,
     decode_float32,
     encode_float32,
@@ -304,7 +308,8 @@ def locate_vectors(
 ) -> int:
     """Fill in the references to each peer's message, which has all headers and then all vectors.
 
-    Return the first peer whose message has the wrong length, or -1.
+    A negative width allows a vector to be absent once, and becomes positive when it is.
+    Return the first peer whose message has an invalid header or the wrong length, or -1.
     """
     for peer in range(len(offsets)):
         start, count = peer_starts[peer], peer_starts[peer + 1] - peer_starts[peer]
@@ -313,9 +318,14 @@ def locate_vectors(
         position = offsets[peer] + 2 * count
         for index in range(count):
             header = np.int64(simd.load_scalar(base + offsets[peer] + 2 * index, np.uint16))
-            if header != ABSENT_HEADER:
+            width, bit_count = np.int64(widths[start + index]), header & BIT_COUNT_MASK
+            if (header <= FLOAT64_HEADER) | (MIN_BIT_COUNT <= bit_count <= MAX_MAGNITUDE_BITS + 1):
                 references[start + index] = position << HEADER_BITS | header
-            position += get_encoded_size(header, np.int64(widths[start + index]))
+                position += get_encoded_size(header, abs(width))
+            elif header == ABSENT_HEADER and width < 0:
+                widths[start + index] = -width
+            else:
+                return peer
         if position != offsets[peer] + lengths[peer]:
             return peer
     return -1

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardembed.config.tables import get_relocation_class
+from shardembed.kernels.directory import get_max_guest_quota
 from shardembed.planner import memory
 from shardembed.planner.demand import Demand, get_plan_setting
 from shardembed.planner.estimate import estimate_guest_returns
@@ -24,7 +25,6 @@ MIN_TABLE_GAIN = 0.08
 GUEST_MEMORY_FRACTION = 0.8
 # Each owner has an equal quota of every pool, but owners have unequal numbers of rows.
 GUEST_MARGIN_FACTOR = 1.1
-MAX_GUEST_ROW_COUNT = 2**31 - 1
 
 
 def can_relocate(demand: Demand, table_index: int, table: TablePlan) -> bool:
@@ -91,4 +91,5 @@ def choose_guest_row_count(demand: Demand, tables: Sequence[TablePlan], result: 
     affordable_count = GUEST_MEMORY_FRACTION * free_bytes / memory.get_guest_bytes(demand, tables)
     peer_count = demand.host_count - 1
     quota = math.ceil(GUEST_MARGIN_FACTOR * required_count / peer_count)
-    return peer_count * min(quota, int(min(affordable_count, MAX_GUEST_ROW_COUNT)) // peer_count)
+    max_quota = min(affordable_count // peer_count, get_max_guest_quota(demand.host_count))
+    return peer_count * int(min(quota, max_quota))

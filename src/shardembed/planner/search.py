@@ -7,6 +7,7 @@ import numpy as np
 
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
+from shardembed.kernels.directory import MAX_ENTRY_COUNT
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.demand import Demand, IntArray
 from shardembed.planner.estimate import COUNTER_NAMES, compute_imbalance
@@ -134,6 +135,8 @@ def add_relocation(
     elif movement == "minimal":
         placement.improve(REBALANCE_TOLERANCE, minimizes_movement=True)
     relocated = choose_exchange_settings(demand, placement.get_tables(), guest_row_count)
+    if max(relocated.plan.count_relocated_rows()) > MAX_ENTRY_COUNT:
+        return result
     speedup = result.estimate.step_seconds / relocated.estimate.step_seconds
     is_preferred = demand.job.plan.relocation is True or speedup > MIN_RELOCATION_SPEEDUP
     return relocated if is_preferred and not find_disk_error(demand, relocated.estimate) else result

@@ -66,6 +66,13 @@ class Plan(Struct, frozen=True, kw_only=True):
     # The number of relocated rows of other hosts that each host can hold.
     guest_row_count: int = field(default=0, name="guest_row_count")  # The name in commit format 1.
 
+    def count_relocated_rows(self) -> list[int]:
+        """Return each host's number of rows in the shards of relocated tables."""
+        row_counts = [0] * self.host_count
+        for host_index, shard in self.iterate_shards():
+            row_counts[host_index] += shard.row_count * self.tables[shard.table_index].is_relocated
+        return row_counts
+
     def iterate_shards(self) -> Iterator[tuple[int, Shard]]:
         """Yield the host and the shard, by table, then row block, then column block."""
         for table_index, table in enumerate(self.tables):

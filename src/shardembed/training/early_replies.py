@@ -7,7 +7,7 @@ through the update, until the first reply. See journal/step-pipeline.md.
 import asyncio
 
 from shardembed.exchange.links import Phase
-from shardembed.exchange.serving import take_early_replies
+from shardembed.exchange.serving import expect_split_replies, take_early_replies
 from shardembed.training.forward import ForwardPass, Priority, VectorExchange, wait_for_all
 from shardembed.training.prefetch import Prefetcher, PreparedStep
 
@@ -27,6 +27,7 @@ class EarlyReplySender:
         if (prepared := await self._prefetcher.wait_for_step(previous.step + 1)) is None:
             return []
         routing = self._forward.routing
+        expect_split_replies(prepared.requester.replies)
         early = await self._runtime.run_in_thread(
             take_early_replies, routing, prepared.owner, previous.owner.row_keys, prepared.scope
         )

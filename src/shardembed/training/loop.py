@@ -135,9 +135,9 @@ class TrainingLoop:
         own_checksums = await self._runtime.run_in_thread(
             compute_checksums, self._routing, self._owned_replicas
         )
-        payload = scope.copy_array(own_checksums.view(np.uint8))
-        received = await self._forward.links.gather(step, Phase.CHECKSUMS, payload, scope)
-        checksums = scope.arena.read_words(received.offsets, len(own_checksums)).view(np.uint64)
+        checksums = await self._forward.links.gather_words(
+            step, Phase.CHECKSUMS, own_checksums, scope
+        )
         is_different = (checksums[:, 1:] != checksums[:, 0].sum()).any(axis=1)
         if len(hosts := np.flatnonzero(is_different)):
             raise ReplicaMismatchError(

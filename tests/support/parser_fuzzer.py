@@ -1,0 +1,227 @@
+"""Gives mutated messages of one step to each exchange parser, and prints how many it rejects.
+
+Run it with NUMBA_BOUNDSCHECK=1. Kernels read messages by address, which Numba does not check, so
+each message ends at an inaccessible page.
+"""
+
+import ctypes
+import json
+import mmap
+import sys
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardembed.config.tables import ROW_KEY_BITS, build_table_layouts
+from shardembed.data.batch import allocate_array
+from shardembed.data.listing import list_dataset
+from shardembed.data.pieces import PieceCodec
+from shardembed.data.reader import iterate_batches
+from shardembed.errors import PeerError
+from shardembed.exchange.block_sums import BlockSumLayout
+from shardembed.exchange.directory import RowDirectory
+from shardembed.exchange.moves import list_queries, read_locations
+from shardembed.exchange.replicas import list_all_copies, write_replica_message
+from shardembed.exchange.requests import RequestBuilder
+from shardembed.exchange.routing import Routing
+from shardembed.exchange.serving import build_owner_index, check_message
+from shardembed.kernels.replicas import install_replica_messages
+from shardembed.kernels.sums import HEADER_BITS, HEADER_MASK, ROW_MASK, locate_vectors
+from shardembed.storage.arena import Arena, GrowingBuffer, Scope
+from shardembed.storage.shards import ShardStore
+from shardembed.transport.mesh import Received
+from tests.support.hosts import build_plan, relocate_table
+from tests.support.jobs import create_job
+
+MUTATION_COUNT = 3000
+MAX_MESSAGE_BYTES = 2**20
+BOUNDARY_WORDS = [0, 1, 2, 2**16 - 1, 2**30, 2**31 - 1, 2**31, 2**32 - 2, 2**32 - 1]
+TABLES = [
+    {"name": "relocated", "num_embeddings": 50, "embedding_dim": 4},
+    {"name": "pooled", "num_embeddings": 300, "embedding_dim": 40, "max_length": 3},
+    {
+        "name": "weighted",
+        "num_embeddings": 9,
+        "embedding_dim": 1,
+        "features": {"weighted": {"weight_column": "weights"}},
+    },
+    {"name": "single", "num_embeddings": 1, "embedding_dim": 1},
+]
+
+
+def mutate_message(rng, message):
+    content = bytearray(message)
+    for _ in range(rng.integers(1, 4)):
+        position = rng.integers(min(len(content), rng.choice([64, MAX_MESSAGE_BYTES])) + 1)
+        match rng.integers(6):
+            case 0:
+                del content[position:]
+            case 1:
+                content[position:position] = rng.bytes(rng.integers(1, 9))
+            case 2:
+                word = int(rng.choice(BOUNDARY_WORDS)).to_bytes(4, "little")
+                content[position & -2 : (position & -2) + 4] = word
+            case _ if position < len(content):
+                content[position] ^= 1 << rng.integers(8)
+    return bytes(content)
+
+
+def check_row_keys(keys, row_counts):
+    assert (keys >= 0).all() and (keys & ROW_MASK < row_counts[keys >> ROW_KEY_BITS]).all()
+
+
+class ParserFixture:
+    """Host 1 sends to host 0. Each `create_*_case` returns a valid message and its parser.
+
+    A parser asserts that later kernels can use its result without leaving their arrays.
+    """
+
+    def __init__(self, directory):
+        self.job = job = create_job(directory, tables=TABLES, dense_feature_count=0)
+        self.batch = next(iterate_batches(job, list_dataset(job, "train"), "train"))
+        self.arena, layouts = Arena(), build_table_layouts(job, 1)
+        self.scope = Scope(self.arena)
+        plan = build_plan(
+            layouts, 2, 2, 2, {"scheme": "pooled", "hot_rows": (0,)}, guest_row_count=5
+        )
+        plan = replace(plan, tables=(relocate_table(plan.tables[0], "host"), *plan.tables[1:]))
+        self.receiver, self.sender = (self.create_routing(layouts, plan, host) for host in range(2))
+        block = self.arena.allocate(MAX_MESSAGE_BYTES + 2 * mmap.PAGESIZE)
+        self.guard_offset = (block + MAX_MESSAGE_BYTES + mmap.PAGESIZE) & -mmap.PAGESIZE
+        guard_address = ctypes.c_void_p(self.arena.address + self.guard_offset)
+        assert ctypes.CDLL(None).mprotect(guard_address, mmap.PAGESIZE, 0) == 0
+
+    def create_routing(self, layouts, plan, host_index):
+        store = ShardStore(self.arena, layouts)
+        store.apply_plan(plan, host_index)
+        return Routing(self.job, plan, host_index, store, self.scope)
+
+    def store_messages(self, own_message, message):
+        """Return the offsets and lengths of both hosts' messages, before the inaccessible page."""
+        lengths = np.array([len(own_message), len(message)])
+        offsets = self.guard_offset - np.array([lengths.sum(), len(message)])
+        self.arena.memory[offsets[0] : self.guard_offset] = own_message + message
+        return offsets, lengths
+
+    def create_samples_case(self):
+        codec, count = PieceCodec(self.job), self.batch.sample_count
+
+        def parse_samples(message, scope):
+            piece = self.arena.memory[self.store_messages(b"", message)[0][1] : self.guard_offset]
+            batch = codec.decode_pieces([piece], 0, count, allocate_array)
+            lengths = np.diff(batch.offsets).reshape(-1, count)
+            assert lengths.min() >= 0 and lengths[1].max() <= TABLES[1]["max_length"]
+            row_counts = np.repeat([table["num_embeddings"] for table in TABLES], lengths.sum(1))
+            assert ((batch.ids >= 0) & (batch.ids < row_counts)).all()
+
+        return codec.encode_fragment(self.batch, 0, count, 0), parse_samples
+
+    def create_queries_case(self):
+        queries = list_queries(self.sender, self.batch, self.scope)
+
+        def parse_queries(message, scope):
+            directory = RowDirectory(self.receiver, scope)
+            messages, bounds = directory.plan_step(*self.store_messages(b"", message), 100, scope)
+            assert bounds[-1] <= len(messages)
+
+        return queries.entries[: queries.home_starts[1]], parse_queries
+
+    def create_locations_case(self):
+        queries, messages = list_queries(self.receiver, self.batch, self.scope), []
+        for home, routing in enumerate([self.receiver, self.sender]):
+            entries = bytes(queries.entries[slice(*queries.home_starts[home : home + 2])])
+            directory = RowDirectory(routing, self.scope)
+            words, bounds = directory.plan_step(*self.store_messages(entries, b""), 100, self.scope)
+            messages.append(bytes(words[: bounds[1]]))
+        plan = self.receiver.plan
+        row_counts = [shard.row_count for _, shard in plan.iterate_shards()]
+        row_counts = np.array(row_counts + [plan.guest_row_count] * 2)
+
+        def parse_locations(message, scope):
+            resolved = queries._replace(keys=queries.keys[: queries.home_starts[-1]].copy())
+            ranges = self.store_messages(messages[0], message)
+            for moves in read_locations(self.receiver, resolved, *ranges, scope):
+                check_row_keys(moves.received_keys, self.receiver.owned_shards["row_count"])
+            check_row_keys(resolved.keys, row_counts)
+
+        return messages[1], parse_locations
+
+    def create_requests_case(self):
+        queries, buffer = (
+            list_queries(self.sender, self.batch, self.scope),
+            GrowingBuffer(self.scope),
+        )
+        builder = RequestBuilder(self.sender, 8, buffer, np.zeros(1, np.int64), 1)
+        start, stop = builder.build_index(self.batch, True, queries, self.scope).message_ranges[0]
+
+        def parse_requests(message, scope):
+            ranges = self.store_messages(bytes(12), message)
+            owner = build_owner_index(self.receiver, *ranges, np.empty(0, np.int64), scope)
+            check_row_keys(owner.row_keys, self.receiver.owned_shards["row_count"])
+
+        return self.arena.memory[start:stop], parse_requests
+
+    def create_vectors_case(self):
+        headers = np.array([0, 1, 24 | 500 << 6, 52 | 480 << 6], np.uint16)
+
+        def get_read_bytes(header):
+            """Return the bytes that decoding 16 values reads."""
+            return {0: 64, 1: 128}.get(header & 63, 2 * max(header & 63, 24))
+
+        def parse_vectors(message, scope):
+            offsets, lengths = self.store_messages(b"", message)
+            widths, references = np.full(4, 16, np.int16), np.full(4, -1)
+            arguments = (offsets, lengths, np.array([0, 0, 4]), widths, references)
+            check_message(locate_vectors(self.arena.address, *arguments), 2, "vectors")
+            for reference in references.tolist():
+                last_offset = self.guard_offset - get_read_bytes(reference & HEADER_MASK)
+                assert offsets[1] <= reference >> HEADER_BITS <= last_offset
+
+        return bytes(headers) + bytes(sum(map(get_read_bytes, headers.tolist()))), parse_vectors
+
+    def create_replicas_case(self):
+        replicas, checksum = self.receiver.replicas, self.receiver.running_checksum
+
+        def parse_replicas(message, scope):
+            padded = np.full((3, len(replicas)), 7, np.float32)
+            arguments = (*self.store_messages(bytes(8), message), padded[1], checksum)
+            invalid_host = install_replica_messages(self.arena.address, *arguments)
+            assert (padded[::2] == 7).all()
+            check_message(invalid_host, 2, "replica rows")
+
+        return write_replica_message(
+            list_all_copies(self.sender, self.scope), self.scope
+        ), parse_replicas
+
+    def create_block_sums_case(self):
+        layout, row_counts = (
+            BlockSumLayout(self.receiver),
+            np.full(len(self.receiver.held_shards), 5),
+        )
+        output = np.zeros_like(layout.create_output(row_counts, self.scope)[0])
+
+        def parse_block_sums(message, scope):
+            received = Received(*self.store_messages(b"", message), [])
+            with np.errstate(all="ignore"):
+                assert len(layout.add_block_sums(output, received, row_counts, scope)) == 10
+
+        return output, parse_block_sums
+
+
+def count_rejections(fixture, name):
+    message, parse_message = getattr(fixture, f"create_{name}_case")()
+    message, rng, rejection_count = bytes(message), np.random.default_rng(0), 0
+    parse_message(message, fixture.scope)
+    for _ in range(MUTATION_COUNT):
+        with Scope(fixture.arena) as scope:
+            try:
+                parse_message(mutate_message(rng, message), scope)
+            except PeerError as error:
+                assert error.host_index in (1, None)
+                rejection_count += 1
+    return rejection_count
+
+
+if __name__ == "__main__":
+    fixture = ParserFixture(sys.argv[1])
+    print(json.dumps({name: count_rejections(fixture, name) for name in sys.argv[2:]}))

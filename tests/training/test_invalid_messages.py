@@ -1,0 +1,87 @@
+"""An invalid message or plan from another host raises PeerError."""
+
+import json
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from shardembed.config.tables import build_table_layouts
+from shardembed.errors import PeerError
+from shardembed.exchange.routing import Routing
+from shardembed.exchange.serving import expect_split_replies
+from shardembed.kernels.codec import ABSENT_HEADER, FLOAT32_HEADER
+from shardembed.kernels.directory import get_max_guest_quota
+from shardembed.kernels.request_messages import Incoming
+from shardembed.kernels.sums import locate_vectors
+from shardembed.storage.arena import Arena, Scope
+from shardembed.storage.shards import ShardStore
+from tests.support.hosts import build_plan
+from tests.support.jobs import create_job
+from tests.support.parser_fuzzer import MUTATION_COUNT
+
+PARSER_NAMES = ["samples", "queries", "locations", "requests", "vectors", "replicas", "block_sums"]
+
+
+def test_mutated_messages_are_rejected_or_stay_in_bounds(tmp_path, pytestconfig):
+    cache_directory = pytestconfig.cache.mkdir("bounds_checked_kernels")
+    environment = os.environ | {"NUMBA_BOUNDSCHECK": "1", "NUMBA_CACHE_DIR": str(cache_directory)}
+    command = [sys.executable, "-Xfaulthandler", "-m", "tests.support.parser_fuzzer", tmp_path]
+    output = subprocess.check_output(
+        command + PARSER_NAMES, env=environment, cwd=pytestconfig.rootpath
+    )
+    rejection_counts = json.loads(output)
+    assert all(100 < rejection_counts[name] < MUTATION_COUNT - 10 for name in PARSER_NAMES), output
+
+
+def is_vector_accepted(incoming, header, byte_count):
+    message = np.array([header, *[0] * (byte_count // 2)], np.uint16)
+    ranges = np.array([0]), np.array([message.nbytes]), incoming.group_starts
+    return locate_vectors(message.ctypes.data, *ranges, incoming.widths, incoming.references) < 0
+
+
+@pytest.fixture
+def incoming():
+    return Incoming(np.zeros(1, np.int64), np.full(1, 16, np.int16), np.array([0, 1]))
+
+
+def test_only_headers_that_the_encoder_writes_are_accepted(incoming):
+    accepted = {
+        (header, byte_count)
+        for header in range(128)
+        for byte_count in range(0, 130, 2)
+        if is_vector_accepted(incoming, header, byte_count)
+    }
+    packed = {(exponent << 6 | bits, 2 * bits) for bits in range(24, 53) for exponent in (0, 1)}
+    assert accepted == {(0, 64), (1, 128), *packed}
+
+
+@pytest.mark.parametrize("is_absent_first", [False, True])
+def test_split_reply_may_be_absent_from_only_one_message(incoming, is_absent_first):
+    expect_split_replies(incoming)
+    for message in sorted([(FLOAT32_HEADER, 64), (ABSENT_HEADER, 0)], reverse=is_absent_first):
+        assert is_vector_accepted(incoming, *message)
+    assert not is_vector_accepted(incoming, ABSENT_HEADER, 0)
+
+
+@pytest.mark.parametrize("host_count", [2, 3, 4, 5, 100, 128])
+def test_largest_guest_location_fits_in_an_int32(host_count):
+    quota = get_max_guest_quota(host_count)
+    assert 2**30 <= (host_count - 1) << quota.bit_length() | quota - 1 < 2**31
+
+
+@pytest.mark.parametrize(
+    ("row_count", "guest_row_count", "message"),
+    [(10, 2**30, "1073741824 guest slots"), (2**33, 10, "4294967296 relocated rows")],
+)
+def test_plan_that_overflows_the_directory_is_refused(
+    tmp_path, row_count, guest_row_count, message
+):
+    tables = [{"name": "item", "num_embeddings": row_count, "embedding_dim": 1}]
+    job, arena = create_job(tmp_path, tables=tables), Arena()
+    layouts = build_table_layouts(job, 1)
+    plan = build_plan(layouts, 2, 8, 1, {"is_relocated": True}, guest_row_count=guest_row_count)
+    with Scope(arena) as scope, pytest.raises(PeerError, match=message):
+        Routing(job, plan, 0, ShardStore(arena, layouts), scope)
