@@ -87,7 +87,7 @@ def test_table_defaults_and_name_ranges(load):
         ("training.batch_size=0", ["training.batch_size = 0"]),
         ("training.batch_size=3000000000", ["training.batch_size", "limit"]),
         ("tables.item.num_embeddings=many", ["tables.item.num_embeddings = 'many'"]),
-        ("tables.item.max_length=20000", ["tables.item.max_length = 20000", "16384"]),
+        ("tables.item.max_length=2000000", ["tables.item.max_length = 2000000", "1048576"]),
         ("tables.item.name=__dense__", ["reserved"]),
         ("tables.item.feature_names=['a', 'a']", ["feature_names", "'a' 2 times"]),
         ("tables.item.feature_names=['a{1..999999}']", ["range"]),

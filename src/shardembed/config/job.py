@@ -16,8 +16,8 @@ Scheme = Literal["dedup", "pooled"]
 Route = Literal["direct", "host", "grid"]
 Auto = Literal["auto"]
 
-# Together with the weight limit of a table, this keeps the sum of a bag exact in float64.
-MAX_BAG_LENGTH = 2**14
+# The gradient grid of a step coarsens with its longest bag. See journal/long-bags.md.
+MAX_BAG_LENGTH = 2**20
 MAX_ROW_COUNT = 2**40
 MAX_EMBEDDING_DIM = 2**14
 

@@ -5,7 +5,7 @@ import math
 import xxhash
 from msgspec import Struct
 
-from shardembed.config.job import MAX_BAG_LENGTH, Job, OptimizerConfig, TableConfig
+from shardembed.config.job import Job, OptimizerConfig, TableConfig
 
 # Column shards begin at multiples of this width. Row-wise Adagrad and the digest work in blocks.
 COLUMN_BLOCK_WIDTH = 32
@@ -20,6 +20,9 @@ ROW_KEY_BITS = 32
 FLOAT32_PRECISION = 24
 FLOAT64_PRECISION = 53
 MIN_WEIGHT_GRID_EXPONENT = -34
+# Under a table's weight limit, this many rows have an exact float64 sum in any order. Shards do not
+# pool a longer bag: the requesting host adds its rows in input order. See journal/long-bags.md.
+MAX_POOLED_BAG_LENGTH = 2**14
 
 
 class TableLayout(Struct, frozen=True):
@@ -37,8 +40,8 @@ class TableLayout(Struct, frozen=True):
 
     @property
     def weight_limit(self) -> float:
-        """The magnitude below which the sum of any bag is exact."""
-        return self.weight_grid * 2.0**FLOAT64_PRECISION / MAX_BAG_LENGTH or math.inf
+        """The magnitude below which a sum of MAX_POOLED_BAG_LENGTH rows is exact."""
+        return self.weight_grid * 2.0**FLOAT64_PRECISION / MAX_POOLED_BAG_LENGTH or math.inf
 
     def get_state_width(self, column_count: int) -> int:
         """Return the floats of optimizer state per row of a shard with `column_count` columns.

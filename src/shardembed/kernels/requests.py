@@ -3,6 +3,7 @@
 A request asks one shard for the sum of some of its rows, and returns one gradient for all of them.
 `pooled` makes a request per bag and shard; `dedup` makes one per distinct row, which all bags of
 the host share. A request for local or replicated rows needs no reply, and only carries a gradient.
+A bag of more than MAX_POOLED_BAG_LENGTH IDs always uses `dedup`, which keeps the order of its rows.
 A piece is the part of a model input vector that lies in one column block.
 """
 
@@ -11,7 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.config.tables import MAX_POOLED_BAG_LENGTH, ROW_KEY_BITS
 from shardembed.kernels.codec import FLOAT32_HEADER, FLOAT64_HEADER
 from shardembed.kernels.compilation import inline_kernel, kernel
 from shardembed.kernels.gradients import FeatureArrays
@@ -111,8 +112,7 @@ def count_pieces(
         table = routes.tables[table_index]
         first_bag, last_bag = table.feature_start * sample_count, table.feature_stop * sample_count
         is_per_id = features.is_per_id[table.feature_start : table.feature_stop]
-        if not table.is_pooled or table.replica >= 0 or is_per_id.any():
-            largest_lookup_count = max(largest_lookup_count, offsets[last_bag] - offsets[first_bag])
+        is_deduplicated = not table.is_pooled or table.replica >= 0 or is_per_id.any()
         for feature in range(table.feature_start, table.feature_stop):
             for micro_batch in range(len(piece_counts)):
                 start = feature * sample_count + micro_batch * micro_batch_size
@@ -121,10 +121,15 @@ def count_pieces(
                 lookup_count, bag_count = np.int64(offsets[stop] - offsets[start]), 0
                 for index in range(stop - start):
                     bag_count += bag_offsets[index + 1] != bag_offsets[index]
+                for index in range(stop - start if lookup_count > MAX_POOLED_BAG_LENGTH else 0):
+                    bag_length = bag_offsets[index + 1] - bag_offsets[index]
+                    is_deduplicated |= bag_length > MAX_POOLED_BAG_LENGTH
                 vector_count = lookup_count if features.is_per_id[feature] else bag_count
                 float_counts[micro_batch, feature] = vector_count * table.width
                 piece_counts[micro_batch] += vector_count * table.column_block_count
                 source_counts[micro_batch] += lookup_count * table.column_block_count
+        if is_deduplicated:
+            largest_lookup_count = max(largest_lookup_count, offsets[last_bag] - offsets[first_bag])
     return largest_lookup_count
 
 
@@ -200,7 +205,7 @@ def list_embedding_requests(
             column_start, width = shards[first_shard].column_start, shards[first_shard].column_count
             for feature in range(table.feature_start, table.feature_stop):
                 is_per_id = features.is_per_id[feature]
-                is_pooled = table.is_pooled and not is_per_id
+                is_pooled = can_pool = table.is_pooled and not is_per_id
                 for micro_batch in range(len(rounds)):
                     round_index = rounds[micro_batch]
                     gradient_round = round_index if has_gradient else NO_ROUND
@@ -215,6 +220,7 @@ def list_embedding_requests(
                             while offsets[bag] <= lookup:
                                 bag += 1
                             bag_end, first_bag_request = offsets[bag], request_count
+                            is_pooled = can_pool and bag_end - lookup <= MAX_POOLED_BAG_LENGTH
                             target += table.width
                             starts[piece], widths[piece], targets[piece] = source, width, target
                             piece += 1
