@@ -150,22 +150,6 @@ def test_outputs_are_matched_to_labels_by_name(tmp_path):
 
 
 @pytest.mark.parametrize("options", MODELS, ids=str)
-def test_clipping_limits_the_norm_of_the_mean_gradient(tmp_path, options):
-    def compute_flat_gradient(max_norm):
-        training = {"max_gradient_norm": max_norm}
-        runner = create_runner(tmp_path / str(max_norm), training=training, **options)
-        _, vector_gradients, sums = compute_gradients(runner, *draw_micro_batch(runner))
-        parameters, buffers = np.split(sums, [runner.layout.buffer_row_start])
-        return np.append(vector_gradients, parameters) / 8, buffers
-
-    unclipped, buffers = compute_flat_gradient(None)
-    check_equal(compute_flat_gradient(1e6), (unclipped, buffers))
-    clipped, clipped_buffers = compute_flat_gradient(0.01)
-    np.testing.assert_allclose(clipped, unclipped * 0.01 / np.linalg.norm(unclipped), 1e-4, 1e-12)
-    assert np.array_equal(clipped_buffers, buffers)
-
-
-@pytest.mark.parametrize("options", MODELS, ids=str)
 @pytest.mark.parametrize("value", [np.nan, np.inf])
 def test_non_finite_input_gives_infinite_magnitude(tmp_path, options, value):
     runner = create_runner(tmp_path, **options)

@@ -129,6 +129,8 @@ def train_plain_pytorch(job_path, initial_tables, initial_parameters, dtype):
     for start in range(0, len(samples), batch_size):
         batch = samples.slice(start, batch_size)
         compute_mean_loss(job, tables, parameters, batch, dtype).backward()
+        if max_norm := job["training"].get("max_gradient_norm"):
+            torch.nn.utils.clip_grad_norm_(parameters.values(), max_norm)
         for optimizer, scheduler in zip(optimizers, schedulers, strict=True):
             with torch.sparse.check_sparse_tensor_invariants(False):
                 optimizer.step()

@@ -93,6 +93,11 @@ def test_each_model_agrees(tmp_path, name):
     check_agreement(tmp_path, model={"name": name, "cross_layer_count": 2, "cross_rank": 8})
 
 
+@pytest.mark.parametrize("max_norm", [0.05, 1000.0])
+def test_clipping_agrees_with_one_norm_over_the_dense_parameters(tmp_path, max_norm):
+    check_agreement(tmp_path, sparse="sgd", dense="sgd", training={"max_gradient_norm": max_norm})
+
+
 @pytest.mark.parametrize("name", ["mlp", "dcn_v2"])
 def test_mixed_dimensions_agree(tmp_path, name):
     tables = [create_table(f"table_{width}", 40, width) for width in (1, 3, 1280)]

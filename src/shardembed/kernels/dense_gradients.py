@@ -54,17 +54,6 @@ def add_rounded_values(
     return decode_magnitude(simd.reduce_maximum(largest))
 
 
-@kernel
-def sum_squares(values: NDArray[np.float32]) -> float:
-    """Return the sum of squares, accumulated in 16 float64 lanes."""
-    total = simd.broadcast(0, np.float64)
-    for start in range(0, len(values), LANE_COUNT):
-        address, count = simd.get_address(values) + 4 * start, len(values) - start
-        vector = simd.convert(simd.load_prefix(address, np.float32, count), np.float64)
-        total += vector * vector
-    return simd.reduce_sum(total)
-
-
 @inline_kernel
 def compute_exponential(value: float) -> float:
     """Return `exp(value)` within 1e-12, for `abs(value) <= LOGIT_LIMIT`. No libm affects it."""

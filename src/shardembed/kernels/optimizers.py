@@ -220,7 +220,7 @@ def update_summed_rows(
 def apply_row_gradients(
     layout: TableLayout,
     step: int,
-    sample_count: int,
+    divisor: float,
     warmup_steps: int,
     weights: NDArray[np.float32],
     state: NDArray[np.float32],
@@ -229,7 +229,7 @@ def apply_row_gradients(
     is_buffer: bool = False,
     adam_step_offset: int = 0,
 ) -> None:
-    """Update the distinct `rows` of C-contiguous arrays with `gradient_sums / sample_count`."""
+    """Update the distinct `rows` of C-contiguous arrays with `gradient_sums / divisor`."""
     buffer_row_start = 0 if is_buffer else len(weights)
     rule = build_update_rule(
         layout,
@@ -242,5 +242,5 @@ def apply_row_gradients(
     rules = np.array([rule], UPDATE_RULE)
     set_step_sizes(rules, step, warmup_steps)
     scratch = allocate_scratch(layout.width)
-    if not update_summed_rows(rules, rows, gradient_sums, 1 / sample_count, scratch):
+    if not update_summed_rows(rules, rows, gradient_sums, 1 / divisor, scratch):
         raise build_range_error(layout, step)

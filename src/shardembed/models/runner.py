@@ -1,6 +1,5 @@
 """Runs the dense model on one micro-batch at a time, with bits that no worker or host affects."""
 
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -12,13 +11,8 @@ from torch import Tensor
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
-from shardembed.kernels.dense_gradients import add_rounded_values, sum_squares
-from shardembed.models.compiled import (
-    CompiledPerceptron,
-    DenseGradient,
-    WeightGradient,
-    compute_gradient_values,
-)
+from shardembed.kernels.dense_gradients import add_rounded_values
+from shardembed.models.compiled import CompiledPerceptron, DenseGradient, WeightGradient
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_compiled_model, build_module
 from shardembed.models.layout import ModelDescription
@@ -31,8 +25,6 @@ from shardembed.models.user_code import import_function, report_model_errors
 from shardembed.models.vectors import NO_ROUNDING, PooledVectors, ReusableBuffer
 
 NO_VALUES = np.empty(0, np.float32)
-# The same as in torch.nn.utils.clip_grad_norm_.
-CLIPPING_EPSILON = 1e-6
 
 
 class MicroBatchResult(NamedTuple):
@@ -116,8 +108,6 @@ class DenseRunner:
         ):
             vectors = self._input_buffer.get_array(len(vectors))
             vectors[:] = gradient_output
-        max_norm = self.job.training.max_gradient_norm
-        rounding = rounding if max_norm is None else NO_ROUNDING
         pooled = PooledVectors(
             self.spec, batch, vectors, gradient_output, self._pooling_buffer, rounding
         )
@@ -128,9 +118,6 @@ class DenseRunner:
             else:
                 loss_sum, gradients = self._train_compiled_model(self._compiled, pooled)
         pooled.finish_gradients()
-        if max_norm is not None:
-            arrays = list(map(compute_gradient_values, gradients))
-            gradients = [*clip_gradients(gradient_output, arrays, max_norm, batch.sample_count)]
         gradients += self._state.collect_buffer_changes()
         return MicroBatchResult(loss_sum, gradient_output, gradients, pooled.magnitudes)
 
@@ -209,21 +196,3 @@ def take_gradient(parameter: Tensor) -> NDArray[np.float32]:
     """Remove the gradient from `parameter` and return it as a flat array."""
     gradient, parameter.grad = parameter.grad, None
     return NO_VALUES if gradient is None else gradient.to_dense().detach().numpy().ravel()
-
-
-def clip_gradients(
-    vector_gradients: NDArray[np.float32],
-    dense_gradients: list[NDArray[np.float32]],
-    max_norm: float,
-    sample_count: int,
-) -> list[NDArray[np.float32]]:
-    """Limit the norm of the gradient of the micro-batch's mean loss to `max_norm`.
-
-    Scale `vector_gradients` in place, and return the scaled `dense_gradients`.
-    """
-    square_sum = sum(sum_squares(gradient) for gradient in (vector_gradients, *dense_gradients))
-    factor = np.float32(max_norm / (math.sqrt(square_sum) / sample_count + CLIPPING_EPSILON))
-    if factor >= 1 or not math.isfinite(square_sum):
-        return dense_gradients
-    vector_gradients *= factor
-    return [gradient * factor for gradient in dense_gradients]

@@ -13,7 +13,7 @@ from shardembed.exchange.moves import list_queries, read_locations
 from shardembed.exchange.requests import RequestBuilder
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.serving import build_owner_index, take_early_replies
-from shardembed.kernels import optimizers, sums, task_queue
+from shardembed.kernels import clipping, optimizers, sums, task_queue
 from shardembed.kernels.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.kernels.replicas import install_replica_messages
 from shardembed.storage.arena import Arena, GrowingBuffer, Scope
@@ -40,6 +40,7 @@ def load_task_kernels() -> None:
     sums.encode_sums(*work, 1, 0, NO_HEADERS, 0, True)
     sums.update_rows(*work, 1, 0, NO_RULES, (1.0, 1.0), NO_FLOATS)
     sums.write_block_squares(*work, 1, 0, 1.0, NO_FLOATS, NO_INTEGERS)
+    clipping.write_dense_squares(*work, 1, 0, NO_RULES, np.empty((1, 0), np.int64))
     batch = slice_batch(create_empty_batch(MINIMAL_JOB), 0, 0)
     round_vector_gradients(
         NO_FLOATS, batch.offsets, 0, build_feature_arrays(MINIMAL_JOB), 0, NO_FLOATS
@@ -80,3 +81,4 @@ def load_index_kernels(arena: Arena) -> None:
     sums.locate_vectors(0, NO_INTEGERS, NO_INTEGERS, NO_INTEGERS, NO_SUMS.widths, NO_INTEGERS)
     task_queue.add_batch(np.zeros(task_queue.SLOT_WORDS, np.int64), 0, 0, 0, 0, 0)
     optimizers.set_step_sizes(NO_RULES, 0, 0)
+    clipping.compute_clipped_divisor(np.zeros(clipping.LIMB_COUNT, np.int64), 1, 1.0)

@@ -27,6 +27,7 @@ from shardembed.export.model import isolate_torch_state
 from shardembed.export.rows import RowChunk, build_sparse_source, get_table_region
 from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import check_output, write_export
+from shardembed.kernels.clipping import compute_clipped_divisor, sum_dense_squares
 from shardembed.kernels.digest import format_digest, hash_rows
 from shardembed.kernels.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.kernels.optimizers import apply_row_gradients
@@ -226,8 +227,12 @@ class ReferenceTrainer:
 
     def _update_dense_rows(self, sample_count: int, micro_batch_count: int) -> None:
         layout = self.runner.layout
+        parameter_divisor: float = sample_count
+        if (max_norm := self.job.training.max_gradient_norm) is not None:
+            limbs = sum_dense_squares(self._dense_sums[: layout.buffer_row_start])
+            parameter_divisor = compute_clipped_divisor(limbs, sample_count, float(max_norm))
         for start, stop, divisor, is_buffer in (
-            (0, layout.buffer_row_start, sample_count, False),
+            (0, layout.buffer_row_start, parameter_divisor, False),
             (layout.buffer_row_start, layout.constant_row_start, micro_batch_count, True),
         ):
             rows, sums = np.arange(start, stop), self._dense_sums[start:stop]
@@ -244,7 +249,7 @@ class ReferenceTrainer:
     def _apply_gradients(
         self,
         table_index: int,
-        divisor: int,
+        divisor: float,
         weights: NDArray[np.float32],
         state: NDArray[np.float32],
         rows: NDArray[np.int64],

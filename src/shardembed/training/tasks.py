@@ -12,6 +12,7 @@ from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.exchange.requests import MicroBatchInput
 from shardembed.faults import reach_fault_point
+from shardembed.kernels import clipping
 from shardembed.kernels import sums as sum_kernels
 from shardembed.kernels.codec import allocate_scratch
 from shardembed.kernels.gradients import build_feature_arrays, round_vector_gradients
@@ -158,6 +159,13 @@ def update_rows(
     base, scratch = context.arena.address, context.scratch
     failed_shard = sum_kernels.update_rows(base, scratch, *source, *work, index, *arguments)
     return failed_shard if failed_shard >= 0 else None
+
+
+def write_dense_squares(
+    context: WorkerContext, index: int, source: SumInput, work: SumRange, *arguments: Any
+) -> None:
+    base, scratch = context.arena.address, context.scratch
+    clipping.write_dense_squares(base, scratch, *source, *work, index, *arguments)
 
 
 def write_block_squares(

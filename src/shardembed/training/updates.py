@@ -12,7 +12,7 @@ from shardembed.exchange.block_sums import BlockSumLayout
 from shardembed.exchange.links import Phase
 from shardembed.exchange.replicas import list_copies
 from shardembed.exchange.routing import Routing
-from shardembed.kernels import optimizers
+from shardembed.kernels import clipping, optimizers
 from shardembed.models.layout import DenseLayout
 from shardembed.storage.arena import Scope
 from shardembed.training import tasks
@@ -55,6 +55,7 @@ class RowUpdater:
         scope: Scope,
     ) -> None:
         self._warmup_steps, self._scope = job.training.warmup_steps, scope
+        self._max_gradient_norm = job.training.max_gradient_norm
         self._forward, self._runtime, self._routing = forward, forward.runtime, forward.routing
         rules = build_update_rules(
             self._routing, dense_layout.buffer_row_start, progress.adam_step_offsets
@@ -108,9 +109,33 @@ class RowUpdater:
             if self._routing.has_replicated_embeddings:
                 self._publish_rows(prepared, prepared.owner.row_keys)
 
-        groups = range(dense_group, dense_group + 1)
-        dense_updated = start(self._update_groups(prepared, groups, Priority.UPDATE_DENSE))
+        dense_updated = start(self._update_dense_rows(prepared, sample_count))
         return dense_updated, start(update_all())
+
+    async def _update_dense_rows(self, prepared: PreparedStep, sample_count: int) -> None:
+        groups = range(self._routing.round_count, self._routing.round_count + 1)
+        divisor: float = sample_count
+        if (max_norm := self._max_gradient_norm) is not None:
+            limbs = await self._sum_dense_squares(prepared, groups)
+            divisor = clipping.compute_clipped_divisor(limbs, sample_count, float(max_norm))
+        scales = (1 / divisor, self._scales[1])
+        await self._update_groups(prepared, groups, Priority.UPDATE_DENSE, scales=scales)
+
+    async def _sum_dense_squares(self, prepared: PreparedStep, groups: range) -> NDArray[np.int64]:
+        """Return the limbs of the squared norm of the dense rows of all hosts."""
+        scope, work = prepared.scope, self._share_groups(prepared, groups)
+        task_limbs = scope.create_array(np.int64, work[-1], clipping.LIMB_COUNT)
+        await self._runtime.scheduler.run_tasks(
+            tasks.write_dense_squares,
+            work[-1],
+            Priority.UPDATE_DENSE,
+            scope,
+            *(self._input, work, self._shared_rules, task_limbs),
+        )
+        host_limbs = await self._forward.links.gather_words(
+            prepared.step, Phase.GRADIENT_NORM, task_limbs.sum(axis=0), scope
+        )
+        return host_limbs.sum(axis=0)
 
     def _publish_rows(self, prepared: PreparedStep, row_keys: NDArray[np.int64]) -> None:
         scope = self._scope.create_child()  # The publication outlasts the step.
@@ -130,6 +155,7 @@ class RowUpdater:
         groups: range,
         priority: int,
         square_sums: NDArray[np.float32] | None = None,
+        scales: tuple[float, float] | None = None,
     ) -> None:
         work = self._share_groups(prepared, groups)
         failed_shards = await self._runtime.scheduler.run_tasks(
@@ -137,7 +163,7 @@ class RowUpdater:
             work[-1],
             priority,
             prepared.scope,
-            *(self._input, work, self._shared_rules, self._scales),
+            *(self._input, work, self._shared_rules, scales or self._scales),
             self._no_square_sums if square_sums is None else square_sums,
         )
         if (shard_index := max(failed_shards, default=-1)) >= 0:

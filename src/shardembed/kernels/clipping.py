@@ -1,0 +1,85 @@
+"""The norm of a step's summed dense gradient, with bits that no plan affects.
+
+The squares of one dense row are added in a fixed order. The rows are then added exactly, in an
+accumulator of int64 limbs that spans the float64 range, so tasks and hosts add theirs in any order.
+See journal/gradient-clipping.md.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.tables import DENSE_ROW_WIDTH, ROW_KEY_BITS
+from shardembed.kernels import simd
+from shardembed.kernels.compilation import inline_kernel, kernel, short_kernel
+from shardembed.kernels.simd import LANE_COUNT
+from shardembed.kernels.sums import ROW_MASK, SumList, add_sources, get_task_start, open_sources
+
+# The same as in torch.nn.utils.clip_grad_norm_.
+CLIPPING_EPSILON = 1e-6
+# Limb `i` counts units of `2**(LIMB_BITS * i + MIN_LIMB_EXPONENT)`.
+LIMB_BITS = 32
+LIMB_COUNT = 68
+MIN_LIMB_EXPONENT = -1120
+
+
+@inline_kernel
+def add_row_squares(row_address: int, limbs: NDArray[np.int64]) -> None:
+    """Add the sum of squares of a float64 dense row, rounded to LIMB_BITS bits, to `limbs`."""
+    squares = simd.broadcast(0, np.float64)
+    for column in range(0, DENSE_ROW_WIDTH, LANE_COUNT):
+        values = simd.load(row_address + 8 * column, np.float64)
+        squares += values * values
+    fraction, exponent = math.frexp(simd.reduce_sum(squares))
+    position = exponent - LIMB_BITS - MIN_LIMB_EXPONENT
+    mantissa = min(np.int64(fraction * 2.0**LIMB_BITS + 0.5), 2**LIMB_BITS - 1)
+    shifted = mantissa << position % LIMB_BITS
+    limbs[position // LIMB_BITS] += shifted & (2**LIMB_BITS - 1)
+    limbs[position // LIMB_BITS + 1] += shifted >> LIMB_BITS
+
+
+@kernel
+def sum_dense_squares(gradient_sums: NDArray[np.float64]) -> NDArray[np.int64]:
+    """Return the limbs of the squared norm of the dense rows `gradient_sums`."""
+    limbs = np.zeros(LIMB_COUNT, np.int64)
+    for row in range(len(gradient_sums)):
+        add_row_squares(simd.get_address(gradient_sums) + 8 * DENSE_ROW_WIDTH * row, limbs)
+    return limbs
+
+
+@kernel
+def write_dense_squares(
+    base: int,
+    scratch: int,
+    sums: SumList,
+    references: NDArray[np.int64],
+    start: int,
+    stop: int,
+    task_count: int,
+    task: int,
+    rules: NDArray[Any],
+    task_limbs: NDArray[np.int64],
+) -> None:
+    """Write to `task_limbs[task]` the squared norm of one task's dense sums, without buffers."""
+    starts, keys, limbs = sums.starts, sums.targets, task_limbs[task]
+    task_stop = get_task_start(starts, start, stop, task + 1, task_count)
+    sources = open_sources(base, sums, references, task_stop)
+    limbs.fill(0)
+    for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
+        if keys[index] & ROW_MASK < rules[keys[index] >> ROW_KEY_BITS].buffer_row_start:
+            first, last = np.int64(starts[index]), np.int64(starts[index + 1])
+            width = np.int64(DENSE_ROW_WIDTH)
+            add_sources(simd.get_narrow_lanes(), sources, first, last, width, scratch)
+            add_row_squares(scratch, limbs)
+
+
+@short_kernel
+def compute_clipped_divisor(limbs: NDArray[np.int64], sample_count: int, max_norm: float) -> float:
+    """Return the divisor that turns the summed gradient into the clipped mean gradient."""
+    square_sum = 0.0
+    for index in range(LIMB_COUNT):
+        square_sum += math.ldexp(float(limbs[index]), LIMB_BITS * index + MIN_LIMB_EXPONENT)
+    norm = math.sqrt(square_sum) / sample_count
+    return sample_count * max(1.0, (norm + CLIPPING_EPSILON) / max_norm)
