@@ -106,7 +106,7 @@ def test_id_out_of_range_names_file_row_feature_and_value(value, type_name):
         ({"item": [1], "price": [1e300]}, r"row 100, column 'price': 1e\+300"),
         ({"item": [1, 2], "price": ["1", "1,5"]}, "row 101, column 'price': '1,5'"),
         ({"item": [1], "weight": [-2.0]}, "row 100, column 'weight': -2.0"),
-        ({"item": [[], [0] * (MAX_BAG_LENGTH + 1)]}, "row 101.*16385 IDs.*max_length"),
+        ({"item": [[], [0] * (MAX_BAG_LENGTH + 1)]}, "row 101.*1048577 IDs.*max_length"),
     ],
 )
 def test_invalid_value(columns, message):
