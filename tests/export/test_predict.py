@@ -107,7 +107,7 @@ def test_custom_model_with_two_labels_on_another_machine(tmp_path):
     arguments = ("evaluate", tmp_path / "model", tmp_path / "moved" / "eval", "--json")
     assert "exported_model" in run_command(*arguments, expected_status=2).stderr
     result = json.loads(run_command(*arguments, "--code-directory", tmp_path / "moved").stdout)
-    assert result == {"sample_count": 50, "labels": summary["eval_metrics"]}
+    assert result == {"sample_count": 50, "labels": summary["eval_metrics"], "unseen_id_count": 0}
 
     model = load_model(tmp_path / "model", code_directory=tmp_path / "moved")
     random_state, thread_count = torch.get_rng_state(), torch.get_num_threads()

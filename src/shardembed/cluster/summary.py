@@ -60,6 +60,7 @@ def build_summary(
         "eval_auc": evaluation.auc if evaluation else None,
         "eval_log_loss": evaluation.log_loss if evaluation else None,
         "eval_sample_count": evaluation.sample_count if evaluation else 0,
+        "eval_unseen_id_count": evaluation.unseen_id_count if evaluation else 0,
         "eval_metrics": msgspec.to_builtins(evaluation.labels) if evaluation else {},
         "committed_samples_per_second": compute_ratio(
             oldest.committed_sample_count, oldest.committed_seconds

@@ -5,6 +5,7 @@ training, evaluation and serving select the same row. See journal/id-decoding.md
 """
 
 import contextlib
+import logging
 import re
 
 import numpy as np
@@ -140,6 +141,13 @@ def compute_padding_key(table: TableConfig) -> int | None:
         return convert_ids(pa.array([str(table.padding_idx)]), table)[0].as_py()
     except InvalidValueError as error:
         raise InvalidJobError(f"tables.{table.name}.padding_idx: {error}.") from None
+
+
+def log_unseen_ids(unseen_id_count: int) -> None:
+    if unseen_id_count:
+        logging.getLogger("shardembed").warning(
+            "IDs outside [0, num_embeddings) of their tables, scored as null: %d", unseen_id_count
+        )
 
 
 def describe_out_of_range_id(value: int, table: TableConfig) -> str:

@@ -14,16 +14,17 @@ import pyarrow as pa
 import pyarrow.fs
 from numpy.typing import NDArray
 
-from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.suggestions import suggest_name
 from shardembed.data.batch import SampleBatch, slice_batch
-from shardembed.data.decode import decode_table
+from shardembed.data.decode import SampleDecoder
+from shardembed.data.ids import log_unseen_ids
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.inspection import verify_weights
 from shardembed.export.mapped_tables import MappedTables
 from shardembed.export.reader import create_table_readers
+from shardembed.export.row_ids import decode_row_ids
 from shardembed.export.threads import map_in_threads
 from shardembed.kernels.gradients import FeatureArrays, build_feature_arrays
 from shardembed.models.layout import DenseLayout
@@ -62,6 +63,8 @@ class ExportedModel:
         self._dense_layout = index.dense_layout
         self._dense_values = dense_reader.read_table()
         self._lock = threading.Lock()
+        # The IDs outside their tables that all calls of `predict` have scored as null.
+        self.unseen_id_count = 0
 
     @property
     def dense_module(self) -> "torch.nn.Module":
@@ -78,24 +81,25 @@ class ExportedModel:
     def read_rows(self, table_name: str, ids: Any, *, hash_ids: bool = True) -> NDArray[np.float32]:
         """Return the vectors of a sequence of IDs, with the shape [len(ids), embedding_dim].
 
-        A table with `hash = true` hashes `ids` as in training. With `hash_ids=False` they are row
-        indices instead.
+        `ids` are decoded and hashed as in training, and one that means no lookup gives zeros. With
+        `hash_ids=False` they are row indices instead.
         """
         if (table_index := self._table_indices.get(table_name)) is None:
             hint = suggest_name(table_name, self._table_indices)
             raise InvalidInputError(f"The export has no table {table_name!r}. {hint}")
         table = self.job.tables[table_index]
-        row_ids = convert_to_row_ids(table, ids, table.hash and hash_ids)
+        row_ids, output_indices, id_count = decode_row_ids(self.job, table, ids, hash_ids)
         width = table.embedding_dim
         features = FeatureArrays(np.array([table_index]), np.array([width]), np.array([True]))
-        output = np.empty((len(row_ids), width), np.float32)
+        output = np.zeros((id_count, width), np.float32)
         with self._lock:
             for start in range(0, len(row_ids), CHUNK_ROW_COUNT):
                 chunk = row_ids[start : start + CHUNK_ROW_COUNT]
                 values = self._tables.pool_bags(
                     features, np.array([0, len(chunk)], np.int32), chunk
                 )
-                output[start : start + len(chunk)] = values[: len(chunk) * width].reshape(-1, width)
+                indices = output_indices[start : start + len(chunk)]
+                output[indices] = values[: len(chunk) * width].reshape(-1, width)
         return output
 
     def predict(self, table: Any) -> NDArray[np.float32]:
@@ -108,10 +112,15 @@ class ExportedModel:
         """
         table = pa.table(table)
         logits = np.empty((table.num_rows, len(self.label_names)), np.float32)
+        decoder = SampleDecoder(self.job, has_labels=False, skips_unseen_ids=True)
         for start in range(0, table.num_rows, CHUNK_ROW_COUNT):
             rows = table.slice(start, CHUNK_ROW_COUNT)
-            batch = decode_table(self.job, rows, first_row=start, has_labels=False)
+            batch = decoder.decode_table(rows, first_row=start)
             logits[start : start + rows.num_rows] = self.predict_logits(batch)
+        with self._lock:
+            if not self.unseen_id_count:  # A server logs one warning, not one per request.
+                log_unseen_ids(decoder.unseen_id_count)
+            self.unseen_id_count += decoder.unseen_id_count
         predictions = compute_predictions(logits, self.label_names, self.raw_labels)
         return predictions[:, 0] if len(self.label_names) == 1 else predictions
 
@@ -176,30 +185,6 @@ def check_same_tensors(stored: DenseLayout, current: DenseLayout) -> None:
                 f"{current_types.get(name, 'missing')} in the code, but "
                 f"{stored_types.get(name, 'missing')} in the export"
             )
-
-
-def convert_to_row_ids(table: TableConfig, ids: Any, is_hashed: bool) -> NDArray[np.int64]:
-    """Validate or hash `ids` with the decoder that training uses."""
-    if not isinstance(ids, pa.Array | pa.ChunkedArray):
-        try:
-            ids = pa.array(np.asarray(ids) if hasattr(ids, "__array__") else ids)
-        except (pa.ArrowException, OverflowError, TypeError) as error:
-            raise InvalidInputError(f"ids must be a sequence of IDs: {error}") from None
-    if ids.null_count or pa.types.is_nested(ids.type):
-        raise InvalidInputError(
-            f"ids must be a flat sequence without nulls, but has the type {ids.type} and "
-            f"{ids.null_count} nulls"
-        )
-    if len(ids) == 0:
-        return np.empty(0, np.int64)
-    table = msgspec.structs.replace(
-        table, hash=is_hashed, feature_names=("ids",), features={}, pooling="sum"
-    )
-    job = Job(data=DataConfig(train=()), tables=(table,))
-    row_ids = decode_table(job, pa.table({"ids": ids}), "read_rows", has_labels=False).ids
-    if len(row_ids) != len(ids):
-        raise InvalidInputError(f"{len(ids) - len(row_ids)} of the ids are missing values")
-    return row_ids
 
 
 def compute_predictions(

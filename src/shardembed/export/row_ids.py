@@ -29,8 +29,8 @@ def convert_to_arrow(ids: Any) -> pa.Array | pa.ChunkedArray:
 
 def decode_row_ids(
     job: Job, table: TableConfig, ids: Any, hash_ids: bool
-) -> tuple[NDArray[np.int64], NDArray[np.intp]]:
-    """Return the rows of the IDs that have a lookup, and the indices of those IDs in `ids`."""
+) -> tuple[NDArray[np.int64], NDArray[np.intp], int]:
+    """Return the rows of the IDs that have a lookup, their indices in `ids`, and `len(ids)`."""
     values = convert_to_arrow(ids)
     if values.null_count or pa.types.is_nested(values.type):
         raise InvalidInputError(
@@ -51,4 +51,4 @@ def decode_row_ids(
             f"ids must be single IDs, but {value} is a list with data.list_separator = "
             f"{data.list_separator!r}"
         )
-    return batch.ids, np.flatnonzero(id_counts)
+    return batch.ids, np.flatnonzero(id_counts), len(values)

@@ -36,6 +36,8 @@ class LabelMetrics(Struct, frozen=True, omit_defaults=True):
 class EvaluationResult(Struct, frozen=True):
     sample_count: int
     labels: dict[str, LabelMetrics]
+    # The IDs outside their tables, which were scored as null.
+    unseen_id_count: int = 0
 
     @property
     def auc(self) -> float | None:
@@ -48,6 +50,7 @@ class EvaluationResult(Struct, frozen=True):
 
 class EncodedMetrics(Struct, array_like=True):
     sample_count: int
+    unseen_id_count: int
     histograms: bytes
     totals: bytes
 
@@ -68,6 +71,7 @@ class MetricAccumulator:
     def __init__(self, label_names: Sequence[str], raw_labels: Sequence[str] = ()) -> None:
         self.label_names = tuple(label_names)
         self.sample_count = 0
+        self.unseen_id_count = 0
         self._is_raw = np.array([name in raw_labels for name in label_names])
         # Per label and bin: the negative weight and the positive weight.
         self._histograms = ExactSums(len(label_names) * BIN_COUNT * 2)
@@ -105,7 +109,10 @@ class MetricAccumulator:
     def encode(self) -> bytes:
         """Return the state for `merge`. Only occupied bins take space."""
         encoded = EncodedMetrics(
-            self.sample_count, self._histograms.encode_state(), self._totals.encode_state()
+            self.sample_count,
+            self.unseen_id_count,
+            self._histograms.encode_state(),
+            self._totals.encode_state(),
         )
         return zlib.compress(msgspec.msgpack.encode(encoded), 1)
 
@@ -114,6 +121,7 @@ class MetricAccumulator:
         self._histograms.merge_state(state.histograms)
         self._totals.merge_state(state.totals)
         self.sample_count += state.sample_count
+        self.unseen_id_count += state.unseen_id_count
 
     def get_result(self) -> EvaluationResult:
         histograms = self._histograms.get_sums().reshape(-1, BIN_COUNT, 2)
@@ -122,7 +130,9 @@ class MetricAccumulator:
             compute_label_metrics, histograms, map(LabelTotals._make, totals), self._is_raw
         )
         return EvaluationResult(
-            self.sample_count, dict(zip(self.label_names, metrics, strict=True))
+            self.sample_count,
+            dict(zip(self.label_names, metrics, strict=True)),
+            self.unseen_id_count,
         )
 
 

@@ -35,6 +35,7 @@ async def evaluate_model(
         own_metrics.add(logits, batch.labels, batch.sample_weights)
         prepared.scope.free()
     await wait_for_all(forward.replicas_ready, forward.buffers.wait_until_sent())
+    own_metrics.unseen_id_count = feed.reader.decoder.unseen_id_count
     payload = scope.copy_array(np.frombuffer(own_metrics.encode(), np.uint8))
     received = await forward.links.gather(0, Phase.METRICS, payload, scope)
     metrics = MetricAccumulator(label_names, raw_labels)

@@ -20,9 +20,10 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import SampleBatch, permute_batch, slice_batch
+from shardembed.data.feed import HostFeed
 from shardembed.data.interleaving import compute_interleaved_order
 from shardembed.data.listing import list_dataset
-from shardembed.data.reader import iterate_batches
+from shardembed.data.reader import iterate_batches, iterate_feed
 from shardembed.export.model import isolate_torch_state
 from shardembed.export.rows import RowChunk, build_sparse_source, get_table_region
 from shardembed.export.warm_start import WarmStart
@@ -290,7 +291,8 @@ def run_reference(
             if on_step is not None:
                 on_step(trainer)
             step_times.append(time.monotonic())
-        evaluation = trainer.evaluate(iterate_batches(job, eval_listing, "eval"))
+        eval_feed = HostFeed(job, eval_listing, "eval", host_index=0, host_count=1, start_step=0)
+        evaluation = trainer.evaluate(iterate_feed(eval_feed))
     progress = trainer.progress
     is_complete = progress.sample_count == train_listing.sample_count * job.training.epochs
     summary: dict[str, Any] = {
@@ -302,6 +304,7 @@ def run_reference(
         "eval_auc": evaluation.auc,
         "eval_log_loss": evaluation.log_loss,
         "eval_sample_count": evaluation.sample_count,
+        "eval_unseen_id_count": eval_feed.reader.decoder.unseen_id_count,
         "eval_metrics": msgspec.to_builtins(evaluation.labels),
     }
     if progress.step:
