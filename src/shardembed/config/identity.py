@@ -14,7 +14,9 @@ IGNORED_SETTINGS = frozenset(
     {
         "base_directory",
         "commit",
+        "data.check_quotes",
         "data.eval",
+        "data.max_invalid_rows",
         "data.train",
         "plan",
         "tables",

@@ -43,6 +43,15 @@ class RawRows(NamedTuple):
     first_row: int = 0
     # The line number of each row of a text file. None for typed input.
     line_numbers: NDArray[np.int64] | None = None
+    # Why the only row, a record of a text file, has no values.
+    parse_error: str | None = None
+
+    def slice_rows(self, start: int, stop: int) -> "RawRows":
+        return self._replace(
+            batch=self.batch[start:stop],
+            first_row=self.first_row + start,
+            line_numbers=None if self.line_numbers is None else self.line_numbers[start:stop],
+        )
 
     def describe_error(self, index: int, subject: str, problem: str) -> InvalidInputError:
         line = "" if self.line_numbers is None else f" (line {self.line_numbers[index]})"
@@ -151,6 +160,8 @@ class SampleDecoder:
 
     def decode(self, rows: RawRows) -> SampleBatch:
         """Raise InvalidInputError with the file, row, column and value of an invalid entry."""
+        if rows.parse_error:
+            raise InvalidInputError(rows.parse_error)
         rows = append_nested_columns(self.job, self.nested_names, rows)
         schema, is_text = rows.batch.schema, rows.line_numbers is not None
         plan = self.plan
