@@ -58,6 +58,10 @@ def test_train_on_a_full_state_disk_ends_at_the_wait_timeout(harness, small_disk
     harness.wait_for_event("agent_started")
     wait_until(lambda: fill_disk(small_disk) or command.process.poll() is not None, "the exit")
     assert "No space left" in command.wait_for_exit(75).stderr
+    fill_disk(small_disk)
+    restarted = harness.start_train(2, "--wait-timeout", 3)
+    wait_until(lambda: fill_disk(small_disk) or restarted.process.poll() is not None, "the exit")
+    assert "No space left" in restarted.wait_for_exit(75).stderr
     (small_disk / "filler").unlink()
     harness.faults.release("delay")
     summary = harness.start_train(2).get_summary()

@@ -1,10 +1,11 @@
-"""A job that starts during an S3 outage waits for its end, and never exits with status 2."""
+"""A job waits for the end of an S3 outage, and never exits with status 2."""
 
 import socket
 
 import pytest
 from pyarrow import fs
 
+from shardembed.cluster.decisions import MAX_BLOCKED_ATTEMPT_COUNT
 from shardembed.config.loader import load_job
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.training.reference import run_reference
@@ -49,6 +50,26 @@ def test_train_waits_for_the_end_of_an_outage(harness, bucket_url, outage, setti
     wait_for_outage_report(command)
     outage.clear()
     assert command.get_summary()["model_digest"] == expected_digest
+
+
+@pytest.mark.parametrize("phase", ["planning", "exporting"])
+def test_train_outlasts_the_attempt_limit_of_permanent_errors(harness, bucket_url, outage, phase):
+    harness.write_job(8)
+    url = f"{bucket_url}/{phase}"
+    harness.faults.add_rule("phase", "cluster.phase", "block", phase=phase)
+    option = f"--output={url}" if phase == "exporting" else f"--set=commit.url={url}"
+    command = harness.start_train(2, option)
+    harness.wait_for_fault("phase")
+    outage.set()
+    harness.faults.release("phase")
+    harness.wait_for_event(
+        "phase_started",
+        lambda _: (
+            len(harness.read_events("phase_started", phase=phase)) > MAX_BLOCKED_ATTEMPT_COUNT
+        ),
+    )
+    outage.clear()
+    assert command.get_summary()["model_digest"] == harness.reference[0]["model_digest"]
 
 
 def test_agent_waits_for_commit_url(harness, etcd, bucket_url, outage):
