@@ -74,6 +74,7 @@ class ReferenceTrainer:
         self.runner = DenseRunner(job)
         description = self.runner.describe_model()
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
+        self._dense_layout = dense_layout
         self.layouts = build_table_layouts(job, dense_layout.row_count)
         self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
         self.dense_values = self.runner.get_initial_values()
@@ -112,7 +113,7 @@ class ReferenceTrainer:
         self.progress = progress
 
     def evaluate(self, batches: Iterable[SampleBatch]) -> EvaluationResult:
-        metrics = MetricAccumulator(self.job.data.label_names)
+        metrics = MetricAccumulator(self.job.data.label_names, self._dense_layout.raw_labels)
         for batch in batches:
             metrics.add(self.predict_logits(batch), batch.labels, batch.sample_weights)
         return metrics.get_result()
@@ -139,7 +140,7 @@ class ReferenceTrainer:
     def export_model(self, output: str, summary: dict[str, Any]) -> None:
         sources = list(map(build_sparse_source, self.layouts, self.get_chunks()))
         write_export(
-            output, self.job, self.layouts, self.runner.layout, sources, summary, self.progress
+            output, self.job, self.layouts, self._dense_layout, sources, summary, self.progress
         )
 
     def _load_warm_start(self, warm_start: WarmStart) -> None:
