@@ -95,3 +95,18 @@ def test_in_batch_negatives_equal_the_reference_after_a_resume_on_fewer_hosts(tm
         harness.write_job(step_count=8, model=model, data={"shuffle": True})
         harness.start_train(3, "--set", "training.max_steps=3").wait_for_exit()
         harness.check_result(harness.start_train(2))
+
+
+@pytest.mark.parametrize(
+    ("operation", "expected_order"), [("dropout", "consecutive"), ("centering", "interleaved")]
+)
+def test_automatic_order_has_the_digest_of_one_explicit_order(tmp_path, operation, expected_order):
+    path = write_job(tmp_path, model=build_model_section(operation))
+    digests = {
+        order: run_reference(load_job(path, [f"training.micro_batch_order={order}"]))[
+            "model_digest"
+        ]
+        for order in ("auto", "consecutive", "interleaved")
+    }
+    assert digests["auto"] == digests[expected_order]
+    assert digests["consecutive"] != digests["interleaved"]

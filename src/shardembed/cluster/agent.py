@@ -10,6 +10,7 @@ from shardembed.cluster.events import EventLog
 from shardembed.cluster.outcome import Outcome, build_error_outcome
 from shardembed.cluster.settings import AgentSettings
 from shardembed.cluster.signals import catch_stop_signals
+from shardembed.cluster.size_limits import check_min_host_count, check_process_memory
 from shardembed.cluster.state_directory import load_disk_id, lock_directory
 from shardembed.cluster.status import JobStatus
 from shardembed.cluster.workers import Workers
@@ -25,6 +26,8 @@ def run_agent(
     on_status: Callable[[JobStatus], None] = lambda _: None,
 ) -> Outcome:
     """Take part in `job` until it ends, or until this host leaves or is refused."""
+    check_min_host_count(settings.min_host_count)
+    check_process_memory(1, settings.worker_count)
     directory = Path(settings.state_directory)
     # An agent has a few sockets for each other host.
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

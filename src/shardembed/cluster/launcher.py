@@ -18,6 +18,7 @@ from shardembed.cluster.local_process import LocalHost
 from shardembed.cluster.outcome import Outcome
 from shardembed.cluster.settings import AgentSettings, Timeouts
 from shardembed.cluster.signals import catch_stop_signals
+from shardembed.cluster.size_limits import check_process_memory
 from shardembed.cluster.state_directory import (
     LOCAL_JOB_ID,
     describe_full_disk,
@@ -232,6 +233,7 @@ def run_local_cluster(
             f"hosts ({cluster.host_count}) and workers_per_host ({cluster.worker_count}) must be "
             "at least 1."
         )
+    check_process_memory(cluster.host_count, cluster.worker_count)
     with contextlib.ExitStack() as stack:
         stop_requested = stack.enter_context(catch_stop_signals())
         stack.enter_context(lock_directory(cluster.state_directory))

@@ -58,6 +58,8 @@ class DataConfig(Section, frozen=True, kw_only=True):
 class TrainingConfig(Section, frozen=True, kw_only=True):
     batch_size: PositiveInt = 4096
     micro_batch_size: PositiveInt = 64
+    # "auto" interleaves only for a model that mixes samples. See journal/sample-mixing.md.
+    micro_batch_order: Literal[Auto, "consecutive", "interleaved"] = "auto"
     epochs: PositiveInt = 1
     max_steps: NonNegativeInt | None = None
     warmup_steps: NonNegativeInt = 0

@@ -53,6 +53,11 @@ def build_job(document: Document, base_directory: str, overrides: Sequence[str] 
     return resolve_paths(job, resolve_path(job.base_directory, base_directory))
 
 
+def check_name_count(name_count: int, subject: str) -> None:
+    if name_count > MAX_EXPANDED_NAME_COUNT:
+        raise InvalidJobError(f"{subject} expands to more than {MAX_EXPANDED_NAME_COUNT} names.")
+
+
 def expand_names(names: Any) -> Any:
     """Replace `C{1..3}` by `C1`, `C2`, `C3`. Other types are left for the schema check."""
     if not isinstance(names, list):
@@ -68,6 +73,9 @@ def expand_names(names: Any) -> Any:
                 f"The range in {name!r} must contain 1 to {MAX_EXPANDED_NAME_COUNT} numbers."
             )
         prefix, suffix = name[: match.start()], name[match.end() :]
+        if NAME_RANGE_PATTERN.search(f"{prefix}0{suffix}"):
+            raise InvalidJobError(f"The name {name!r} must not contain more than one range.")
+        check_name_count(len(expanded) + len(numbers), f"The list that contains {name!r}")
         expanded += [f"{prefix}{number:0{len(match[1])}}{suffix}" for number in numbers]
     return expanded
 
@@ -88,12 +96,19 @@ def expand_tables(document: Document) -> None:
             tables.append(table)
         else:
             names = expand_names(name if isinstance(name, list) else [name])
+            check_name_count(len(tables) + len(names), "tables.name, over all tables,")
             tables += [{**table, "name": expanded_name} for expanded_name in names]
     document["tables"] = tables
 
 
 def expand_column_names(document: Document) -> None:
-    for section in (document.get("data"), document.get(DEFAULTS_SECTION), *document["tables"]):
+    defaults, feature_count = document.get(DEFAULTS_SECTION), 0
+    default_names = defaults.get("feature_names") if isinstance(defaults, dict) else None
+    for table in document["tables"]:
+        names = expand_names(table.get("feature_names", default_names))
+        feature_count += len(names) if isinstance(names, list) else 1
+        check_name_count(feature_count, "feature_names, over all tables,")
+    for section in (document.get("data"), defaults, *document["tables"]):
         for key in ("label", "dense_features", "column_names", "feature_names"):
             if isinstance(section, dict) and key in section:
                 section[key] = expand_names(section[key])

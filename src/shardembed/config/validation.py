@@ -12,13 +12,15 @@ import msgspec
 from msgspec import inspect
 
 from shardembed.config.deadline import parse_deadline
-from shardembed.config.job import DataConfig, Job, TableConfig
+from shardembed.config.job import DataConfig, Job, ModelConfig, TableConfig
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import InvalidJobError
 
 # SampleBatch.offsets has one int32 entry per feature and sample.
 MAX_BAGS_PER_BATCH = 2**31 - 2
+MAX_LAYER_SIZE = 2**20
+MAX_LAYER_COUNT = 256
 
 get_type_info = functools.cache(inspect.type_info)
 
@@ -120,6 +122,7 @@ def validate_job(job: Job) -> None:
         validate_table(table)
     validate_columns(job)
     validate_training(job)
+    validate_model_sizes(job.model)
 
 
 def validate_data(data: DataConfig) -> None:
@@ -176,6 +179,19 @@ def validate_columns(job: Job) -> None:
         if name not in available:
             hint = suggest_name(name, job.data.column_names)
             raise InvalidJobError(f"The column {name!r} is not in data.column_names. {hint}")
+
+
+def validate_model_sizes(model: ModelConfig) -> None:
+    for subject, value, limit in (
+        ("The largest of model.hidden_sizes", max(model.hidden_sizes, default=0), MAX_LAYER_SIZE),
+        ("The largest of model.bottom_sizes", max(model.bottom_sizes, default=0), MAX_LAYER_SIZE),
+        ("model.group_count", model.group_count, MAX_LAYER_SIZE),
+        ("model.cross_rank", model.cross_rank, MAX_LAYER_SIZE),
+        ("The length of model.hidden_sizes", len(model.hidden_sizes), MAX_LAYER_COUNT),
+        ("The length of model.bottom_sizes", len(model.bottom_sizes), MAX_LAYER_COUNT),
+        ("model.cross_layer_count", model.cross_layer_count, MAX_LAYER_COUNT),
+    ):
+        require(value <= limit, f"{subject} is {value}, above the limit of {limit}.")
 
 
 def validate_training(job: Job) -> None:

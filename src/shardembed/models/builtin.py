@@ -87,10 +87,10 @@ class DLRM(nn.Module):
             raise InvalidJobError(
                 'model.name = "dlrm" requires two sparse features, or one and data.dense_features'
             )
+        input_width = self.width * has_bottom + vector_count * (vector_count - 1) // 2
+        self.mlp = build_perceptron([input_width, *config.hidden_sizes, spec.label_count])
         rows, columns = torch.triu_indices(vector_count, vector_count, offset=1)
         self.pair_indices = rows * vector_count + columns
-        input_width = self.width * has_bottom + len(rows)
-        self.mlp = build_perceptron([input_width, *config.hidden_sizes, spec.label_count])
 
     def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
         bottom = dense if self.bottom is None else torch.relu(self.bottom(dense))

@@ -16,6 +16,9 @@ SINGLE_THREAD_VARIABLES = {
 # glibc would return each large tensor to the kernel, and every micro-batch would fault it in again.
 ALLOCATOR_VARIABLES = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(2**30)}
 
+# Models run on the CPU. A CUDA or ROCm runtime that model code initializes does not survive a fork.
+DEVICE_VARIABLES = {"CUDA_VISIBLE_DEVICES": ""}
+
 PORTABLE_ARITHMETIC_VARIABLES = {
     "ATEN_CPU_CAPABILITY": "avx2",
     "ONEDNN_MAX_CPU_ISA": "AVX2",
@@ -30,7 +33,8 @@ def get_arithmetic_environment(job: Job) -> dict[str, str]:
 
 def get_worker_environment(job: Job) -> dict[str, str]:
     """Return the variables to add to the environment of a worker process before it starts."""
-    return SINGLE_THREAD_VARIABLES | ALLOCATOR_VARIABLES | get_arithmetic_environment(job)
+    variables = SINGLE_THREAD_VARIABLES | ALLOCATOR_VARIABLES | DEVICE_VARIABLES
+    return variables | get_arithmetic_environment(job)
 
 
 def apply_arithmetic_environment(job: Job) -> None:

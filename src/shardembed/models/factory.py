@@ -10,16 +10,18 @@ from shardembed.config.job import Job
 from shardembed.errors import InvalidJobError
 from shardembed.models.builtin import BUILTIN_MODELS, DeepFM, MultilayerPerceptron
 from shardembed.models.compiled import CompiledDeepFM, CompiledPerceptron
+from shardembed.models.size_limit import limit_parameter_count
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, prepend_search_path, report_model_errors
 
 
 def build_module(job: Job, spec: ModelSpec) -> nn.Module:
     """Return the module with its initial values, which depend only on the job and its seed."""
-    with torch.random.fork_rng(devices=[]):
+    with torch.random.fork_rng(devices=[]), limit_parameter_count(job.model.factory is None):
         if job.model.factory is None:
             torch.default_generator.manual_seed(job.seed % 2**64)
-            return BUILTIN_MODELS[job.model.name or "deepfm"](spec, job.model)
+            with report_model_errors("allocating the layers of [model]"):
+                return BUILTIN_MODELS[job.model.name or "deepfm"](spec, job.model)
         factory = import_function("model.factory", job.model.factory, job.base_directory)
         # The import can draw random numbers, and runs only once in a process.
         torch.default_generator.manual_seed(job.seed % 2**64)

@@ -14,6 +14,7 @@ import xxhash
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
+from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
 from shardembed.kernels.rows import write_initial_rows
@@ -36,6 +37,10 @@ MODULE_INTERNALS = frozenset(vars(nn.Module())) - {"_buffers"}
 class ProbeInput(NamedTuple):
     batch: SampleBatch
     vectors: NDArray[np.float32]
+
+
+def get_probe_sample_count(job: Job) -> int:
+    return min(job.training.micro_batch_size, job.training.batch_size, MAX_PROBE_SAMPLE_COUNT)
 
 
 def draw_values(count: int, key: int) -> NDArray[np.float32]:
@@ -158,10 +163,7 @@ def check_initialization(runner: "DenseRunner") -> None:
 def probe_model(runner: "DenseRunner", values: NDArray[np.float32]) -> str:
     """Check the model of `runner`, which is bound to `values`, and return its fingerprint."""
     job = runner.job
-    sample_count = min(
-        job.training.micro_batch_size, job.training.batch_size, MAX_PROBE_SAMPLE_COUNT
-    )
-    probe = create_probe_input(runner.spec, sample_count, key=0)
+    probe = create_probe_input(runner.spec, get_probe_sample_count(job), key=0)
     initial_hashes = {
         tensor.name: hash_array(tensor.get_stored_values(values))
         for tensor in runner.layout.tensors

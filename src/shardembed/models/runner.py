@@ -50,6 +50,7 @@ class DenseRunner:
         self.loss_function = None
         if job.model.loss is not None:
             self.loss_function = import_function("model.loss", job.model.loss, job.base_directory)
+        self.uses_autograd = self._compiled is None or self.loss_function is not None
         self._state = ModuleState(self.module)
         self.layout = self._state.layout
         self._initial_values = self._state.values
@@ -77,7 +78,11 @@ class DenseRunner:
         self.bind_values(values)
         try:
             fingerprint = probe_model(self, values)
-            return ModelDescription(self.layout, fingerprint, detect_sample_mixing(self))
+            order = self.job.training.micro_batch_order
+            is_interleaved = (
+                detect_sample_mixing(self) if order == "auto" else order == "interleaved"
+            )
+            return ModelDescription(self.layout, fingerprint, is_interleaved)
         finally:
             self.bind_values(bound_values)
 

@@ -8,6 +8,10 @@ from msgspec import Struct
 from shardembed.errors import InvalidJobError
 
 MAX_HOST_COUNT = 2**13
+# The agent, the libraries, and the pages that all workers share with the process they fork from;
+# and each worker's own pages. Both are fitted to measured runs: see journal/cost-model.md.
+HOST_BYTES = 695 * 2**20
+WORKER_BYTES = 16 * 2**20
 # The row widths at which kernels are timed.
 REFERENCE_WIDTH = 128
 NARROW_WIDTH = 32

@@ -4,17 +4,15 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES
 from shardembed.planner.demand import Demand, FloatArray
 from shardembed.planner.loads import DIRECTORY_ENTRY_BYTES, ShardLoads
 from shardembed.storage.plan import TablePlan
 
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
-# The agent, the libraries, and the pages that all workers share with the process they fork from.
-HOST_BYTES = 695 * 2**20
 # Per host of the cluster: a connection thread, its records and the search for a plan. Any host can
 # be elected. See journal/scaling.md.
 COORDINATOR_BYTES = 2**19
-WORKER_BYTES = 16 * 2**20
 # A worker that runs the model in PyTorch holds this many copies of a padded micro-batch.
 ACTIVATION_COPY_COUNT = 8
 PYTORCH_WORKER_BYTES = 48 * 2**20

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from multiprocessing import reduction
 from multiprocessing.connection import Connection
 from typing import Any
@@ -50,6 +51,8 @@ class WorkerPool:
         self.task_slots.fill(0)
         # The batches that were ever queued, and the unfinished ones. A scheduler updates them.
         self.batch_count = self.running_batch_count = 0
+        # The template is killed when the thread that started it exits, so no caller's thread may.
+        self._parent_thread = ThreadPoolExecutor(1, "template-parent")
         self._start_template()
 
     def describe_model(self) -> ModelDescription:
@@ -90,19 +93,22 @@ class WorkerPool:
         self._template.kill()  # Unblocks a thread that holds the lock.
         with self._lock:
             self._stop_template()
+            self._parent_thread.shutdown()
 
     def _start_template(self) -> None:
         own_end, template_end = socket.socketpair()
         descriptors = (template_end.fileno(), self.arena.descriptor)
+        arguments = map(str, (os.getpid(), *descriptors))
         with template_end:
-            self._template = subprocess.Popen(
-                [sys.executable, "-P", "-m", "shardembed.training.worker", *map(str, descriptors)],
+            self._template = self._parent_thread.submit(
+                subprocess.Popen,
+                [sys.executable, "-P", "-m", "shardembed.training.worker", *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=2,  # Standard output carries only the summary, even if the model prints.
                 env=os.environ | get_worker_environment(self._job),
                 pass_fds=descriptors,
                 process_group=0,  # Ctrl-C reaches only the agent, which commits first.
-            )
+            ).result()
         self._connection = Connection(own_end.detach())
         self._description = None
         self._job_sender = threading.Thread(target=self._send_job, args=(self._connection,))

@@ -1,6 +1,5 @@
 """The entry point of a host's template process, and the loop of the workers that it forks."""
 
-import ctypes
 import gc
 import os
 import pickle
@@ -18,6 +17,7 @@ from shardembed.kernels.task_queue import claim_task, finish_task
 from shardembed.models.runner import DenseRunner
 from shardembed.storage.arena import Arena
 from shardembed.training.kernel_loading import load_task_kernels
+from shardembed.training.model_check import describe_model_before_fork, exit_with_parent
 from shardembed.training.task_protocol import (
     RESULT_HEADER,
     TASK_TIMES,
@@ -27,7 +27,6 @@ from shardembed.training.task_protocol import (
 )
 from shardembed.training.tasks import WorkerContext
 
-PR_SET_PDEATHSIG = 1
 MAX_ERROR_CHARACTERS = 8000
 # The agent's short bursts keep the links and all workers busy, so it must be able to preempt them.
 NICENESS = 10
@@ -73,12 +72,11 @@ def fork_worker(
         return pid
     try:
         control.close()
-        ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() == template_pid:
-            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-            os.nice(NICENESS)
-            context.worker_index = index
-            run_tasks(context, slot_offset, socket.socket(fileno=descriptor))
+        exit_with_parent(template_pid)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        os.nice(NICENESS)
+        context.worker_index = index
+        run_tasks(context, slot_offset, socket.socket(fileno=descriptor))
     finally:
         os._exit(0)
 
@@ -88,7 +86,7 @@ def run_template(control: Connection, arena: Arena) -> None:
     job = control.recv()
     try:
         runner = DenseRunner(job)
-        description = runner.describe_model()
+        description = describe_model_before_fork(runner)
     except ShardembedError as error:
         control.send(error)
         return
@@ -112,11 +110,12 @@ def main() -> None:
     # A scheduler signals all processes of a job, and the agent needs its workers to commit.
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)
-    control_descriptor, arena_descriptor = map(int, sys.argv[1:])
+    agent_pid, control_descriptor, arena_descriptor = map(int, sys.argv[1:])
+    exit_with_parent(agent_pid)
     worker_arenas.append(Arena(arena_descriptor))
     try:
         run_template(Connection(control_descriptor), worker_arenas[0])
-    except (EOFError, ConnectionError):  # The agent has exited.
+    except (EOFError, ConnectionError):  # The agent or the model check has exited.
         os._exit(0)
 
 

@@ -1,0 +1,55 @@
+"""Runs the model check so that the calling process can still fork workers.
+
+With any accelerator visible, the first backward pass starts autograd's device threads, even for
+CPU tensors, and PyTorch refuses backward passes in all processes that are forked afterwards.
+See journal/worker-start.md.
+"""
+
+import ctypes
+import multiprocessing
+import os
+import signal
+from multiprocessing.connection import Connection
+
+from shardembed.errors import ShardembedError
+from shardembed.models.layout import ModelDescription
+from shardembed.models.loss import compute_default_loss
+from shardembed.models.probe import create_probe_input, get_probe_sample_count
+from shardembed.models.runner import DenseRunner
+
+PR_SET_PDEATHSIG = 1
+
+
+def exit_with_parent(parent_pid: int) -> None:
+    """Make the kernel kill this process when the thread of `parent_pid` that started it exits."""
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        os._exit(0)
+
+
+def send_description(runner: DenseRunner, connection: Connection, parent_pid: int) -> None:
+    exit_with_parent(parent_pid)
+    try:
+        connection.send(runner.describe_model())
+    except ShardembedError as error:
+        connection.send(error)
+
+
+def describe_model_before_fork(runner: DenseRunner) -> ModelDescription:
+    """Return `runner.describe_model()`. Raise EOFError if the model crashes the check's process."""
+    if not runner.uses_autograd:
+        return runner.describe_model()
+    context = multiprocessing.get_context("fork")
+    receiver, sender = context.Pipe(duplex=False)
+    process = context.Process(target=send_description, args=(runner, sender, os.getpid()))
+    with sender:
+        process.start()
+    with receiver:
+        reply = receiver.recv()
+    process.join()
+    if isinstance(reply, ShardembedError):
+        raise reply
+    # Loads the model's kernels once for all workers.
+    batch, vectors = create_probe_input(runner.spec, get_probe_sample_count(runner.job), key=0)
+    compute_default_loss(runner.predict_logits(batch, vectors), batch)
+    return reply
