@@ -43,8 +43,15 @@ class DataConfig(Section, frozen=True, kw_only=True):
     delimiter: str | None = None
     header: bool | None = None
     quoting: bool = True
+    # Reads the CSV of Spark and MySQL. Off because standard CSV keeps backslashes; the listing
+    # says when a file needs it. See journal/invalid-rows.md.
+    backslash_escapes: bool = False
+    check_quotes: bool = True
     column_names: tuple[str, ...] = ()
     list_separator: str | None = None
+    # Lets a job pass a few damaged rows. 0 by default, because an invalid row usually means a wrong
+    # job file; raise it after reading the error. See journal/invalid-rows.md.
+    max_invalid_rows: NonNegativeInt = 0
 
     @property
     def label_names(self) -> tuple[str, ...]:
