@@ -176,7 +176,7 @@ def validate_columns(job: Job) -> None:
         return
     available = set(job.data.column_names)
     for name in job.get_column_names():
-        if name not in available:
+        if available.isdisjoint((name, name.rpartition("[")[0])):  # `x[0]` is an element of `x`.
             hint = suggest_name(name, job.data.column_names)
             raise InvalidJobError(f"The column {name!r} is not in data.column_names. {hint}")
 
