@@ -1,8 +1,8 @@
-"""The state directory and the export that release 0.1.0 wrote remain readable.
+"""The state directories and the exports that earlier releases wrote remain readable.
 
-The archive has a `deepfm` job of 6 steps, and the results of that release for
+Each archive has a job of 6 steps, and the results of its release for
 `train job.toml --hosts 4 --state-dir state --output model --set training.max_steps=3`.
-Never regenerate it.
+Never regenerate one.
 """
 
 import contextlib
@@ -17,14 +17,19 @@ import pytest
 import shardembed
 from tests.support.clusters import JobHarness
 
-COMMITTED_DIGEST = "dafaa21d0d31135e"
-# The result of that release's `reference` command.
-FINAL_DIGEST = "3651aee8d61dd899"
+COMMITTED_DIGESTS = {"0.1.0": "dafaa21d0d31135e", "0.2.0": "97d8df865a53844d"}
+# The results of each release's `reference` command.
+FINAL_DIGESTS = {"0.1.0": "3651aee8d61dd899", "0.2.0": "b1f8b27390530d44"}
+
+
+@pytest.fixture(params=COMMITTED_DIGESTS)
+def version(request):
+    return request.param
 
 
 @pytest.fixture
-def release(tmp_path):
-    with tarfile.open(Path(__file__).with_name("release-0.1.0.tar.xz")) as archive:
+def release(tmp_path, version):
+    with tarfile.open(Path(__file__).with_name(f"release-{version}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     with contextlib.closing(JobHarness(tmp_path)) as harness:
         harness.job_path = tmp_path / "job.toml"
@@ -32,19 +37,26 @@ def release(tmp_path):
 
 
 @pytest.mark.parametrize("location", ["state", "model"])
-def test_files_are_intact(release, location):
+def test_files_are_intact(release, version, location):
     result = release.start_command("verify", release.directory / location, "--json").get_summary()
-    assert (result["step"], result["model_digest"]) == (3, COMMITTED_DIGEST)
+    assert (result["step"], result["model_digest"]) == (3, COMMITTED_DIGESTS[version])
 
 
 @pytest.mark.parametrize("lost_hosts", [(), (0, 2)])
-def test_training_resumes_from_the_commit(release, lost_hosts):
+def test_training_resumes_from_the_commit(release, version, lost_hosts):
     shutil.rmtree(release.output_directory)
     for index in lost_hosts:
         shutil.rmtree(release.state_directory / f"host-{index}")
     summary = release.start_train(3).get_summary()
-    assert (summary["committed_step"], summary["model_digest"]) == (6, FINAL_DIGEST)
+    assert (summary["committed_step"], summary["model_digest"]) == (6, FINAL_DIGESTS[version])
     assert release.read_events("training_started")[-1]["step"] == 3
+
+
+@pytest.mark.parametrize("version", ["0.2.0"])
+def test_export_predicts_the_scores_of_its_release(release):
+    samples = pq.read_table(release.directory / "train")
+    scores = shardembed.load_model(release.output_directory).predict(samples)
+    assert scores[:4] == pytest.approx([0.39128593, 0.38693476, 0.39128593, 0.39100283])
 
 
 def test_export_predicts_like_a_new_export_of_the_commit(release):

@@ -169,6 +169,7 @@ class CheckpointCluster:
         self.members = []
         self.head = None
         self.generation = 0
+        self.fence = None
         self.step = 0
         self.model = Model(self.layouts)
         self.committed_model = self.model.copy()
@@ -211,7 +212,9 @@ class CheckpointCluster:
         self.generation += 1
         plan = plan or build_row_wise_plan(self.layouts, len(numbers))
         inventories = [host.checkpointer.get_inventory() for host in self.hosts.values()]
-        self.coordinator = CommitCoordinator(self.members[0].checkpointer, self.head, inventories)
+        self.coordinator = CommitCoordinator(
+            self.members[0].checkpointer, self.head, inventories, self.fence
+        )
         addresses = [host.server.address for host in self.members]
         self.coordinator.begin_generation(self.generation, plan, addresses)
         digests = [

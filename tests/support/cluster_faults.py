@@ -85,6 +85,8 @@ def run_action(action, released_path, context):
         raise MetadataUnavailableError("the reply was lost")
     elif action == "fill_disk":
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    elif action == "reply_503":
+        raise OSError("AWS Error UNKNOWN (HTTP status 503) during HeadObject operation")
     elif action == "corrupt_gradients":
         context["gradients"][:] = float("nan")
     elif action == "corrupt_replicas":

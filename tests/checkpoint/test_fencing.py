@@ -1,0 +1,76 @@
+"""Two runs of one job that share `commit.url` but no metadata store."""
+
+import errno
+
+import pytest
+
+from shardembed.checkpoint.errors import CommitUnavailableError, RunSupersededError
+from shardembed.checkpoint.fencing import RunFence, acquire_run_token
+from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.reader import read_latest_head
+from shardembed.errors import InvalidInputError
+from tests.support.checkpoints import JOB_ID, CheckpointCluster, build_job, inject_faults
+
+
+def start_run(cluster, previous=None, head=None):
+    store = open_store(cluster.job.commit.url)
+    cluster.fence = RunFence(store, JOB_ID, acquire_run_token(store, JOB_ID))
+    cluster.fence.register_generation(1)
+    cluster.generation = max(cluster.fence.other_generations, default=0)
+    cluster.fence.register_generation(cluster.generation + 1)
+    if previous:
+        assert read_latest_head(cluster.job.commit.url) == head
+        cluster.head, cluster.committed_model = head, previous.models[head]
+    cluster.begin_generation([0])
+    cluster.list_files()  # Waits for deletions.
+
+
+@pytest.mark.parametrize("successor_commit_count", [0, 1, 2])
+def test_latest_head_is_restorable_after_a_late_commit(tmp_path, successor_commit_count):
+    job = build_job(url=str(tmp_path / "shared"))
+    with (
+        CheckpointCluster(tmp_path / "first", job, seed=1) as first,
+        CheckpointCluster(tmp_path / "second", job, seed=2) as second,
+        CheckpointCluster(tmp_path / "third", job, seed=3) as third,
+    ):
+        start_run(first)
+        first.train(2)
+        reported_head = first.head
+        first.update_rows(1.0)
+        first.take_snapshot()
+        first.swap_head()
+        start_run(second, first, reported_head)
+        second.train(successor_commit_count, fraction=0.1)
+        second.list_files()
+        with pytest.raises(RunSupersededError):
+            first.coordinator.confirm_commit(first.head)
+        first.list_files()
+        assert first.members[0].checkpointer.confirmed_head == reported_head
+        latest = second if successor_commit_count else first
+        start_run(third, latest, latest.head)
+
+
+def test_unreadable_head_is_not_absent(tmp_path):
+    def fail_read(name, path=None, **context):
+        if name == "commit.read":
+            raise OSError(errno.EIO, "Input/output error")
+
+    job = build_job(url=str(tmp_path / "shared"))
+    with CheckpointCluster(tmp_path, job) as cluster:
+        start_run(cluster)
+        cluster.train()
+        with inject_faults(fail_read):
+            with pytest.raises(InvalidInputError, match="Input/output error"):
+                read_latest_head(job.commit.url)
+            with pytest.raises(CommitUnavailableError, match="Input/output error"):
+                cluster.members[0].checkpointer.find_latest_head([])
+
+
+def test_job_does_not_start_at_step_0_with_an_unlistable_directory(tmp_path):
+    (tmp_path / "host-0").mkdir()
+    (tmp_path / "host-0" / "commits").symlink_to("commits")
+    with (
+        CheckpointCluster(tmp_path) as cluster,
+        pytest.raises(CommitUnavailableError, match="state directory is unreadable"),
+    ):
+        cluster.begin_generation([0])
