@@ -3,12 +3,13 @@
 import contextlib
 import shutil
 
+import psutil
 import pytest
 
 from shardembed.checkpoint.reader import read_latest_head
 from shardembed.cluster.launcher import read_job_id
 from shardembed.cluster.state_directory import IDENTITY_FILE_NAME
-from tests.support.clusters import JobHarness
+from tests.support.clusters import JobHarness, wait_until
 
 
 @pytest.fixture
@@ -70,3 +71,55 @@ def test_commits_with_the_id_local_are_resumed_and_never_mixed(harness, other, t
     shutil.rmtree(harness.state_directory)
     harness.check_result(harness.start_train(1, url_option))
     assert harness.read_events("training_started")[0]["step"] == 8
+
+
+@pytest.mark.parametrize(
+    ("point", "context"),
+    [
+        ("cluster.step", {"step": 6}),
+        ("metadata.after_write", {"operation": "head", "skip_count": 2}),
+    ],
+)
+def test_suspended_run_is_fenced_by_its_successor(harness, other, tmp_path, point, context):
+    url = tmp_path / "shared"
+    write_job(harness, url, 16)
+    other.job_path = harness.job_path
+    harness.faults.add_rule("barrier", point, "block", **context)
+    command = harness.start_train(1)
+    harness.wait_for_fault("barrier")
+    harness.wait_for_event("step_committed", step=4)
+    launcher = psutil.Process(command.process.pid)
+    launcher.suspend()
+    wait_until(lambda: launcher.status() == psutil.STATUS_STOPPED, "the launcher to stop")
+    for path in url.glob("lease-*"):  # The same as waiting for their expiry.
+        path.unlink()
+    # The successor has fenced the run, but has written no commit file that would reveal it.
+    other.faults.add_rule("restore", "cluster.phase", "block", phase="restoring")
+    successor = other.start_train(1)
+    other.wait_for_fault("restore")
+    harness.faults.release("barrier")
+    launcher.resume()
+    assert "A later run has resumed the job" in command.wait_for_exit(2).stderr
+    assert harness.read_events("step_committed")[-1]["step"] == 4
+    assert not (harness.output_directory / "model.json").exists()
+    other.faults.release("restore")
+    other.check_result(successor)
+    other.start_command("verify", url).wait_for_exit()
+
+
+def test_unreadable_head_does_not_start_a_new_job(harness, other, tmp_path):
+    url = tmp_path / "shared"
+    write_job(harness, url)
+    other.job_path = harness.job_path
+    harness.start_train(1, "--set", "training.max_steps=8").wait_for_exit()
+    other.faults.add_rule("outage", "commit.read", "reply_503", is_repeated=True, path="-head")
+    command = other.start_train(1)
+    wait_until(lambda: "503" in command.stderr or command.process.poll() is not None, "a retry")
+    other.faults.release("outage")
+    other.check_result(command)
+    assert other.read_events("training_started")[0]["step"] == 8
+
+    shutil.rmtree(other.state_directory)
+    for path in url.glob("*-head"):
+        path.write_bytes(b"corrupt")
+    assert "head file is missing or corrupt" in other.start_train(1).wait_for_exit(2).stderr

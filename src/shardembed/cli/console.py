@@ -3,6 +3,7 @@
 import msgspec
 from rich.console import Console
 
+from shardembed.config.redaction import redact_text
 from shardembed.errors import ShardembedError
 from shardembed.outages import get_exit_status
 
@@ -18,5 +19,5 @@ def print_json(value: object) -> None:
 
 def report_error(error: ShardembedError) -> int:
     """Print `error` and return its exit status."""
-    error_console.print(f"error: {error}")
+    error_console.print(redact_text(f"error: {error}"))
     return get_exit_status(error)

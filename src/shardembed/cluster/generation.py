@@ -12,7 +12,7 @@ from shardembed.checkpoint.fencing import RunFence, RunToken
 from shardembed.checkpoint.records import CommitHead, Inventory, select_latest_head
 from shardembed.cluster.commit_interval import MIN_INTERVAL_SECONDS, adapt_interval
 from shardembed.cluster.host import Host
-from shardembed.cluster.identity import check_resumable, describe_plan_settings
+from shardembed.cluster.identity import describe_plan_settings
 from shardembed.cluster.job_metadata import GenerationRecord, JobMetadata
 from shardembed.cluster.mailbox import Mailbox
 from shardembed.cluster.messages import (
@@ -33,7 +33,7 @@ from shardembed.cluster.messages import (
 from shardembed.cluster.messenger import map_concurrently
 from shardembed.cluster.outcome import Outcome, StopReason
 from shardembed.cluster.planning import Attachment, Planning, decode_attachment, release_heap_memory
-from shardembed.cluster.resume import check_same_warm_start, check_step_count
+from shardembed.cluster.resume import check_commit
 from shardembed.cluster.status import Phase
 from shardembed.cluster.summary import HostTotals, build_summary
 from shardembed.config.progress import TrainingProgress
@@ -126,9 +126,7 @@ class GenerationDriver:
         attachment = None
         if manifest:
             attachment = decode_attachment(manifest)
-            check_resumable(attachment.identity, prepared.identity)
-            check_same_warm_start(manifest.job, attachment.warm_start_id, self._host.job)
-            check_step_count(manifest, self._host.job, prepared.step_count)
+            check_commit(manifest, attachment, self._host.job, prepared)
         members = self.request.members
         disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
         if attachment and attachment.disk_ids != disk_ids:
@@ -320,7 +318,7 @@ class GenerationDriver:
                 output, host.job, prepared.layouts, prepared.dense_layout, parts, summary, progress
             )
         self._enter_phase("finished")
-        fingerprint = prepared.fingerprint if stop_reason != "deadline" else ""
+        fingerprint = prepared.completed_fingerprint if stop_reason != "deadline" else ""
         return Outcome(exit_status=0, summary=summary, completed_fingerprint=fingerprint)
 
 

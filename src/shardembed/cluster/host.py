@@ -11,7 +11,7 @@ from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
 from shardembed.checkpoint.records import CommitHead
 from shardembed.cluster.clock import ProcessClock
 from shardembed.cluster.events import EventLog
-from shardembed.cluster.identity import JobIdentity, build_identity
+from shardembed.cluster.identity import JobIdentity, build_identity, hash_value
 from shardembed.cluster.job_metadata import MemberRecord
 from shardembed.cluster.listings import ListingProvider
 from shardembed.cluster.messenger import Messenger, start_task
@@ -50,6 +50,8 @@ class PreparedJob:
     description: HostDescription
     identity: JobIdentity
     fingerprint: str
+    # Also covers `warm_start.path`, which may differ between hosts.
+    completed_fingerprint: str
 
 
 def load_kernels(arena: Arena) -> None:
@@ -116,6 +118,7 @@ class Host:
             description=description,
             identity=identity,
             fingerprint=identity.get_fingerprint(),
+            completed_fingerprint=hash_value((identity.get_fingerprint(), job.warm_start)),
         )
 
     def retry_storage(self, operation: Callable[[], Result]) -> Result:

@@ -56,8 +56,8 @@ def check_resumable(stored: JobIdentity, current: JobIdentity) -> None:
         raise InvalidJobError(
             "The dense model computes other bits than the one that the job was started with "
             f"(fingerprint {current.model_fingerprint}, expected {stored.model_fingerprint}). The "
-            "model code, the PyTorch version or the CPU type differs. For mixed CPU types, start "
-            "the job with training.portable_arithmetic = true."
+            "model code, the PyTorch version or the CPU type differs. For mixed CPU types, set "
+            "training.portable_arithmetic = true on all hosts."
         )
 
 

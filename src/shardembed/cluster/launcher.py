@@ -68,16 +68,18 @@ def read_job_id(state_directory: Path) -> str | None:
     return None
 
 
-def acquire_job_id(job: Job, state_directory: Path, stack: contextlib.ExitStack) -> str:
-    """Return the ID for a run in the locked `state_directory`, reserved until `stack` closes."""
-    job_id = read_job_id(state_directory)
+def acquire_job_id(
+    job: Job, state_directory: Path, stack: contextlib.ExitStack
+) -> tuple[str, tuple[int, str] | None]:
+    """Return the job ID, reserved until `stack` closes, and the run's token at `commit.url`."""
+    job_id, run_token = read_job_id(state_directory), None
     if job.commit.url:
         from shardembed.cluster.shared_commits import JobLease, choose_job_id
 
         job_id = choose_job_id(job, job.commit.url, state_directory, job_id)
-        stack.enter_context(JobLease(job.commit.url, job_id, state_directory).hold())
+        run_token = stack.enter_context(JobLease(job.commit.url, job_id, state_directory).hold())
     load_disk_id(state_directory, job_id or LOCAL_JOB_ID)
-    return job_id or LOCAL_JOB_ID
+    return job_id or LOCAL_JOB_ID, run_token
 
 
 def assign_cores(cluster: LocalCluster) -> list[tuple[int, ...]]:
@@ -93,7 +95,11 @@ def assign_cores(cluster: LocalCluster) -> list[tuple[int, ...]]:
 
 
 def create_hosts(
-    job: Job, job_id: str, cluster: LocalCluster, stack: contextlib.ExitStack
+    job: Job,
+    job_id: str,
+    run_token: tuple[int, str] | None,
+    cluster: LocalCluster,
+    stack: contextlib.ExitStack,
 ) -> list[LocalHost]:
     """The directories of an earlier, larger cluster get agents that only serve their files."""
     state_directory = cluster.state_directory.absolute()
@@ -111,6 +117,7 @@ def create_hosts(
         is_training = index < cluster.host_count
         settings = AgentSettings(
             job_id=job_id,
+            run_token=run_token,
             name=name,
             address=f"{address}:0",
             state_directory=str(state_directory / name),
@@ -237,7 +244,7 @@ def run_local_cluster(
     with contextlib.ExitStack() as stack:
         stop_requested = stack.enter_context(catch_stop_signals())
         stack.enter_context(lock_directory(cluster.state_directory))
-        job_id = retry_during_outage(
+        job_id, run_token = retry_during_outage(
             lambda: acquire_job_id(job, cluster.state_directory, stack),
             cluster.timeouts.wait,
             lambda reason: on_status(JobStatus(job_id="", time=0.0, waiting_for=reason)),
@@ -246,7 +253,8 @@ def run_local_cluster(
         store = EmbeddedStore(cluster.state_directory / METADATA_FILE_NAME)
         metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), job_id)
         metadata.clear_requests()
-        launcher = Launcher(cluster, create_hosts(job, job_id, cluster, stack), metadata, on_status)
+        hosts = create_hosts(job, job_id, run_token, cluster, stack)
+        launcher = Launcher(cluster, hosts, metadata, on_status)
         if cluster.metrics_address:
             from shardembed.cluster.monitoring import MonitoringServer
 

@@ -5,6 +5,7 @@ from typing import Any, Literal
 
 from msgspec import Struct, field
 
+from shardembed.config.redaction import redact_text
 from shardembed.errors import InvalidJobError, JobStoppedError, RecoverableError, ShardembedError
 from shardembed.outages import get_exit_status
 
@@ -33,7 +34,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
 
 
 def describe_error(error: BaseException) -> str:
-    return str(error) if isinstance(error, ShardembedError) else f"{type(error).__name__}: {error}"
+    prefix = "" if isinstance(error, ShardembedError) else f"{type(error).__name__}: "
+    return redact_text(f"{prefix}{error}")
 
 
 def build_error_outcome(error: BaseException, is_job_ended: bool = True) -> Outcome:

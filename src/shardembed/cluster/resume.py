@@ -1,13 +1,19 @@
-"""Refuses to continue a commit with settings that the job would ignore."""
+"""Decides whether a job can continue from a commit."""
 
 import os
 
+from msgspec.structs import replace
+
 from shardembed.checkpoint.records import Manifest
+from shardembed.cluster.host import PreparedJob
+from shardembed.cluster.identity import JobIdentity, check_resumable
+from shardembed.cluster.planning import Attachment
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
+from shardembed.models.layout import DenseLayout
 
 
 def get_warm_start_paths(job: Job) -> tuple[str, str]:
@@ -43,3 +49,39 @@ def check_step_count(manifest: Manifest, job: Job, step_count: int) -> None:
             f"training.{name} = {getattr(job.training, name)} ends the job at step {step_count}, "
             f"but step {step} is already committed. Raise it, or use a new state directory."
         )
+
+
+def get_resumed_arithmetic(stored: JobIdentity, job: Job) -> dict[str, str]:
+    """`training.portable_arithmetic` may be enabled, so that other CPU types can take over."""
+    enabled = {"training.portable_arithmetic": "true"} if job.training.portable_arithmetic else {}
+    return stored.arithmetic | enabled
+
+
+def check_same_definition(stored: DenseLayout, current: DenseLayout) -> None:
+    """Compare what the model fingerprint covers, except for the bits of the model's results."""
+    stored_sources = stored.code.sources if stored.code else {}
+    sources = current.code.sources if current.code else {}
+    if stored.tensors != current.tensors or not all(
+        name in sources and fingerprint.is_equivalent(sources[name])
+        for name, fingerprint in stored_sources.items()
+    ):
+        raise InvalidJobError(
+            "The model code differs from the code that the job was started with. Restore it, or "
+            "use a new state directory."
+        )
+
+
+def check_commit(
+    manifest: Manifest, attachment: Attachment, job: Job, prepared: PreparedJob
+) -> None:
+    """Raise InvalidJobError unless `job` can continue from the commit of `manifest`."""
+    stored = attachment.identity
+    stored = replace(stored, arithmetic=get_resumed_arithmetic(stored, job))
+    enables_portable = job.training.portable_arithmetic > manifest.job.training.portable_arithmetic
+    if enables_portable:
+        stored = replace(stored, model_fingerprint=prepared.identity.model_fingerprint)
+    check_resumable(stored, prepared.identity)
+    if enables_portable:
+        check_same_definition(manifest.dense_layout, prepared.dense_layout)
+    check_same_warm_start(manifest.job, attachment.warm_start_id, job)
+    check_step_count(manifest, job, prepared.step_count)

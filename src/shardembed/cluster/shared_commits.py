@@ -25,12 +25,13 @@ from shardembed.checkpoint.records import CommitHead, select_latest_head
 from shardembed.checkpoint.retention import get_proven_sequence, select_job_files
 from shardembed.cluster.identity import hash_value
 from shardembed.cluster.planning import decode_attachment
-from shardembed.cluster.resume import check_same_warm_start
+from shardembed.cluster.resume import check_same_warm_start, get_resumed_arithmetic
 from shardembed.cluster.state_directory import LOCAL_JOB_ID
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.data.listing import check_same_listing, list_dataset
 from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.outages import is_outage
 
 # The fields are the job's tag, the Unix time of the expiry, and the hash of the state directory.
 LEASE_PATTERN = re.compile(r"lease-([0-9a-f]{8})-t([0-9]+)-([0-9a-f]+)")
@@ -55,9 +56,11 @@ def find_difference(job: Job, stores: list[ManagedFileStore], head: CommitHead) 
     attachment = decode_attachment(manifest)
     identity = attachment.identity
     try:
-        check_same_arithmetic(identity.arithmetic, describe_arithmetic(job))
+        check_same_arithmetic(get_resumed_arithmetic(identity, job), describe_arithmetic(job))
         check_same_warm_start(manifest.job, attachment.warm_start_id, job)
     except InvalidJobError as error:
+        if is_outage(error):
+            raise
         return str(error)
     listing = list_dataset(job, "train", identity.listing)
     try:

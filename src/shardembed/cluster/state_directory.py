@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import secrets
+import stat
 import tempfile
 import time
 from collections.abc import Iterator
@@ -29,11 +30,21 @@ class DiskIdentity(Struct, frozen=True):
     disk_id: str
 
 
+def create_private_directory(directory: Path) -> None:
+    """An existing directory keeps its group's access. A sticky one such as /tmp is unchanged."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    mode = stat.S_IMODE(directory.stat().st_mode)
+    if mode & stat.S_IRWXO and not mode & stat.S_ISVTX:
+        # Another user may own a mounted volume. The commit files in it are still private.
+        with contextlib.suppress(PermissionError):
+            directory.chmod(mode & ~stat.S_IRWXO)
+
+
 @contextlib.contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Create `directory` and hold its lock. The lock ends with the process."""
     try:
-        directory.mkdir(parents=True, exist_ok=True)
+        create_private_directory(directory)
         lock_file = (directory / LOCK_FILE_NAME).open("ab")
     except OSError as error:
         raise InvalidJobError(f"Cannot use the state directory {directory}: {error}") from error

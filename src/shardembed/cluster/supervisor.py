@@ -146,7 +146,7 @@ class Supervisor:
         if (
             previous
             and previous.summary
-            and previous.completed_fingerprint == prepared.fingerprint
+            and previous.completed_fingerprint == prepared.completed_fingerprint
             and (
                 output is None
                 or host.retry_storage(

@@ -9,7 +9,7 @@ from shardembed.config.job import Job, TableConfig
 from shardembed.errors import InvalidJobError
 
 # Every other setting counts, so a new one is checked unless it is listed here. The listing
-# identifies the input files, and the first commit contains the rows of a warm start.
+# identifies the input files, and `cluster.resume` checks the warm start and the step count.
 IGNORED_SETTINGS = frozenset(
     {
         "base_directory",

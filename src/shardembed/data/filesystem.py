@@ -6,6 +6,7 @@ import os
 import pyarrow as pa
 from pyarrow import fs
 
+from shardembed.config.redaction import USER_INFO_PATTERN, redact_text
 from shardembed.errors import InvalidJobError
 
 S3_CONNECT_TIMEOUT_SECONDS = 5
@@ -21,6 +22,12 @@ def resolve_filesystem(url: str | os.PathLike[str]) -> tuple[fs.FileSystem, str]
     scheme, separator, path = os.fspath(url).partition("://")
     if not separator:
         return fs.LocalFileSystem(), os.path.abspath(url)
+    if scheme == "s3" and USER_INFO_PATTERN.search(os.fspath(url)):
+        # They would be sent as part of the bucket name, and repeated in error messages.
+        raise InvalidJobError(
+            f"The URL {redact_text(os.fspath(url))} contains credentials. Remove them, and set "
+            "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."
+        )
     try:
         if scheme != "s3":
             return fs.FileSystem.from_uri(os.fspath(url))
@@ -29,7 +36,7 @@ def resolve_filesystem(url: str | os.PathLike[str]) -> tuple[fs.FileSystem, str]
         bucket, access_key = path.partition("/")[0], os.environ.get("AWS_ACCESS_KEY_ID")
         return connect_s3(bucket, endpoint, region, access_key), path.rstrip("/")
     except (pa.ArrowException, OSError) as error:
-        raise InvalidJobError(f"Cannot open {url}: {error}") from None
+        raise InvalidJobError(redact_text(f"Cannot open {url}: {error}")) from None
 
 
 @functools.cache

@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime
-import re
 import secrets
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -14,6 +13,7 @@ import safetensors.numpy
 
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
+from shardembed.config.redaction import encode_redacted_json
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
@@ -43,7 +43,6 @@ from shardembed.models.layout import DenseLayout
 
 # While one thread waits in fsync, the others copy into the page cache. See journal/export.md.
 WRITER_THREAD_COUNT = 4
-URL_CREDENTIALS_PATTERN = re.compile(r'(?<=://)[^/"@]*@')
 
 
 def create_attempt_id() -> str:
@@ -215,5 +214,4 @@ def write_dense_file(
 
 def remove_url_credentials(job: Job) -> Job:
     """An export is copied to serving machines, which must not receive the keys in data URLs."""
-    text = URL_CREDENTIALS_PATTERN.sub("", msgspec.json.encode(job).decode())
-    return msgspec.json.decode(text, type=Job)
+    return msgspec.json.decode(encode_redacted_json(job), type=Job)

@@ -1,0 +1,28 @@
+import stat
+
+import pytest
+
+from shardembed.cluster.state_directory import lock_directory
+
+
+@pytest.mark.parametrize(("mode", "expected"), [(None, 0o700), (0o2775, 0o2770), (0o1777, 0o1777)])
+def test_other_users_cannot_enter_the_state_directory(tmp_path, mode, expected):
+    directory = tmp_path / "state"
+    if mode:
+        directory.mkdir()
+        directory.chmod(mode)
+    with lock_directory(directory):
+        assert stat.S_IMODE(directory.stat().st_mode) == expected
+
+
+def test_commits_are_private_and_no_file_has_the_secret_of_a_url(harness, tmp_path):
+    url = f"file://{tmp_path}/shared?token=test-secret"
+    harness.write_job(4)
+    harness.faults.add_rule("disk", "commit.create", "fill_disk", path="-head")
+    harness.start_train(1, f"--set=commit.url={url}").wait_for_exit()
+    command = harness.start_train(1, "--set=data.eval=unknown://user:test-secret@host/eval")
+    assert "unknown://host" in command.wait_for_exit(2).stderr
+    assert "unknown://host" in harness.read_events("agent_stopped")[-1]["message"]
+    assert {path.stat().st_mode & 0o007 for path in (tmp_path / "shared").iterdir()} == {0}
+    files = [path for path in tmp_path.rglob("*") if path.is_file()]
+    assert [path for path in files if b"test-secret" in path.read_bytes()] == []
