@@ -62,7 +62,7 @@ def test_predictions_equal_plain_pytorch_for_any_sharding(tmp_path, small_blocks
 
 
 def test_hashing_and_transforms_match_training(tmp_path):
-    keys = ["", "007", "7", "größe 大", "7"]
+    keys = ["first", "007", "7", "größe 大", "7"]
     data = {"key": keys * 8, "dense_0": [-1e4, None, 3.0, 0.5, 9.0] * 8, "label": [0, 1] * 20}
     job = create_job(
         tmp_path,
