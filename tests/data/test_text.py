@@ -135,10 +135,11 @@ def test_truncated_compressed_file_is_refused(tmp_path):
         list_dataset(job, "train")
 
 
-def test_known_text_file_is_not_scanned_again(tmp_path):
+def test_known_text_file_is_scanned_again_only_if_it_was_written(tmp_path, monkeypatch):
     job = create_text_job(tmp_path, CLEAN, eval_fraction=0.25)
     train, expected = list_dataset(job, "train"), list_dataset(job, "eval")
-    create_text_job(tmp_path, "x" * len(CLEAN))
-    assert list_dataset(job, "eval", known=train) == expected
+    with monkeypatch.context() as patch:
+        patch.delattr("shardembed.data.text.TextSource.list_blocks")
+        assert list_dataset(job, "eval", known=train) == expected
     create_text_job(tmp_path, CLEAN + BODY)
     assert list_dataset(job, "eval", known=train).sample_count == 2

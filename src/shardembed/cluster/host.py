@@ -145,7 +145,6 @@ class Host:
     def _report_commit(self, head: CommitHead) -> None:
         """Every member has fsynced `head`."""
         self.recorder.record_commit(head)
-        self.listing_provider.write_cache()
         sent_bytes = self.checkpointer.get_sent_bytes()
         self.events.append(
             "step_committed",

@@ -1,30 +1,52 @@
-"""The listings of a job. Only the coordinator opens every input file to build them."""
+"""The listings of a job. Every host finds the files, and the hosts share the work of opening them.
 
-import contextlib
+See journal/listing.md.
+"""
+
+import itertools
 import time
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future, wait
+from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
+from shardembed.cluster.events import EventLog
 from shardembed.cluster.identity import hash_value
 from shardembed.cluster.job_metadata import MemberRecord
-from shardembed.cluster.messenger import Messenger
+from shardembed.cluster.listing_cache import ListingCache
+from shardembed.cluster.listing_queue import (
+    MAX_REQUESTED_GROUP_COUNT,
+    MAX_RETURNED_GROUP_COUNT,
+    GroupReply,
+    GroupRequest,
+    ListingQueue,
+)
+from shardembed.cluster.messenger import Messenger, start_task
 from shardembed.cluster.settings import Timeouts
+from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
-from shardembed.data.files import find_files
-from shardembed.data.listing import Listing, get_patterns, list_dataset
-from shardembed.errors import PeerError
+from shardembed.data.description import FileDescriber, FileEntry, get_file_version, group_entries
+from shardembed.data.files import InputFile
+from shardembed.data.listing import (
+    Listing,
+    Split,
+    build_listing,
+    find_entries,
+    get_patterns,
+    get_source_key,
+)
+from shardembed.errors import InvalidInputError, PeerError
+from shardembed.faults import reach_fault_point
 
-# With it, a resumed job does not read all text files to count their rows.
-CACHE_FILE_NAME = "listing.msgpack"
+SPLITS: tuple[Split, ...] = ("train", "eval")
 MIN_POLL_SECONDS = 0.02
 MAX_POLL_SECONDS = 2.0
 
 
 class Listings(Struct, frozen=True):
-    # Of the names and sizes of all files. A host verifies a file's checksum when it reads it.
-    entry_hash: str
     train: Listing
     eval: Listing
 
@@ -36,58 +58,130 @@ class ListingProvider:
         self._job = job
         self._member = member
         self._messenger = messenger
-        self._cache_path = directory / CACHE_FILE_NAME
-        self._is_cache_written = False
+        self._events = EventLog(directory)
+        self._cache = ListingCache(directory)
+        self._describer = FileDescriber(job, hashes_content=True, on_progress=self._record_activity)
+        self._queue: ListingQueue | None = None
+        self._opened_file_count = 0
         self.coordinator: MemberRecord | None = None
         self.listings: Listings | None = None
-        messenger.register_method("listings", type(None), lambda _: self.listings)
+        # Increases while this host lists, even within a large file.
+        self.activity_counter = 0
+        # Empty unless this host is listing.
+        self.progress_description = ""
+        messenger.register_method("listing", GroupRequest, self._handle_request)
 
     def load_listings(self, timeouts: Timeouts) -> Listings:
-        """Use the coordinator's listings if this host sees the same files."""
+        job, start_time = self._job, time.monotonic()
+        self.progress_description = "the search for input files"
+        source_keys = dict.fromkeys(get_source_key(job, split) for split in SPLITS)
+        groups = {source_key: self._find_groups(source_key) for source_key in source_keys}
+        results = self._collect_results(
+            {key: group for source in groups.values() for key, group in source.items()}, timeouts
+        )
+        decoder = msgspec.msgpack.Decoder(tuple[InputFile, ...])
+        files = {
+            source_key: tuple(file for key in keys for file in decoder.decode(results[key]))
+            for source_key, keys in groups.items()
+        }
+        self.listings = Listings(
+            *(build_listing(job, split, files[get_source_key(job, split)]) for split in SPLITS)
+        )
+        self.progress_description = ""
+        self._events.append(
+            "input_listed",
+            file_count=sum(map(len, files.values())),
+            opened_file_count=self._opened_file_count,
+            seconds=time.monotonic() - start_time,
+        )
+        return self.listings
+
+    def _record_activity(self) -> None:
+        self.activity_counter += 1
+
+    def _find_groups(self, source_key: Split) -> dict[str, Sequence[FileEntry]]:
+        """Return the file groups by key. A key is a hash of all that determines the result."""
         job = self._job
-        patterns = (*get_patterns(job, "train"), None, *get_patterns(job, "eval"))
-        entries = [
-            pattern and list(find_files(pattern, job.base_directory)) for pattern in patterns
-        ]
-        entry_hash = hash_value((entries, job.data.eval_fraction))
-        listings = self._fetch_listings(timeouts)
-        if listings is None or listings.entry_hash != entry_hash:
-            train = list_dataset(job, "train", self._read_cache())
-            listings = Listings(entry_hash, train, list_dataset(job, "eval", train))
-        self.listings = listings
-        return listings
+        entries = find_entries(job, get_patterns(job, source_key), self._record_activity)
+        settings_hash = hash_value(
+            (version("shardembed"), describe_arithmetic(job), job.get_column_names())
+        )
+        return {
+            hash_value((settings_hash, list(map(get_file_version, group)))): group
+            for group in group_entries(entries)
+        }
 
-    def write_cache(self) -> None:
-        """Call after a commit, which has fixed the training files."""
-        if self.listings and not self._is_cache_written:
-            self._is_cache_written = True
-            listing = self.listings.train
-            if any(file.text_blocks for file in listing.files):
-                content = msgspec.msgpack.encode((listing, hash_value(listing)))
-                with contextlib.suppress(OSError):
-                    self._cache_path.write_bytes(content)
+    def _collect_results(
+        self, groups: Mapping[str, Sequence[FileEntry]], timeouts: Timeouts
+    ) -> dict[str, bytes]:
+        """Describe the groups that the coordinator assigns, and fetch the results of the others."""
+        results = self._cache.load_results(groups)
+        # Every host keeps a queue with all results, so a new coordinator repeats no finished group.
+        self._queue = queue = ListingQueue(groups, results, timeouts.host)
+        missing = {key: group for key, group in groups.items() if key not in results}
+        file_count = sum(map(len, groups.values()))
+        listed_count = sum(len(groups[key]) for key in results)
+        unreported: dict[str, bytes] = {}
+        task: Future[dict[str, bytes]] | None = None
+        start_time = reply_time = time.monotonic()
 
-    def _read_cache(self) -> Listing | None:
+        def add_results(new_results: Mapping[str, bytes]) -> None:
+            nonlocal listed_count
+            queue.add_results(new_results)
+            for key in new_results.keys() & missing.keys():
+                results[key] = new_results[key]
+                self._cache.save_result(key, results[key])
+                listed_count += len(missing.pop(key))
+
+        while missing:
+            self.progress_description = f"the listing, at {listed_count:,} of {file_count:,} files"
+            if task and task.done():
+                add_results(task.result())
+                unreported |= task.result()
+                task = None
+            keys = list(itertools.islice(missing, MAX_REQUESTED_GROUP_COUNT))
+            reply = self._call_coordinator(GroupRequest(keys, task is None, unreported), timeouts)
+            now = time.monotonic()
+            if reply:
+                reply_time, unreported = now, {}
+            else:  # The last group is the least likely to be assigned to another host.
+                works_alone = keys and task is None and now - reply_time > timeouts.restart
+                reply = GroupReply(assigned_key=keys[-1] if works_alone else None)
+            add_results(reply.results)
+            if key := reply.assigned_key:
+                task = start_task("listing", self._describe_group, key, groups[key], timeouts)
+            if missing and len(reply.results) < MAX_RETURNED_GROUP_COUNT:
+                poll_seconds = min(MIN_POLL_SECONDS + (now - start_time) / 20, MAX_POLL_SECONDS)
+                if task:
+                    wait([task], poll_seconds)
+                else:
+                    time.sleep(poll_seconds)
+        return results
+
+    def _describe_group(
+        self, key: str, entries: Sequence[FileEntry], timeouts: Timeouts
+    ) -> dict[str, bytes]:
+        reach_fault_point("cluster.listing", file_name=entries[0].name)
         try:
-            content = self._cache_path.read_bytes()
-            listing, checksum = msgspec.msgpack.decode(content, type=tuple[Listing, str])
-        except (OSError, msgspec.DecodeError, UnicodeDecodeError):
-            return None
-        return listing if hash_value(listing) == checksum else None
+            files = self._describer.describe_files(entries)
+        except InvalidInputError:
+            self._call_coordinator(GroupRequest([], is_idle=False, invalid_key=key), timeouts)
+            raise
+        self._opened_file_count += len(files)
+        return {key: msgspec.msgpack.encode(files)}
 
-    def _fetch_listings(self, timeouts: Timeouts) -> Listings | None:
-        """Return None if this host is the coordinator, or the first one does not deliver."""
-        while (coordinator := self.coordinator) is None:
-            time.sleep(MIN_POLL_SECONDS)
-        start_time = time.monotonic()
-        while coordinator == self.coordinator != self._member:
-            with contextlib.suppress(PeerError):
-                address = coordinator.address
-                if listings := self._messenger.call(
-                    address, "listings", None, Listings | None, timeouts.host
-                ):
-                    return listings
-            if (waited_seconds := time.monotonic() - start_time) > timeouts.progress:
-                break
-            time.sleep(min(MIN_POLL_SECONDS + waited_seconds / 10, MAX_POLL_SECONDS))
-        return None
+    def _call_coordinator(self, request: GroupRequest, timeouts: Timeouts) -> GroupReply | None:
+        """Return None if there is no reachable coordinator, or it is still searching for files."""
+        if (coordinator := self.coordinator) is None:
+            return None
+        if coordinator == self._member:
+            return self._handle_request(request)
+        try:
+            return self._messenger.call(
+                coordinator.address, "listing", request, GroupReply | None, timeouts.host
+            )
+        except PeerError:
+            return None
+
+    def _handle_request(self, request: GroupRequest) -> GroupReply | None:
+        return self._queue.handle_request(request, time.monotonic()) if self._queue else None

@@ -1,8 +1,8 @@
-"""Input files: their records in a listing, their formats, and the expansion of patterns."""
+"""Input files: their records in a listing, their formats, and read errors."""
 
 import contextlib
 import errno
-import fnmatch
+import os
 import posixpath
 import re
 from collections.abc import Iterator
@@ -18,11 +18,35 @@ from shardembed.errors import InvalidInputError, RecoverableError
 
 FileFormat = Literal["parquet", "csv", "tsv"]
 
-WILDCARD_PATTERN = re.compile(r"[*?[]")
-# Writers such as Spark leave markers and checksums under these names: _SUCCESS, .part-0.crc.
-HIDDEN_PREFIXES = (".", "_")
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 TEXT_FORMATS: dict[str, FileFormat] = {".csv": "csv", ".tsv": "tsv", ".tab": "tsv"}
+UNSUPPORTED_COMPRESSIONS = {
+    ".7z": "7-Zip",
+    ".br": "Brotli",
+    ".deflate": "Deflate",
+    ".lzma": "LZMA",
+    ".lzo": "LZO",
+    ".rar": "RAR",
+    ".snappy": "Snappy",
+    ".sz": "Snappy",
+    ".tar": "tar",
+    ".tgz": "tar",
+    ".xz": "XZ",
+    ".z": "LZW",
+    ".zip": "ZIP",
+}
+COMPRESSION_SIGNATURES = {
+    rb"\x1f\x8b": ".gz",
+    rb"BZh\d1AY&SY": ".bz2",
+    rb"\x28\xb5\x2f\xfd": ".zst",
+    rb"\x04\x22\x4d\x18": ".lz4",
+}
+UNSUPPORTED_FORMAT_SIGNATURES = {
+    rb"\xfd7zXZ": "is compressed with XZ, which is not supported. Decompress it",
+    rb"PK\x03\x04": "is a compressed ZIP or Excel file. Extract it, or save it as CSV",
+    rb"Obj\x01|ARROW1\x00|ORC[^ -~]": "is an Avro, Arrow IPC or ORC file. Convert it to Parquet",
+}
+SIGNATURE_BYTES = 16
 TRANSIENT_ERROR_NUMBERS = (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
 TRANSIENT_S3_ERROR_PATTERN = re.compile(
     r"AWS Error (NETWORK_CONNECTION|REQUEST_TIMEOUT|SLOW_DOWN|THROTTLING|SERVICE_UNAVAILABLE"
@@ -43,7 +67,7 @@ class TextBlock(Struct, frozen=True, array_like=True):
     checksum: int
 
 
-class InputFile(Struct, frozen=True, array_like=True):
+class InputFile(Struct, frozen=True, array_like=True, gc=False):
     """A file of a listing.
 
     A segment is a range of rows that can be decoded without decoding the rows before it.
@@ -59,6 +83,14 @@ class InputFile(Struct, frozen=True, array_like=True):
     segment_runs: tuple[tuple[int, int], ...]
     # Block 0 is the header, which may be empty.
     text_blocks: tuple[TextBlock, ...] = ()
+    # Of the Parquet column chunks that the job reads. None in a listing that is never committed,
+    # and in commits of releases before 0.3.0.
+    content_checksum: int | None = None
+    # The job's columns that exist only in the path, as `name=value` directories.
+    partition_values: tuple[tuple[str, str | None], ...] = ()
+    # The result of `get_change_time`. It may differ between hosts, so it identifies no content:
+    # another value only causes the checksums to be computed again.
+    change_time: int = 0
 
     @property
     def row_count(self) -> int:
@@ -95,51 +127,39 @@ def get_file_format(data: DataConfig, url: str) -> FileFormat:
     return TEXT_FORMATS.get(extension, "csv" if is_text else "parquet")
 
 
-def split_pattern(pattern: str, base_directory: str) -> tuple[str, str]:
-    """Return the directory before the first wildcard or the last component, and the rest.
-
-    Characters in `base_directory`, which the user did not write, are not wildcards.
-    """
-    pattern = pattern.rstrip("/")
-    literal_length = len(posixpath.commonprefix([pattern, base_directory + "/"]))
-    wildcard = WILDCARD_PATTERN.search(pattern, literal_length)
-    index = pattern.rindex("/", 0, wildcard.start() if wildcard else None)
-    if pattern[:index].endswith(":/"):  # The last component is a bucket.
-        return pattern, "**"
-    return pattern[:index], pattern[index + 1 :]
+def get_change_time(filesystem: fs.FileSystem, info: fs.FileInfo) -> int:
+    """Return a timestamp that every write to the file changes."""
+    if isinstance(filesystem, fs.LocalFileSystem):  # `cp -p` and tar preserve only the mtime.
+        return os.stat(info.path).st_ctime_ns
+    # S3 reports milliseconds in a listing, but seconds for a single object.
+    return (info.mtime_ns or 0) // 10**9
 
 
-def find_files(pattern: str, base_directory: str) -> list[tuple[str, int]]:
-    """Return the sorted names, relative to the pattern's directory, and sizes of its files."""
-    directory, rest = split_pattern(pattern, base_directory)
-    filesystem, root = resolve_filesystem(directory or "/")
-    with translate_read_errors(pattern):
-        entries = list(match_components(filesystem, root, rest.split("/")))
-    if not entries:
-        raise InvalidInputError(f"No input file matches {pattern}.")
-    return sorted({(entry.path[len(root) :].lstrip("/"), entry.size) for entry in entries})
+def check_compression(url: str) -> None:
+    """Raise InvalidInputError if the extension is that of an unsupported compression or archive."""
+    stem = posixpath.splitext(url)[0] if get_compression(url) else url
+    if name := UNSUPPORTED_COMPRESSIONS.get(posixpath.splitext(stem)[1].lower()):
+        raise InvalidInputError(
+            f"{url} has the unsupported compression or archive format {name}. Extract it. Text may "
+            f"be compressed as {', '.join(COMPRESSIONS)}."
+        )
 
 
-def match_components(
-    filesystem: fs.FileSystem, directory: str, components: list[str]
-) -> Iterator[fs.FileInfo]:
-    """Yield the files that match `components`, and all files in matching directories."""
-    component, *rest = components or ["*"]
-    if component == "**":
-        yield from match_components(filesystem, directory, rest)
-        if not rest:
-            return
-        component, rest = "*", components
-    entries = [filesystem.get_file_info(posixpath.join(directory, component))]
-    if entries[0].type == fs.FileType.NotFound and WILDCARD_PATTERN.search(component):
-        entries = [
-            entry
-            for entry in filesystem.get_file_info(fs.FileSelector(directory, allow_not_found=True))
-            if fnmatch.fnmatchcase(entry.base_name, component)
-            and (entry.base_name[0] not in HIDDEN_PREFIXES or component[0] in HIDDEN_PREFIXES)
-        ]
-    for entry in entries:
-        if entry.type == fs.FileType.Directory:
-            yield from match_components(filesystem, entry.path, rest)
-        elif entry.is_file and not rest:
-            yield entry
+def check_signature(url: str, data: DataConfig) -> None:
+    """Raise InvalidInputError if the first bytes of the file show why it cannot be read."""
+    filesystem, path = resolve_filesystem(url)
+    with filesystem.open_input_file(path) as file:
+        head = file.read(SIGNATURE_BYTES)
+    if head.startswith(b"PAR1"):  # It may be named after its codec, as in a.parquet.snappy.
+        return
+    check_compression(url)
+    for signature, problem in UNSUPPORTED_FORMAT_SIGNATURES.items():
+        if re.match(signature, head):
+            raise InvalidInputError(f"{url} {problem}.")
+    is_text = get_file_format(data, url) != "parquet"
+    for signature, extension in COMPRESSION_SIGNATURES.items():
+        if re.match(signature, head) and not (is_text and url.lower().endswith(extension)):
+            raise InvalidInputError(
+                f"{url} is compressed with {COMPRESSIONS[extension]}. If it holds Parquet, "
+                f"decompress it. If it holds text, name it *.csv{extension} or *.tsv{extension}."
+            )

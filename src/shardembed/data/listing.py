@@ -1,33 +1,19 @@
 """The listing: the input files of a job, fixed when the job starts."""
 
-import itertools
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Sequence
 from typing import Literal
 
 import msgspec
-import pyarrow as pa
 import xxhash
+from msgspec.structs import replace
 
 from shardembed.config.job import Job
-from shardembed.data.decode import check_schema
-from shardembed.data.files import (
-    InputFile,
-    TextBlock,
-    find_files,
-    get_file_format,
-    split_pattern,
-    translate_read_errors,
-)
-from shardembed.data.parquet import ParquetSource
-from shardembed.data.text import TextSource
+from shardembed.data.description import FileDescriber, FileEntry, get_file_version
+from shardembed.data.files import InputFile
+from shardembed.data.patterns import FileOrder, find_files, get_sort_key, join_url, split_pattern
 from shardembed.errors import InvalidInputError
 
 Split = Literal["train", "eval"]
-# The pattern index, name and size of a file.
-FileEntry = tuple[int, str, int]
-
-LISTING_THREAD_COUNT = 8
 
 
 class Listing(msgspec.Struct, frozen=True):
@@ -42,6 +28,8 @@ class Listing(msgspec.Struct, frozen=True):
     row_start: int
     row_stop: int
     fingerprint: str
+    # The default is the order of the commits that lack this field.
+    file_order: FileOrder = "lexicographic"
 
     @property
     def sample_count(self) -> int:
@@ -53,30 +41,67 @@ def get_patterns(job: Job, source_key: Split) -> tuple[str, ...]:
     return (patterns,) if isinstance(patterns, str) else patterns
 
 
+def get_source_key(job: Job, split: Split) -> Split:
+    return "train" if job.data.eval_fraction else split
+
+
 def get_file_url(job: Job, pattern: str, name: str) -> str:
-    return f"{split_pattern(pattern, job.base_directory)[0]}/{name}"
+    return join_url(split_pattern(pattern, job.base_directory)[0], name)
 
 
 def list_dataset(job: Job, split: Split, known: Listing | None = None) -> Listing:
     """Find the files of `split`, and check their columns.
 
-    A text file is read to count its rows, unless `known`, an earlier listing of the same job, has
-    it with the same size. Reading it later still verifies the checksum of each block.
+    `known` is an earlier listing of the same job. Its unchanged files are not opened again, and the
+    result has content checksums only if it has them.
     """
-    fraction = job.data.eval_fraction
-    source_key: Split = "train" if fraction else split
-    patterns = get_patterns(job, source_key)
+    source_key = get_source_key(job, split)
     known_files = known.files if known and known.source_key == source_key else ()
-    files = list_files(job, patterns, known_files=known_files)
+    files = list_files(job, get_patterns(job, source_key), known_files=known_files)
+    return build_listing(job, split, files)
+
+
+def build_listing(job: Job, split: Split, files: tuple[InputFile, ...]) -> Listing:
+    """`files` are those of the source key of `split`, in natural order."""
+    fraction, source_key = job.data.eval_fraction, get_source_key(job, split)
+    patterns = get_patterns(job, source_key)
     start, stop = 0, sum(file.row_count for file in files)
     if fraction:
         boundary = stop - round(stop * fraction)
         start, stop = (0, boundary) if split == "train" else (boundary, stop)
     if patterns and start == stop:
-        cause = f" with data.eval_fraction = {fraction}" if fraction else ""
+        cause = f" with data.eval_fraction = {fraction}" if fraction else ": its files are empty"
         raise InvalidInputError(f"{', '.join(patterns)} has no {split} samples{cause}.")
-    fingerprint = xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((files, start, stop)))
-    return Listing(source_key, files, start, stop, fingerprint)
+    return Listing(source_key, files, start, stop, hash_listing(files, start, stop), "natural")
+
+
+def hash_listing(files: Sequence[InputFile], row_start: int, row_stop: int) -> str:
+    contents = [replace(file, change_time=0) for file in files if file.segment_runs]
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((contents, row_start, row_stop)))
+
+
+def sort_listing(listing: Listing, order: FileOrder) -> Listing:
+    if order == listing.file_order:
+        return listing
+    files = sorted(
+        listing.files, key=lambda file: (file.pattern_index, get_sort_key(file.name, order))
+    )
+    fingerprint = hash_listing(files, listing.row_start, listing.row_stop)
+    return replace(listing, files=tuple(files), fingerprint=fingerprint, file_order=order)
+
+
+def find_entries(
+    job: Job, patterns: Sequence[str], on_progress: Callable[[], None] = lambda: None
+) -> list[FileEntry]:
+    """Return the files of each pattern in turn, in natural order."""
+    entries: dict[str, FileEntry] = {}
+    for pattern_index, pattern in enumerate(patterns):
+        directory = split_pattern(pattern, job.base_directory)[0]
+        for file in find_files(pattern, job.base_directory, on_progress):
+            if (url := join_url(directory, file.name)) in entries:
+                raise InvalidInputError(f"{url} is listed twice, the second time by {pattern}.")
+            entries[url] = FileEntry(directory, pattern_index, *file)
+    return list(entries.values())
 
 
 def list_files(
@@ -85,64 +110,45 @@ def list_files(
     has_labels: bool = True,
     known_files: Sequence[InputFile] = (),
 ) -> tuple[InputFile, ...]:
-    """Return the files of each pattern in turn, sorted by name."""
-    entries: dict[str, FileEntry] = {}
-    for pattern_index, pattern in enumerate(patterns):
-        for name, size in find_files(pattern, job.base_directory):
-            if (url := get_file_url(job, pattern, name)) in entries:
-                raise InvalidInputError(f"{url} is listed twice, the second time by {pattern}.")
-            entries[url] = (pattern_index, name, size)
-    known_text_files = {
-        (file.pattern_index, file.name, file.size): file for file in known_files if file.text_blocks
-    }
-    column_names = job.get_column_names(has_labels)
-    checked_schema = pa.schema([])
-
-    def describe_file(url: str) -> InputFile:
-        nonlocal checked_schema
-        if entries[url] in known_text_files:
-            return known_text_files[entries[url]]
-        with translate_read_errors(url):
-            if get_file_format(job.data, url) != "parquet":
-                text = TextSource(url, job.data)
-                return describe_text_file(entries[url], text, text.list_blocks(column_names))
-            source = ParquetSource(url)
-            row_counts = source.get_segment_row_counts()
-            if row_counts and not (schema := source.get_schema()).equals(checked_schema):
-                check_schema(job, schema, url, has_labels)
-                checked_schema = schema
-            return InputFile(*entries[url], source.checksum, encode_runs(row_counts))
-
-    with ThreadPoolExecutor(LISTING_THREAD_COUNT, "listing") as executor:
-        return tuple(executor.map(describe_file, entries))
+    entries = find_entries(job, patterns)
+    files = {get_file_version(file): file for file in known_files}
+    hashes_content = any(file.content_checksum is not None for file in known_files)
+    new_entries = [entry for entry in entries if get_file_version(entry) not in files]
+    new_files = FileDescriber(job, has_labels, hashes_content).describe_files(new_entries)
+    files.update((get_file_version(file), file) for file in new_files)
+    return tuple(files[get_file_version(entry)] for entry in entries)
 
 
-def describe_text_file(entry: FileEntry, source: TextSource, blocks: list[TextBlock]) -> InputFile:
-    row_counts = [block.row_count for block in blocks]
-    return InputFile(
-        *entry,
-        checksum=xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(blocks)),
-        segment_runs=encode_runs([sum(row_counts)] if source.compression else row_counts),
-        text_blocks=tuple(blocks),
-    )
-
-
-def encode_runs(row_counts: list[int]) -> tuple[tuple[int, int], ...]:
-    groups = itertools.groupby(filter(None, row_counts))
-    return tuple((row_count, len(list(group))) for row_count, group in groups)
+def has_same_content(stored: InputFile, current: InputFile) -> bool:
+    if stored.content_checksum is None or current.content_checksum is None:
+        current = replace(current, content_checksum=stored.content_checksum)
+    return stored == replace(current, change_time=stored.change_time)
 
 
 def check_same_listing(stored: Listing, current: Listing) -> None:
-    """Raise InvalidInputError with the first file that differs between the two listings."""
+    """Raise InvalidInputError with the first file that differs between the two listings.
+
+    Files without rows are ignored, and so is `file_order`, which a resumed job takes from `stored`.
+    """
     if stored.fingerprint == current.fingerprint:
         return
-    old = {(file.pattern_index, file.name): file for file in stored.files}
-    new = {(file.pattern_index, file.name): file for file in current.files}
+    old, new = (
+        {(file.pattern_index, file.name): file for file in listing.files if file.segment_runs}
+        for listing in (stored, current)
+    )
     differences = [
         *(f"{key[1]} is missing" for key in old if key not in new),
         *(f"{key[1]} is new" for key in new if key not in old),
-        *(f"{key[1]} has changed" for key in old if key in new and old[key] != new[key]),
-    ] or ["data.eval_fraction has changed"]
+        *(
+            f"{key[1]} has changed"
+            for key in old
+            if key in new and not has_same_content(old[key], new[key])
+        ),
+    ]
+    if not differences:
+        if (stored.row_start, stored.row_stop) == (current.row_start, current.row_stop):
+            return
+        differences = ["data.eval_fraction has changed"]
     others = f", and {len(differences) - 1} more files differ" if len(differences) > 1 else ""
     raise InvalidInputError(
         f"The files of data.{current.source_key} differ from those that the job started with: "

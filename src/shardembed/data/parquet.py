@@ -3,14 +3,14 @@
 import bisect
 import functools
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
 from shardembed.data.decode import RawRows
-from shardembed.data.files import create_changed_file_error
+from shardembed.data.files import InputFile, create_changed_file_error, get_change_time
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.errors import InvalidInputError
 
@@ -25,6 +25,10 @@ MAX_PREBUFFERED_BYTES = 128 << 20
 MIN_STREAM_BUFFER_BYTES = 64 << 10
 # The segments of a shuffle window may be in different files.
 CACHED_FOOTER_COUNT = 8
+HASH_READ_BYTES = 8 << 20
+# Reading a shorter gap between two column chunks is cheaper than another request. Gaps that are
+# read are hashed too, so this value is part of the content checksums in commits.
+MAX_HASHED_GAP_BYTES = 256 << 10
 
 
 class ParquetSource:
@@ -38,6 +42,9 @@ class ParquetSource:
             footer = self.read_footer(file)
         self.checksum = xxhash.xxh3_64_intdigest(footer)
         self.metadata = pq.read_metadata(pa.BufferReader(footer))
+        # `metadata.schema` creates a reference cycle, which retains the footer until a full garbage
+        # collection.
+        self.parquet_schema = pq.ParquetSchema(self.metadata)
         groups = [self.metadata.row_group(index) for index in range(self.metadata.num_row_groups)]
         self.group_starts = list(
             itertools.accumulate((group.num_rows for group in groups), initial=0)
@@ -50,12 +57,13 @@ class ParquetSource:
         if trailer[4:] != MAGIC or length > self.size:
             raise InvalidInputError(
                 f"{self.url} does not end with a Parquet footer. It is truncated or encrypted, or "
-                'has another format: set data.format to "csv" or "tsv" for text.'
+                'has another format: set data.format to "csv" or "tsv" for text. If it is not '
+                'input, exclude it with a pattern such as "*.parquet".'
             )
         return file.read_at(length, self.size - length)
 
     def get_schema(self) -> pa.Schema:
-        return self.metadata.schema.to_arrow_schema()
+        return self.parquet_schema.to_arrow_schema()
 
     def get_segment_row_counts(self) -> list[int]:
         row_counts = []
@@ -66,6 +74,36 @@ class ParquetSource:
                 start = stop
         return row_counts
 
+    def hash_content(
+        self, selector: "LeafSelector", on_progress: Callable[[], None] = lambda: None
+    ) -> int:
+        """Return a checksum of the selected columns' bytes. The footer does not determine them."""
+        checksum = xxhash.xxh3_64()
+        with self.filesystem.open_input_file(self.path) as file:
+            for start, stop in self.find_byte_ranges(selector.select_leaves(self)):
+                for offset in range(start, stop, HASH_READ_BYTES):
+                    checksum.update(file.read_at(min(HASH_READ_BYTES, stop - offset), offset))
+                    on_progress()
+        return checksum.intdigest()
+
+    def find_byte_ranges(self, leaves: list[int]) -> list[tuple[int, int]]:
+        """Return ranges of the file that include all column chunks of `leaves`."""
+        if self.size <= MAX_HASHED_GAP_BYTES or len(leaves) == self.metadata.num_columns:
+            return [(0, self.size)]
+        ranges = [(0, 0)]
+        for group in map(self.metadata.row_group, range(self.metadata.num_row_groups)):
+            for chunk in map(group.column, leaves):
+                offsets = (chunk.dictionary_page_offset or 0, chunk.data_page_offset)
+                start = min((offset for offset in offsets if offset > 0), default=0)
+                stop = min(start + chunk.total_compressed_size, self.size)
+                if 0 <= start - ranges[-1][1] <= MAX_HASHED_GAP_BYTES:
+                    start = ranges.pop()[0]
+                ranges.append((start, stop))
+        return ranges
+
+    def read_column_names(self) -> list[str]:
+        return self.get_schema().names
+
     def read_rows(self, leaves: list[int], start: int, stop: int) -> Iterator[RawRows]:
         """Yield rows `start` to `stop` of leaf columns, decoding only their row groups."""
         groups = self.find_groups(start, stop)
@@ -74,7 +112,7 @@ class ParquetSource:
         byte_count = max(1, sum(self.group_byte_counts[groups.start : groups.stop]))
         batch_size = min(MAX_BATCH_ROW_COUNT, stop - row, MAX_BATCH_BYTES * row_count // byte_count)
         is_streamed = byte_count > MAX_PREBUFFERED_BYTES
-        buffer_bytes = max(MIN_STREAM_BUFFER_BYTES, MAX_BATCH_BYTES // 2 // len(leaves))
+        buffer_bytes = max(MIN_STREAM_BUFFER_BYTES, MAX_BATCH_BYTES // 2 // max(1, len(leaves)))
         with self.filesystem.open_input_file(self.path) as file:
             reader = self.create_arrow_reader(file, buffer_bytes if is_streamed else 0)
             for batch in reader.iter_batches(max(1, batch_size), groups, leaves, use_threads=False):
@@ -103,21 +141,51 @@ class ParquetSource:
         return reader
 
 
-class ParquetFileCache:
-    """The footers of recently read files, with the leaf indices of the job's columns."""
+class LeafSelector:
+    """Finds the leaf indices of columns, once for consecutive files of the same schema."""
 
     def __init__(self, column_names: list[str]) -> None:
         self.column_names = set(column_names)
-        self.schema: pq.ParquetSchema | None = None
-        self.leaves: list[int] = []
-        self.open_file = functools.lru_cache(CACHED_FOOTER_COUNT)(self.read_footer)
+        self.cached: tuple[pq.ParquetSchema, list[int]] | None = None
+
+    def select_leaves(self, source: ParquetSource) -> list[int]:
+        cached = self.cached  # Other threads may replace it.
+        if cached is None or not cached[0].equals(source.parquet_schema):
+            paths = source.create_arrow_reader(pa.BufferReader(b"")).column_paths
+            leaves = [leaf for leaf, path in enumerate(paths) if path[0] in self.column_names]
+            self.cached = cached = (source.parquet_schema, leaves)
+        return cached[1]
+
+
+class ParquetFileCache:
+    """The footers of recently read files, with the leaf indices of the job's columns."""
+
+    def __init__(self, column_names: list[str], hashed_column_names: list[str]) -> None:
+        self.leaf_selector = LeafSelector(column_names)
+        self.hashed_column_names = tuple(hashed_column_names)
+        self.get_footer = functools.lru_cache(CACHED_FOOTER_COUNT)(self.read_footer)
+
+    def open_file(self, url: str, file: InputFile) -> tuple[ParquetSource, list[int]]:
+        """Raise InvalidInputError if the file at `url` is no longer the listed `file`."""
+        source, leaves = self.get_footer(url, file.size, file.checksum)
+        if file.content_checksum is not None:
+            info = source.filesystem.get_file_info(source.path)
+            change_time = get_change_time(source.filesystem, info)
+            if change_time != file.change_time:
+                checksums = hash_file_version(url, change_time, self.hashed_column_names)
+                if checksums != (file.checksum, file.content_checksum):
+                    raise create_changed_file_error(url)
+        return source, leaves
 
     def read_footer(self, url: str, size: int, checksum: int) -> tuple[ParquetSource, list[int]]:
         source = ParquetSource(url)
         if (source.size, source.checksum) != (size, checksum):
             raise create_changed_file_error(url)
-        if self.schema is None or not self.schema.equals(source.metadata.schema):
-            paths = source.create_arrow_reader(pa.BufferReader(b"")).column_paths
-            self.schema = source.metadata.schema
-            self.leaves = [leaf for leaf, path in enumerate(paths) if path[0] in self.column_names]
-        return source, self.leaves
+        return source, self.leaf_selector.select_leaves(source)
+
+
+@functools.cache
+def hash_file_version(url: str, change_time: int, column_names: tuple[str, ...]) -> tuple[int, int]:
+    """Return the checksums of the footer and the content. `change_time` is only a cache key."""
+    source = ParquetSource(url)
+    return source.checksum, source.hash_content(LeafSelector(list(column_names)))

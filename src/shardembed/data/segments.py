@@ -15,7 +15,8 @@ from shardembed.data.files import (
     translate_read_errors,
 )
 from shardembed.data.listing import Listing, get_file_url, get_patterns
-from shardembed.data.parquet import ParquetFileCache
+from shardembed.data.parquet import ParquetFileCache, ParquetSource
+from shardembed.data.partitions import append_partition_columns, find_partition_values
 from shardembed.data.text import BlockIndex, TextSource
 
 
@@ -53,9 +54,10 @@ class FileReader:
     ) -> None:
         self.job = job
         self.patterns = patterns
+        self.extra_columns = extra_columns
         self.decoder = SampleDecoder(job, has_labels)
         self.column_names = list(dict.fromkeys([*job.get_column_names(has_labels), *extra_columns]))
-        self.parquet_files = ParquetFileCache(self.column_names)
+        self.parquet_files = ParquetFileCache(self.column_names, job.get_column_names(has_labels))
         self.block_indices: dict[str, BlockIndex] = {}
 
     @classmethod
@@ -66,16 +68,25 @@ class FileReader:
         """Yield rows `start` to `stop` of `file` in non-empty batches of bounded size."""
         return map(self.decoder.decode, self.read_raw_rows(file, start, stop))
 
+    def get_partition_values(
+        self, file: InputFile, source: ParquetSource | TextSource
+    ) -> dict[str, str | None]:
+        return dict(file.partition_values + find_partition_values(source, self.extra_columns))
+
     def read_raw_rows(self, file: InputFile, start: int, stop: int) -> Iterator[RawRows]:
         """Like `read_batches`, but not decoded, and with `extra_columns`."""
         url = get_file_url(self.job, self.patterns[file.pattern_index], file.name)
         with translate_read_errors(url):
             if get_file_format(self.job.data, url) == "parquet":
-                source, leaves = self.parquet_files.open_file(url, file.size, file.checksum)
+                source, leaves = self.parquet_files.open_file(url, file)
+                partition_values = self.get_partition_values(file, source)
                 rows = source.read_rows(leaves, start, stop)
             else:
                 if url not in self.block_indices:
                     self.block_indices[url] = BlockIndex(file.text_blocks)
                 text = TextSource(url, self.job.data)
-                rows = text.read_rows(self.block_indices[url], self.column_names, start, stop)
-            yield from rows
+                partition_values = self.get_partition_values(file, text)
+                names = [name for name in self.column_names if name not in partition_values]
+                rows = text.read_rows(self.block_indices[url], names, start, stop)
+            for raw_rows in rows:
+                yield append_partition_columns(raw_rows, partition_values)

@@ -5,7 +5,7 @@ import io
 import json
 import re
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -34,8 +34,6 @@ UTF8_BYTE_ORDER_MARK = b"\xef\xbb\xbf"
 FIELD_COUNT_ERROR_PATTERN = re.compile(r"Row #(\d+): Expected \d+ columns, got (\d+): (.*)")
 UNSUPPORTED_SIGNATURES = {
     (b"\xff\xfe", b"\xfe\xff"): "is UTF-16 text. Save it as UTF-8",
-    (b"PK\x03\x04", b"\xfd7zXZ"): "is a ZIP, XZ or Excel file. Use plain text, gzip or zstd",
-    (b"\x1f\x8b",): "is compressed with gzip. Give it the extension .gz",
     (b"PAR1\x15",): 'is a Parquet file. Set data.format = "parquet"',
 }
 
@@ -74,7 +72,17 @@ class TextSource:
         delimiter, array = ord(self.delimiter), np.frombuffer(text, np.uint8)
         return scan_records(array, delimiter, self.data.quoting, max_record_count, is_erasing)
 
-    def list_blocks(self, column_names: list[str]) -> list[TextBlock]:
+    def read_column_names(self) -> list[str]:
+        text = bytearray()
+        with self.open_stream() as stream:
+            extend_text(text, stream)
+        text = text.removeprefix(UTF8_BYTE_ORDER_MARK)
+        record_lines, header_bytes, _ = self.scan(text, 1)
+        return self.parse_header(text[:header_bytes]) if len(record_lines) else []
+
+    def list_blocks(
+        self, column_names: list[str], on_progress: Callable[[], None]
+    ) -> list[TextBlock]:
         """Read the whole file once, and check that it has the columns `column_names`."""
         with self.open_stream() as stream:
             text = bytearray()
@@ -82,6 +90,7 @@ class TextSource:
             header = self.take_header(text, column_names)
             blocks = [header]
             while True:
+                on_progress()
                 record_lines, byte_count, line_count = self.scan(text)
                 if byte_count:
                     checksum = xxhash.xxh3_64_intdigest(memoryview(text)[:byte_count])

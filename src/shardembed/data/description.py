@@ -1,0 +1,138 @@
+"""Opens input files to count their rows, check their columns and compute their checksums."""
+
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import msgspec
+import pyarrow as pa
+import xxhash
+from msgspec.structs import replace
+
+from shardembed.config.job import Job
+from shardembed.data.decode import check_schema
+from shardembed.data.files import (
+    InputFile,
+    check_signature,
+    get_file_format,
+    translate_read_errors,
+)
+from shardembed.data.parquet import LeafSelector, ParquetSource
+from shardembed.data.partitions import find_partition_values
+from shardembed.data.patterns import join_url
+from shardembed.data.text import TextSource
+from shardembed.errors import InvalidInputError
+
+LISTING_THREAD_COUNT = 8
+MAX_GROUP_FILE_COUNT = 256
+MAX_GROUP_BYTES = 1 << 30
+
+
+class FileEntry(NamedTuple):
+    """A file that has been found but not opened."""
+
+    directory: str
+    pattern_index: int
+    name: str
+    size: int
+    change_time: int
+
+
+def get_file_version(file: FileEntry | InputFile) -> tuple[int, str, int, int]:
+    """An earlier description of a file is valid while this value is the same."""
+    return file.pattern_index, file.name, file.size, file.change_time
+
+
+def group_entries(entries: Sequence[FileEntry]) -> Iterator[Sequence[FileEntry]]:
+    """Divide `entries` into consecutive groups, each of which takes a bounded time to describe."""
+    start = byte_count = 0
+    for stop, entry in enumerate(entries, 1):
+        byte_count += entry.size
+        file_count = stop - start
+        is_large = byte_count >= MAX_GROUP_BYTES and file_count >= LISTING_THREAD_COUNT
+        if is_large or file_count == MAX_GROUP_FILE_COUNT or stop == len(entries):
+            yield entries[start:stop]
+            start, byte_count = stop, 0
+
+
+class FileDescriber:
+    def __init__(
+        self,
+        job: Job,
+        has_labels: bool = True,
+        hashes_content: bool = False,
+        on_progress: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._job = job
+        self._has_labels = has_labels
+        self._hashes_content = hashes_content
+        self._on_progress = on_progress
+        self._column_names = job.get_column_names(has_labels)
+        self._leaf_selector = LeafSelector(self._column_names)
+        self._checked_schema = pa.schema([])
+
+    def describe_files(self, entries: Sequence[FileEntry]) -> tuple[InputFile, ...]:
+        with ThreadPoolExecutor(LISTING_THREAD_COUNT, "listing") as executor:
+            # `map` allocates a future for each of its items at once.
+            groups = (executor.map(self._describe_file, group) for group in group_entries(entries))
+            return tuple(itertools.chain.from_iterable(groups))
+
+    def _describe_file(self, entry: FileEntry) -> InputFile:
+        self._on_progress()
+        file = InputFile(
+            entry.pattern_index, entry.name, entry.size, 0, (), change_time=entry.change_time
+        )
+        if entry.size == 0:
+            return file
+        url = join_url(entry.directory, entry.name)
+        with translate_read_errors(url):
+            if get_file_format(self._job.data, url) != "parquet":
+                check_signature(url, self._job.data)
+                return self._describe_text_file(file, url)
+            try:
+                return self._describe_parquet_file(file, url)
+            except InvalidInputError:
+                check_signature(url, self._job.data)
+                raise
+
+    def _describe_parquet_file(self, file: InputFile, url: str) -> InputFile:
+        source = ParquetSource(url)
+        if not (row_counts := source.get_segment_row_counts()):
+            return file
+        schema = source.get_schema()
+        partition_values = find_partition_values(source, self._column_names)
+        for name, _ in partition_values:
+            schema = schema.append(pa.field(name, pa.string()))
+        if not schema.equals(self._checked_schema):
+            check_schema(self._job, schema, url, self._has_labels)
+            self._checked_schema = schema
+        content_checksum = None
+        if self._hashes_content:
+            content_checksum = source.hash_content(self._leaf_selector, self._on_progress)
+        return replace(
+            file,
+            checksum=source.checksum,
+            segment_runs=encode_runs(row_counts),
+            content_checksum=content_checksum,
+            partition_values=partition_values,
+        )
+
+    def _describe_text_file(self, file: InputFile, url: str) -> InputFile:
+        source = TextSource(url, self._job.data)
+        partition_values = find_partition_values(source, self._column_names)
+        stored_names = [name for name in self._column_names if name not in dict(partition_values)]
+        blocks = source.list_blocks(stored_names, self._on_progress)
+        row_counts = [block.row_count for block in blocks]
+        return replace(
+            file,
+            checksum=xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(blocks)),
+            segment_runs=encode_runs([sum(row_counts)] if source.compression else row_counts),
+            text_blocks=tuple(blocks),
+            partition_values=partition_values,
+        )
+
+
+def encode_runs(row_counts: list[int]) -> tuple[tuple[int, int], ...]:
+    groups = itertools.groupby(filter(None, row_counts))
+    return tuple((row_count, len(list(group))) for row_count, group in groups)
