@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
+from shardembed.data import nested
 from shardembed.data.decode import RawRows
 from shardembed.data.files import InputFile, create_changed_file_error, get_change_time
 from shardembed.data.filesystem import resolve_filesystem
@@ -137,6 +138,7 @@ class ParquetSource:
             buffer_size=buffer_bytes,
             pre_buffer=not buffer_bytes and self.filesystem.type_name != "local",
             page_checksum_verification=True,
+            arrow_extensions_enabled=True,  # Distinguishes UUIDs from other 16-byte values.
         )
         return reader
 
@@ -152,7 +154,7 @@ class LeafSelector:
         cached = self.cached  # Other threads may replace it.
         if cached is None or not cached[0].equals(source.parquet_schema):
             paths = source.create_arrow_reader(pa.BufferReader(b"")).column_paths
-            leaves = [leaf for leaf, path in enumerate(paths) if path[0] in self.column_names]
+            leaves = nested.select_leaves(self.column_names, paths)
             self.cached = cached = (source.parquet_schema, leaves)
         return cached[1]
 

@@ -51,18 +51,21 @@ class FileReader:
         patterns: Sequence[str],
         has_labels: bool = True,
         extra_columns: Sequence[str] = (),
+        skips_unseen_ids: bool = False,
     ) -> None:
         self.job = job
         self.patterns = patterns
         self.extra_columns = extra_columns
-        self.decoder = SampleDecoder(job, has_labels)
+        self.decoder = SampleDecoder(job, has_labels, skips_unseen_ids)
         self.column_names = list(dict.fromkeys([*job.get_column_names(has_labels), *extra_columns]))
         self.parquet_files = ParquetFileCache(self.column_names, job.get_column_names(has_labels))
         self.block_indices: dict[str, BlockIndex] = {}
 
     @classmethod
     def create_for_listing(cls, job: Job, listing: Listing) -> "FileReader":
-        return cls(job, get_patterns(job, listing.source_key))
+        # With data.eval_fraction, the evaluation rows are the end of the training files.
+        is_evaluation = listing.source_key == "eval" or listing.row_start > 0
+        return cls(job, get_patterns(job, listing.source_key), skips_unseen_ids=is_evaluation)
 
     def read_batches(self, file: InputFile, start: int, stop: int) -> Iterator[SampleBatch]:
         """Yield rows `start` to `stop` of `file` in non-empty batches of bounded size."""

@@ -23,6 +23,7 @@ from shardembed.data.files import (
     get_file_format,
 )
 from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.nested import select_source_names
 from shardembed.errors import InvalidInputError
 from shardembed.kernels.records import scan_records
 
@@ -144,7 +145,7 @@ class TextSource:
 
     def check_header(self, names: list[str], column_names: list[str]) -> None:
         try:
-            check_columns(column_names, names, self.url)
+            check_columns(select_source_names(column_names, names), names, self.url)
         except InvalidInputError as error:
             required = {name.lower() for name in column_names}
             if required & {name.lower() for name in names}:
@@ -162,6 +163,7 @@ class TextSource:
         first = int(index.row_starts.searchsorted(start, "right")) - 1
         with self.open_stream() as stream:
             names = self.parse_header(self.read_block(stream, index.blocks[0]))
+            column_names = select_source_names(column_names, names)
             if self.compression:
                 for block in index.blocks[1:first]:
                     stream.read_buffer(block.byte_count)

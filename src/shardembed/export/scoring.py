@@ -23,6 +23,7 @@ from shardembed.config.loader import apply_override, expand_column_names, resolv
 from shardembed.config.validation import validate_data
 from shardembed.data.decode import RawRows, check_columns
 from shardembed.data.files import InputFile, translate_read_errors
+from shardembed.data.ids import log_unseen_ids
 from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files
 from shardembed.data.segments import FileReader, build_segments
 from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
@@ -58,6 +59,7 @@ class ScoredRows(NamedTuple):
     labels: NDArray[np.float32]
     sample_weights: NDArray[np.float32]
     kept_columns: pa.Table
+    unseen_id_count: int
 
 
 class Task(NamedTuple):
@@ -74,7 +76,9 @@ class Scorer:
     ) -> None:
         self._path, self._index = path, index
         self._kept_names = list(dict.fromkeys(request.kept_columns))
-        self._reader = FileReader(index.job, patterns, request.has_labels, self._kept_names)
+        self._reader = FileReader(
+            index.job, patterns, request.has_labels, self._kept_names, skips_unseen_ids=True
+        )
 
     @functools.cached_property
     def model(self) -> ExportedModel:
@@ -85,7 +89,9 @@ class Scorer:
         results = []
         for rows in self._reader.read_raw_rows(*task):
             kept_columns = select_columns(rows, self._kept_names)
-            batch = self._reader.decoder.decode(rows)
+            decoder = self._reader.decoder
+            decoder.unseen_id_count = 0
+            batch = decoder.decode(rows)
             logits = self.model.predict_logits(batch)
             results.append(
                 ScoredRows(
@@ -95,6 +101,7 @@ class Scorer:
                     batch.labels,
                     batch.sample_weights,
                     kept_columns,
+                    decoder.unseen_id_count,
                 )
             )
         return results
@@ -195,9 +202,13 @@ def score_files(request: ScoringRequest) -> Iterator[ScoredRows]:
         with ProcessPoolExecutor(worker_count, context, initialize_worker, arguments) as executor:
             tasks = create_tasks(listing, worker_count)
             results = map_bounded(executor, run_task, tasks, max_pending=3 * worker_count)
+            unseen_id_count = 0
             try:
                 with contextlib.closing(results):
-                    yield from itertools.chain.from_iterable(results)
+                    for rows in itertools.chain.from_iterable(results):
+                        unseen_id_count += rows.unseen_id_count
+                        yield rows
+                log_unseen_ids(unseen_id_count)
             except BrokenProcessPool as error:
                 raise ShardembedError(f"a worker process exited: {error}") from error
 
@@ -208,4 +219,5 @@ def evaluate_files(request: ScoringRequest) -> EvaluationResult:
     metrics = MetricAccumulator(first.label_names, first.raw_labels)
     for rows in itertools.chain([first], results):
         metrics.add(rows.logits, rows.labels, rows.sample_weights)
+        metrics.unseen_id_count += rows.unseen_id_count
     return metrics.get_result()
