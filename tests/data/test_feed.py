@@ -34,14 +34,14 @@ def use_small_segments(monkeypatch):
 def decoded_row_counts(monkeypatch):
     """The size of every batch that a file reader returns."""
     counts = []
-    read_batches = FileReader.read_batches
+    read_raw_rows = FileReader.read_raw_rows
 
     def count_rows(*arguments):
-        for batch in read_batches(*arguments):
-            counts.append(batch.sample_count)
-            yield batch
+        for rows in read_raw_rows(*arguments):
+            counts.append(rows.batch.num_rows)
+            yield rows
 
-    monkeypatch.setattr(FileReader, "read_batches", count_rows)
+    monkeypatch.setattr(FileReader, "read_raw_rows", count_rows)
     return counts
 
 

@@ -33,6 +33,8 @@ def report_outcome(outcome: Outcome, resume_advice: str = RESTART_ADVICE) -> int
     summary = outcome.get_summary(time.monotonic() - LAUNCH_TIME)
     for line in summary.get("warm_start_report", ()):
         error_console.print(line)
+    if skipped_count := summary.get("skipped_sample_count"):
+        error_console.print(f"Invalid samples skipped: {skipped_count:,}. See skipped_rows below.")
     if outcome.message:
         advice = resume_advice if summary["stop_reason"] == "stopped" else RESTART_ADVICE
         error_console.print(f"{outcome.message} {advice}")

@@ -21,6 +21,7 @@ from shardembed.cluster.messages import (
     CommitPart,
     Envelope,
     Evaluate,
+    EvaluationPart,
     Export,
     Heartbeat,
     ReportTotals,
@@ -37,6 +38,7 @@ from shardembed.cluster.resume import check_commit
 from shardembed.cluster.status import Phase
 from shardembed.cluster.summary import HostTotals, build_summary
 from shardembed.config.progress import TrainingProgress
+from shardembed.data.invalid_rows import SkippedRows
 from shardembed.errors import InvalidJobError, PeerError
 from shardembed.export.index import PartInfo
 from shardembed.export.writer import publish_export
@@ -92,6 +94,7 @@ class GenerationDriver:
             store := host.checkpointer.locations.shared_store
         ):
             self._fence = RunFence(store, host.settings.job_id, RunToken(*token))
+        self._skipped_rows: SkippedRows | None = None  # None until the manifest has been read.
         self.commit_count = 0
         self.commit_interval_seconds = request.commit_interval_seconds
         self._store_call_time: float | None = None
@@ -127,6 +130,8 @@ class GenerationDriver:
         if manifest:
             attachment = decode_attachment(manifest)
             check_commit(manifest, attachment, self._host.job, prepared)
+        self._skipped_rows = attachment.skipped_rows if attachment else SkippedRows()
+        self._skipped_rows.check_limit(self._host.job)
         members = self.request.members
         disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
         if attachment and attachment.disk_ids != disk_ids:
@@ -170,7 +175,7 @@ class GenerationDriver:
             warm_start_id=(attachment or results[0]).warm_start_id,
         )
         self._warm_start_report = attachment.warm_start_report
-        progress = self._commit_snapshots(commits, msgspec.msgpack.encode(attachment))
+        progress = self._commit_snapshots(commits, attachment)
         self.progress = progress
         self.totals = self._run_command(ReportTotals(), HostTotals)
 
@@ -190,6 +195,8 @@ class GenerationDriver:
         summary = build_summary(
             self.head, stop_reason, recovery_count, train_loss, self.totals, evaluation
         )
+        if self._skipped_rows:
+            summary |= self._skipped_rows.build_summary()
         report = list(self._warm_start_report)
         return summary | {"warm_start_report": report} if report else summary
 
@@ -271,7 +278,9 @@ class GenerationDriver:
         self._store_call_time = None
         self.head = head
 
-    def _commit_snapshots(self, commits: CommitCoordinator, attachment: bytes) -> TrainingProgress:
+    def _commit_snapshots(
+        self, commits: CommitCoordinator, attachment: Attachment
+    ) -> TrainingProgress:
         """Commit each snapshot of the hosts until they have stopped, and return their progress."""
         mailbox = self.mailbox
         result: TrainResult | None = None
@@ -285,12 +294,17 @@ class GenerationDriver:
         return result.progress
 
     def _commit_snapshot(
-        self, commits: CommitCoordinator, parts: list[CommitPart], attachment: bytes
+        self, commits: CommitCoordinator, parts: list[CommitPart], attachment: Attachment
     ) -> None:
         dense_layout = self._host.get_prepared_job().dense_layout
         host_commits = [part.commit for part in parts]
-        head = commits.write_manifest(host_commits, self._host.job, dense_layout, attachment)
+        skipped_rows = self._add_skipped_samples(parts)
+        content = msgspec.msgpack.encode(
+            msgspec.structs.replace(attachment, skipped_rows=skipped_rows)
+        )
+        head = commits.write_manifest(host_commits, self._host.job, dense_layout, content)
         self._publish_head(head)
+        self._skipped_rows = skipped_rows
         commits.confirm_commit(head)
         self.confirmed_head = head
         self.commit_count += 1
@@ -300,12 +314,26 @@ class GenerationDriver:
         self._planning.review_traffic([part.traffic for part in parts], head.step)
         self._on_change()
 
+    def _add_skipped_samples(self, parts: Sequence[CommitPart | EvaluationPart]) -> SkippedRows:
+        """Log the rows that `parts` skipped, and return the job's totals including them."""
+        assert self._skipped_rows
+        samples = sorted(sample for part in parts for sample in part.skipped_samples)
+        skipped_rows = self._skipped_rows.add_samples(samples, self._host.job)
+        for sample in samples:
+            if sample.message:
+                self._host.events.append("row_skipped", reason=sample.message)
+        return skipped_rows
+
     def _finish_job(self, progress: TrainingProgress, stop_reason: StopReason) -> Outcome:
         host, prepared = self._host, self._host.get_prepared_job()
         evaluation = None
         if prepared.eval_listing.sample_count:
             self._enter_phase("evaluating")
-            evaluation = self._run_command(Evaluate(), EvaluationResult | None)[0]
+            results = self._run_command(Evaluate(), EvaluationPart)
+            self._skipped_rows = self._add_skipped_samples(results)
+            skipped_count = sum(len(part.skipped_samples) for part in results)
+            sample_count = results[0].result.sample_count - skipped_count
+            evaluation = msgspec.structs.replace(results[0].result, sample_count=sample_count)
         summary = self.build_summary(stop_reason, evaluation)
         if output := host.settings.output:
             self._enter_phase("exporting")

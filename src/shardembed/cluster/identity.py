@@ -37,6 +37,7 @@ def build_identity(
     job: Job, listing: Listing, eval_listing: Listing, model_fingerprint: str, output: str | None
 ) -> JobIdentity:
     run_settings = {
+        "data.max_invalid_rows": format_value(job.data.max_invalid_rows),
         "training.epochs": format_value(job.training.epochs),
         "training.max_steps": format_value(job.training.max_steps),
         "[commit]": redact_text(format_value(job.commit)),

@@ -9,6 +9,8 @@ from shardembed.cluster.job_metadata import GenerationRecord, MemberRecord
 from shardembed.cluster.outcome import Outcome
 from shardembed.cluster.status import JobStatus, StepTimes
 from shardembed.config.progress import TrainingProgress
+from shardembed.data.invalid_rows import SkippedSample
+from shardembed.models.metrics import EvaluationResult
 from shardembed.planner.cluster import HostDescription
 from shardembed.planner.drift import TrafficCounters
 from shardembed.storage.plan import Plan
@@ -119,6 +121,8 @@ class CommitPart(Struct, frozen=True):
     traffic: TrafficCounters
     # The training time that the previous commit cost.
     previous_cost_seconds: float | None
+    # Those that this host decoded for the steps since the previous snapshot.
+    skipped_samples: list[SkippedSample] = []
 
 
 class TrainResult(Struct, frozen=True):
@@ -128,6 +132,11 @@ class TrainResult(Struct, frozen=True):
 
 class Evaluate(Struct, frozen=True, tag=True):
     pass
+
+
+class EvaluationPart(Struct, frozen=True):
+    result: EvaluationResult | None  # Only host 0 sends it.
+    skipped_samples: list[SkippedSample]
 
 
 class Export(Struct, frozen=True, tag=True):

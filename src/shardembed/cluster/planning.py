@@ -16,6 +16,7 @@ from shardembed.cluster.identity import JobIdentity, describe_plan_settings
 from shardembed.cluster.messages import Command, Heartbeat, MeasureKernels, MeasureLink
 from shardembed.cluster.messenger import start_task
 from shardembed.config.identity import describe_arithmetic
+from shardembed.data.invalid_rows import SkippedRows
 from shardembed.planner.cluster import ClusterDescription, KernelTimes, LinkDescription
 from shardembed.planner.drift import (
     TrafficCounters,
@@ -51,6 +52,7 @@ class Attachment(Struct, frozen=True):
     warm_start_report: tuple[str, ...]
     kernel_times: dict[str, KernelTimes] = {}  # By disk ID.
     warm_start_id: str | None = None  # The `export_id` of the export that step 0 loaded.
+    skipped_rows: SkippedRows = SkippedRows()
 
 
 def decode_attachment(manifest: Manifest) -> Attachment:

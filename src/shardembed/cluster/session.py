@@ -18,6 +18,7 @@ from shardembed.cluster.messages import (
     Command,
     CommitPart,
     Evaluate,
+    EvaluationPart,
     Export,
     Failure,
     MeasureKernels,
@@ -34,6 +35,7 @@ from shardembed.cluster.messenger import start_task
 from shardembed.cluster.roster import lengthen_switch_interval
 from shardembed.cluster.step_hooks import CommitHooks
 from shardembed.config.job import Route
+from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.errors import AbortedError, WorkerError
 from shardembed.exchange.routing import list_routes
 from shardembed.export.rows import build_array_source
@@ -72,6 +74,7 @@ class Session:
         self._is_replacing_workers = False
         self._owns_resources = False
         self._completed_work_count = 0
+        self._skipped_samples = SkippedSampleQueue(host.job)
         self.generation = begin.generation
         self.addresses = begin.addresses
         self.host_index = begin.addresses.index(host.member.address)
@@ -202,8 +205,9 @@ class Session:
             case Evaluate():
                 self.has_unfinished_work = True
                 assert self.trainer
-                result = self.trainer.evaluate(self._prepared.eval_listing)
-                return result if self.host_index == 0 else None
+                skipped = SkippedSampleQueue(self._host.job)
+                result = self.trainer.evaluate(self._prepared.eval_listing, skipped)
+                return EvaluationPart(None if self.host_index else result, skipped.take_samples())
             case Export(output):
                 self.has_unfinished_work = True
                 return self._export_shards(output)
@@ -299,7 +303,9 @@ class Session:
             host_index=self.host_index,
         )
         try:
-            progress = trainer.train(self._prepared.listing, command.progress)
+            progress = trainer.train(
+                self._prepared.listing, command.progress, self._skipped_samples
+            )
         finally:
             counters = mesh.get_counters()
             host.recorder.totals.exchange_bytes += counters.sent_bytes
@@ -332,7 +338,10 @@ class Session:
     def _submit_commit(self, index: int, wait_for_part: Callable[[], CommitPart]) -> None:
         def submit_part() -> None:
             try:
-                self._submit_result(get_commit_key(index), wait_for_part())
+                part = wait_for_part()
+                samples = self._skipped_samples.take_samples(part.commit.progress.step)
+                part = msgspec.structs.replace(part, skipped_samples=samples)
+                self._submit_result(get_commit_key(index), part)
             except Exception as error:
                 self.fail(error)
 

@@ -54,6 +54,8 @@ def build_summary(
     return {
         "committed_step": head.step if head else None,
         "committed_samples": head.sample_count if head else 0,
+        "skipped_sample_count": None,
+        "skipped_rows": None,
         "model_digest": head.model_digest if head else None,
         "stop_reason": stop_reason,
         "train_loss": train_loss,

@@ -21,6 +21,7 @@ from shardembed.data.batch import (
     slice_batch,
 )
 from shardembed.data.interleaving import compute_interleaved_order
+from shardembed.data.invalid_rows import SkippedSample, SkippedSampleQueue, read_valid_batches
 from shardembed.data.listing import Listing, Split
 from shardembed.data.pieces import Buffer, PieceCodec
 from shardembed.data.schedule import Run, StepSchedule, draw_permutation
@@ -60,8 +61,10 @@ class HostFeed:
         host_count: int,
         start_step: int,
         is_interleaved: bool = False,
+        skipped_samples: SkippedSampleQueue | None = None,
     ) -> None:
         self.job = job
+        self.skipped_samples = skipped_samples or SkippedSampleQueue(job)
         self.is_interleaved = is_interleaved
         self.schedule = StepSchedule(job, listing, split)
         self.host_index = host_index
@@ -236,10 +239,11 @@ class HostFeed:
         """Encode the fragments of `turn`, and yield the step that needs each read before it."""
         batches = batch = None
         batch_start = batch_stop = 0
+        errors: dict[int, str] = {}
         for step, run in self.iterate_runs(turn):
             start = run.start
             if batches is None:
-                batches, batch_stop = self.read_segment(turn, start), start
+                batches, batch_stop = self.read_segment(turn, start, errors), start
             while start < run.stop:
                 if batch is None or start == batch_stop:
                     batch = None  # Only compact fragments stay in memory while this waits.
@@ -253,18 +257,30 @@ class HostFeed:
                     step, batch, Run(turn, start - batch_start, stop - batch_start, position)
                 )
                 start = stop
+            for index in [index for index in errors if run.start <= index < run.stop]:
+                message, position = errors.pop(index), run.position + index - run.start
+                is_first_epoch = step < self.schedule.steps_per_epoch
+                self.skipped_samples.add_sample(
+                    SkippedSample(step, position, message if is_first_epoch else None)
+                )
 
-    def read_segment(self, turn: int, start: int) -> Iterator[SampleBatch]:
-        """Return the samples of `turn` from `start` on, in the order in which steps take them."""
+    def read_segment(self, turn: int, start: int, errors: dict[int, str]) -> Iterator[SampleBatch]:
+        """Return the samples of `turn` from `start` on, in the order in which steps take them.
+
+        Each batch first adds the errors of its skipped rows to `errors`, by index in that order.
+        """
         schedule = self.schedule
         index = schedule.get_segment_index(turn)
         file_index, row_start, row_count = (int(column[index]) for column in schedule.segments)
         buffer_size = self.shuffle_buffer_size if schedule.is_shuffled else 1
         buffer_index, skipped_count = divmod(start, buffer_size)
-        batches = self.reader.read_batches(
+        row_errors = {} if schedule.is_shuffled else errors
+        batches = read_valid_batches(
+            self.reader,
             schedule.listing.files[file_index],
             row_start + start - skipped_count,
             row_start + row_count,
+            lambda row, message: row_errors.setdefault(row - row_start, message),
         )
         if not schedule.is_shuffled:
             return batches
@@ -273,6 +289,10 @@ class HostFeed:
             nonlocal buffer_index, skipped_count
             order = draw_permutation(batch.sample_count, schedule.seed, turn, buffer_index, 1)
             batch = permute_batch(batch, order)
+            if row_errors:
+                offset = buffer_index * buffer_size
+                for index in np.flatnonzero(np.isin(offset + order, list(row_errors))).tolist():
+                    errors[offset + index] = row_errors.pop(offset + int(order[index]))
             if skipped_count:
                 batch = slice_batch(batch, skipped_count, batch.sample_count)
             buffer_index, skipped_count = buffer_index + 1, 0

@@ -41,7 +41,8 @@ class PieceCodec:
         self.has_weights = np.array([feature.weight_column is not None for feature in features])
         self.has_id_weights = bool(self.has_weights.any())
         self.label_count = len(job.data.label_names)
-        self.dense_start = self.label_count + (job.data.sample_weight is not None)
+        has_sample_weights = bool(job.data.sample_weight or job.data.max_invalid_rows)
+        self.dense_start = self.label_count + has_sample_weights
         self.float_count = self.dense_start + len(job.data.dense_features)
 
     def get_prefix_bytes(self, sample_count: int) -> int:

@@ -8,16 +8,29 @@ from shardembed.config.job import Job
 from shardembed.config.loader import resolve_path
 from shardembed.data.batch import SampleBatch, rebatch_samples
 from shardembed.data.feed import HostFeed
+from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing, Split, list_files
 from shardembed.data.segments import FileReader
 
 
 def iterate_batches(
-    job: Job, listing: Listing, split: Split, start_step: int = 0
+    job: Job,
+    listing: Listing,
+    split: Split,
+    start_step: int = 0,
+    skipped_samples: SkippedSampleQueue | None = None,
 ) -> Iterator[SampleBatch]:
     """Yield the global batch of each step from `start_step` on. A thread decodes ahead."""
     yield from iterate_feed(
-        HostFeed(job, listing, split, host_index=0, host_count=1, start_step=start_step)
+        HostFeed(
+            job,
+            listing,
+            split,
+            host_index=0,
+            host_count=1,
+            start_step=start_step,
+            skipped_samples=skipped_samples,
+        )
     )
 
 

@@ -7,6 +7,7 @@ import numpy as np
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch, concatenate_batches
+from shardembed.data.invalid_rows import read_valid_batches
 from shardembed.data.listing import Listing
 from shardembed.data.segments import FileReader, build_segments
 
@@ -46,7 +47,9 @@ def read_sample_batches(job: Job, listing: Listing, sample_count: int) -> list[S
         for index in range(find_segment(bounds[0]), find_segment(bounds[1] - 1) + 1):
             file_index, row_start, row_count = (int(column[index]) for column in segments)
             start, stop = np.clip(bounds - segment_starts[index], 0, row_count) + row_start
-            batches.append(reader.read_batches(listing.files[file_index], int(start), int(stop)))
+            batches.append(
+                read_valid_batches(reader, listing.files[file_index], int(start), int(stop))
+            )
         return concatenate_batches(list(itertools.chain.from_iterable(batches)))
 
     with ThreadPoolExecutor(SAMPLING_THREAD_COUNT, "sampling") as executor:

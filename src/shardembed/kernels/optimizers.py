@@ -193,7 +193,8 @@ def build_range_error(layout: TableLayout, step: int, is_guest: bool = False) ->
     limit = f", or a weight of magnitude {layout.weight_limit:g} or more" * bool(layout.weight_grid)
     return NumericError(
         f"step {step}: the update of {subject} produced NaN or infinity{limit}; "
-        "lower the learning rate or normalize the dense features"
+        "lower the learning rate or normalize the dense features, and then train in a new "
+        "state directory"
     )
 
 

@@ -76,7 +76,8 @@ def check_finite_magnitudes(
         remainder = f" and {len(indices) - 3} more tensors" if len(indices) > 3 else ""
         raise NumericError(
             f"step {step}: NaN or infinity in the gradient of {listed}{remainder}. Lower the "
-            "learning rates, or check the model and the scale of the dense features"
+            "learning rates, or check the model and the scale of the dense features, and then "
+            "train in a new state directory"
         )
 
 

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.feed import HostFeed
+from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing, Split
 from shardembed.data.schedule import StepSchedule
 from shardembed.errors import AbortedError
@@ -71,7 +72,12 @@ class HostTrainer:
         self._runtimes: list[Runtime] = []
         self._is_aborted = False
 
-    def train(self, listing: Listing, progress: TrainingProgress) -> TrainingProgress:
+    def train(
+        self,
+        listing: Listing,
+        progress: TrainingProgress,
+        skipped_samples: SkippedSampleQueue | None = None,
+    ) -> TrainingProgress:
         """Run steps until the last one or an agreed stop, and take a snapshot after it."""
         if progress.step >= StepSchedule(self._job, listing, "train").step_count:
             return progress
@@ -83,11 +89,13 @@ class HostTrainer:
             return TrainingLoop(self._job, forward, feed, *state).run_steps()
 
         try:
-            return self._run_pass(listing, "train", progress.step, run_steps)
+            return self._run_pass(listing, "train", progress.step, run_steps, skipped_samples)
         finally:
             self._tracer.write_file()
 
-    def evaluate(self, listing: Listing) -> EvaluationResult:
+    def evaluate(
+        self, listing: Listing, skipped_samples: SkippedSampleQueue | None = None
+    ) -> EvaluationResult:
         """Score the evaluation data. All hosts return the same result."""
         return self._run_pass(
             listing,
@@ -96,6 +104,7 @@ class HostTrainer:
             lambda forward, feed: evaluate_model(
                 self._job, self._dense_layout.raw_labels, forward, feed, self._scope
             ),
+            skipped_samples,
         )
 
     def abort(self) -> None:
@@ -126,11 +135,14 @@ class HostTrainer:
         split: Split,
         first_step: int,
         run_steps: Callable[[ForwardPass, HostFeed], Coroutine[Any, Any, Result]],
+        skipped_samples: SkippedSampleQueue | None,
     ) -> Result:
         routing = self._routing
         is_interleaved = split == "train" and self._pool.describe_model().is_interleaved
         host = (routing.host_index, routing.host_count)
-        feed = HostFeed(self._job, listing, split, *host, first_step, is_interleaved)
+        feed = HostFeed(
+            self._job, listing, split, *host, first_step, is_interleaved, skipped_samples
+        )
 
         async def run() -> Result:
             runtime = Runtime(self._pool, self._executor, self._tracer)

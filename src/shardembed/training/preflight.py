@@ -9,6 +9,7 @@ import msgspec
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.data.batch import SampleBatch, slice_batch
+from shardembed.data.invalid_rows import SkippedRows, SkippedSample, read_valid_batches
 from shardembed.data.listing import Listing, list_dataset
 from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
@@ -29,26 +30,32 @@ class Check(NamedTuple):
     result: str
 
 
-def decode_all_rows(job: Job, listing: Listing) -> int:
-    def decode_segment(segment: tuple[int, int, int]) -> int:
+def decode_all_rows(job: Job, listing: Listing, skipped: SkippedRows) -> SkippedRows:
+    def decode_segment(segment: tuple[int, int, int]) -> list[SkippedSample]:
         file_index, start, row_count = segment
         reader = FileReader.create_for_listing(job, listing)
-        batches = reader.read_batches(listing.files[file_index], start, start + row_count)
-        return sum(batch.sample_count for batch in batches)
+        file, errors = listing.files[file_index], dict[int, str]()
+        for _ in read_valid_batches(reader, file, start, start + row_count, errors.setdefault):
+            pass
+        return [SkippedSample(0, row, message) for row, message in errors.items()]
 
     columns = (column.tolist() for column in build_segments(listing))
-    return sum(map_in_threads(decode_segment, zip(*columns, strict=True)))
+    for samples in map_in_threads(decode_segment, zip(*columns, strict=True)):
+        skipped = skipped.add_samples(samples, job)
+    return skipped
 
 
-def check_data(job: Job, listing: Listing, is_full: bool) -> tuple[str, SampleBatch]:
-    """Return a description of the listing, and its first samples."""
+def check_data(
+    job: Job, listing: Listing, is_full: bool, skipped: SkippedRows
+) -> tuple[str, SampleBatch, SkippedRows]:
+    """Return a description of the listing, its first samples, and `skipped` plus its own."""
     batches = read_sample_batches(job, listing, CHECKED_SAMPLE_COUNT)
     decoded_count = sum(batch.sample_count for batch in batches)
-    if is_full and decoded_count < listing.sample_count:
-        decoded_count = decode_all_rows(job, listing)
+    if is_full or decoded_count == listing.sample_count:
+        decoded_count, skipped = listing.sample_count, decode_all_rows(job, listing, skipped)
     counts = f"{listing.sample_count:,} samples, {decoded_count:,} decoded"
     description = f"{counts}, files: {len(listing.files):,}"
-    return description, batches[0]
+    return description, batches[0], skipped
 
 
 def count_table_bytes(layout: TableLayout) -> int:
@@ -62,11 +69,15 @@ def run_checks(job: Job, output_url: str | None, is_full: bool) -> Iterator[Chec
     """
     os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.
     listing = list_dataset(job, "train")
-    description, samples = check_data(job, listing, is_full)
+    description, samples, skipped = check_data(job, listing, is_full, SkippedRows())
     step_count = StepSchedule(job, listing, "train").step_count
     yield Check("training data", f"{description}, steps: {step_count:,}")
     if (eval_listing := list_dataset(job, "eval")).files:
-        yield Check("evaluation data", check_data(job, eval_listing, is_full)[0])
+        description, _, skipped = check_data(job, eval_listing, is_full, skipped)
+        yield Check("evaluation data", description)
+    if skipped.row_count:
+        lines = [f"{skipped.row_count:,} will be skipped", *skipped.messages]
+        yield Check("invalid rows", "\n".join(lines))
     if output_url is not None:
         check_output(output_url)
         yield Check("output", f"{output_url} is writable")

@@ -22,6 +22,7 @@ from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import SampleBatch, permute_batch, slice_batch
 from shardembed.data.feed import HostFeed
 from shardembed.data.interleaving import compute_interleaved_order
+from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches, iterate_feed
 from shardembed.export.model import isolate_torch_state
@@ -33,6 +34,7 @@ from shardembed.kernels.digest import format_digest, hash_rows
 from shardembed.kernels.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.kernels.optimizers import apply_row_gradients
 from shardembed.kernels.reference import pool_rows, sum_gradients_by_slot
+from shardembed.linux import get_core_count
 from shardembed.models.environment import apply_arithmetic_environment
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
@@ -85,7 +87,7 @@ class ReferenceTrainer:
         self._features = build_feature_arrays(job)
         self._dense_sums = np.zeros(self.dense_values.shape)
         self._vector_buffer, self._sum_buffer = ReusableBuffer(), SumBuffer()
-        self._executor = ThreadPoolExecutor(min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
+        self._executor = ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count()))
         if job.warm_start is not None:
             self._load_warm_start(WarmStart(job, self.layouts, dense_layout))
         self.runner.bind_values(self.dense_values)
@@ -287,24 +289,28 @@ def run_reference(
     with isolate_torch_state():
         trainer = ReferenceTrainer(job)
         step_times = [time.monotonic()]
-        for batch in iterate_batches(job, train_listing, "train"):
+        skipped, queue = SkippedRows(), SkippedSampleQueue(job)
+        for batch in iterate_batches(job, train_listing, "train", skipped_samples=queue):
             trainer.run_step(batch)
             if on_step is not None:
                 on_step(trainer)
             step_times.append(time.monotonic())
+        skipped = skipped.add_samples(queue.take_samples(), job)
         eval_feed = HostFeed(job, eval_listing, "eval", host_index=0, host_count=1, start_step=0)
         evaluation = trainer.evaluate(iterate_feed(eval_feed))
+    skipped = skipped.add_samples(eval_samples := eval_feed.skipped_samples.take_samples(), job)
     progress = trainer.progress
     is_complete = progress.sample_count == train_listing.sample_count * job.training.epochs
     summary: dict[str, Any] = {
         "committed_step": progress.step,
         "committed_samples": progress.sample_count,
+        **skipped.build_summary(),
         "model_digest": trainer.get_digest(),
         "stop_reason": "completed" if is_complete else "max_steps",
         "train_loss": progress.train_loss,
         "eval_auc": evaluation.auc,
         "eval_log_loss": evaluation.log_loss,
-        "eval_sample_count": evaluation.sample_count,
+        "eval_sample_count": evaluation.sample_count - len(eval_samples),
         "eval_unseen_id_count": eval_feed.reader.decoder.unseen_id_count,
         "eval_metrics": msgspec.to_builtins(evaluation.labels),
     }
