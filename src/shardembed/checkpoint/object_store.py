@@ -15,6 +15,8 @@ from shardembed.faults import reach_fault_point
 
 
 class ObjectWriter:
+    """A new object in a store other than S3."""
+
     def __init__(self, filesystem: pyarrow.fs.FileSystem, path: str) -> None:
         reach_fault_point("commit.create", path=Path(path))
         self._path = path
@@ -36,6 +38,28 @@ class ObjectWriter:
             self._stream.close()
 
 
+class S3ObjectWriter:
+    """A new S3 object. A host's segment can exceed the size limit of Arrow's stream."""
+
+    def __init__(self, filesystem: pyarrow.fs.S3FileSystem, path: str) -> None:
+        from shardembed.data.s3_upload import S3Upload  # boto3 is slow to import.
+
+        reach_fault_point("commit.create", path=Path(path))
+        self._path = path
+        self._upload = S3Upload(filesystem, path)
+
+    def append(self, content: Bytes) -> None:
+        reach_fault_point("commit.write", path=Path(self._path))
+        self._upload.write(content)
+
+    def finish(self) -> None:
+        reach_fault_point("commit.fsync", path=Path(self._path))
+        self._upload.complete()
+
+    def discard(self) -> None:
+        self._upload.close()
+
+
 class ObjectStore:
     """A `ManagedFileStore` whose objects appear atomically and durably when they are closed."""
 
@@ -44,8 +68,9 @@ class ObjectStore:
         self._filesystem = filesystem
         self._path = path
 
-    def create_file(self, name: str) -> ObjectWriter:
-        return ObjectWriter(self._filesystem, f"{self._path}/{name}")
+    def create_file(self, name: str) -> ObjectWriter | S3ObjectWriter:
+        writer_type = S3ObjectWriter if self._filesystem.type_name == "s3" else ObjectWriter
+        return writer_type(self._filesystem, f"{self._path}/{name}")
 
     def publish_file(self, name: str, content: bytes) -> None:
         file = self.create_file(name)
