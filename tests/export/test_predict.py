@@ -117,6 +117,9 @@ def test_custom_model_with_two_labels_on_another_machine(tmp_path):
 
     changed_source = FACTORY_SOURCE.replace("spec.label_count)", "spec.label_count, bias=False)")
     (tmp_path / "exported_model.py").write_text(changed_source)
+    with pytest.raises(InvalidJobError, match=r"exported_model\.py has changed"):
+        load_model(tmp_path / "model", code_directory=tmp_path).dense_module.eval()
+    write_sharded_export(tmp_path / "model", model.job)  # Without hashes, as in release 0.2.0.
     with pytest.raises(InvalidJobError, match=r"'head\.bias' is missing in the code"):
         load_model(tmp_path / "model", code_directory=tmp_path).dense_module.eval()
 

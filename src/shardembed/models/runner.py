@@ -12,6 +12,7 @@ from torch import Tensor
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.kernels.dense_gradients import add_rounded_values
+from shardembed.models.code_description import build_stored_layout
 from shardembed.models.compiled import CompiledPerceptron, DenseGradient, WeightGradient
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_compiled_model, build_module
@@ -82,7 +83,7 @@ class DenseRunner:
             is_interleaved = (
                 detect_sample_mixing(self) if order == "auto" else order == "interleaved"
             )
-            return ModelDescription(self.layout, fingerprint, is_interleaved)
+            return ModelDescription(build_stored_layout(self), fingerprint, is_interleaved)
         finally:
             self.bind_values(bound_values)
 

@@ -92,10 +92,10 @@ def register_sources(sources: dict[str, SourceFile], base_directory: str) -> Non
         for name in {*imported_sources, *sources, *packages}:
             sys.modules.pop(name, None)
     imported_sources.update(sources)
-    for package in packages:
+    for package in {*packages, *model_code_finder.directories}:
         if is_local_module(package, base_directory):
             model_code_finder.directories[package] = base_directory
-        else:
+        elif package in packages:
             model_code_finder.directories.pop(package, None)
 
 

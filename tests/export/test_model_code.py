@@ -1,0 +1,83 @@
+"""An export is scored only by the code that trained it."""
+
+import shutil
+import sys
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+import shardembed
+from shardembed.errors import InvalidJobError
+from shardembed.training.reference import run_reference
+from tests.support.jobs import create_job
+
+SOURCES = {
+    "served_model.py": """
+import importlib
+import torch
+from served_settings import SCALE
+
+class Model(torch.nn.Module):
+    def __init__(self, spec):
+        super().__init__()
+        self.head = importlib.import_module("served_head").Head(spec.padded_width, 1)
+
+    def forward(self, dense, embeddings):
+        from served_layers.activation import apply_activation
+        return SCALE * apply_activation(self.head(embeddings.get_padded()))
+""",
+    "served_head.py": "import torch\nclass Head(torch.nn.Linear): pass\n",
+    "served_settings.py": "SCALE = 1\n",
+    "served_layers/__init__.py": "",
+    "served_layers/offset.py": "OFFSET = 0.5\n",
+    "served_layers/activation.py": (
+        "from .offset import OFFSET\ndef apply_activation(inputs): return inputs.tanh() + OFFSET\n"
+    ),
+}
+
+
+def train_model(directory, sources=SOURCES):
+    job = create_job(directory, model={"factory": "served_model:Model"}, training={"max_steps": 0})
+    (directory / "served_layers").mkdir()
+    for name, source in sources.items():
+        (directory / name).write_text(source)
+    run_reference(job, directory / "model")
+
+
+def predict_evaluation_rows(directory, **options):
+    model = shardembed.load_model(directory / "model", **options)
+    return model.predict(pq.read_table(directory / "eval"))
+
+
+@pytest.mark.parametrize("name", SOURCES)
+def test_edited_file_is_refused_before_it_is_imported(tmp_path, name):
+    train_model(tmp_path)
+    (tmp_path / name).write_text(SOURCES[name] + "raise SystemExit\n")
+    with pytest.raises(InvalidJobError, match=f"{name} has changed"):
+        predict_evaluation_rows(tmp_path)
+    assert shardembed.load_model(tmp_path / "model").read_rows("user", [1]).shape == (1, 8)
+
+
+def test_moved_and_reformatted_code_is_accepted(tmp_path):
+    search_path = list(sys.path)
+    train_model(tmp_path / "job")
+    expected = predict_evaluation_rows(tmp_path / "job")
+    moved = tmp_path / "moved"
+    shutil.move(tmp_path / "job", moved)
+    with pytest.raises(InvalidJobError, match="--code-directory"):
+        predict_evaluation_rows(moved)
+    (moved / "served_settings.py").write_bytes(b"# A comment.\r\nSCALE = (1)\r\n")
+    np.testing.assert_array_equal(predict_evaluation_rows(moved, code_directory=moved), expected)
+    assert sys.path == search_path
+
+
+def test_exports_with_equal_module_names_get_their_own_code(tmp_path):
+    expected = {}
+    for scale in (1, 3):
+        directory = tmp_path / str(scale)
+        train_model(directory, SOURCES | {"served_settings.py": f"SCALE = {scale}\n"})
+        expected[directory] = predict_evaluation_rows(directory)
+    assert not np.allclose(*expected.values())
+    for directory, predictions in expected.items():
+        np.testing.assert_array_equal(predict_evaluation_rows(directory), predictions)
