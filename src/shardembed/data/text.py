@@ -3,7 +3,6 @@
 import csv
 import io
 import json
-import re
 import sys
 from collections.abc import Callable, Iterator, Sequence
 
@@ -14,7 +13,6 @@ import xxhash
 from numpy.typing import NDArray
 
 from shardembed.config.job import DataConfig
-from shardembed.data.columns import format_value
 from shardembed.data.decode import RawRows, check_columns
 from shardembed.data.files import (
     TextBlock,
@@ -25,14 +23,28 @@ from shardembed.data.files import (
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.nested import select_source_names
 from shardembed.errors import InvalidInputError
-from shardembed.kernels.records import scan_records
+from shardembed.kernels.records import (
+    BACKSLASH_BEFORE_QUOTE,
+    RECORDS_IN_QUOTES,
+    TEXT_AFTER_QUOTE,
+    RecordScan,
+    scan_records,
+)
 
 # Blocks are the segments of an uncompressed file, so this size is part of the shuffled order.
 BLOCK_BYTES = 4 << 20
 MAX_RECORD_BYTES = 32 << 20
 COMMON_DELIMITERS = ",;\t|"
 UTF8_BYTE_ORDER_MARK = b"\xef\xbb\xbf"
-FIELD_COUNT_ERROR_PATTERN = re.compile(r"Row #(\d+): Expected \d+ columns, got (\d+): (.*)")
+QUOTE_PROBLEMS = {
+    TEXT_AFTER_QUOTE: "continues after its closing quote",
+    BACKSLASH_BEFORE_QUOTE: "seems to contain a quote that a backslash escapes",
+    RECORDS_IN_QUOTES: "spans lines that look like separate rows",
+}
+QUOTE_REMEDIES = (
+    "Set data.quoting = false if quotes are ordinary characters, or data.backslash_escapes = true "
+    'if the file writes a quote in a value as \\".'
+)
 UNSUPPORTED_SIGNATURES = {
     (b"\xff\xfe", b"\xfe\xff"): "is UTF-16 text. Save it as UTF-8",
     (b"PAR1\x15",): 'is a Parquet file. Set data.format = "parquet"',
@@ -68,18 +80,32 @@ class TextSource:
         return self.filesystem.open_input_file(self.path)
 
     def scan(
-        self, text: bytearray, max_record_count: int = sys.maxsize, is_erasing: bool = False
-    ) -> tuple[NDArray[np.int32], int, int]:
-        delimiter, array = ord(self.delimiter), np.frombuffer(text, np.uint8)
-        return scan_records(array, delimiter, self.data.quoting, max_record_count, is_erasing)
+        self,
+        text: bytearray,
+        max_record_count: int = sys.maxsize,
+        is_erasing: bool = False,
+        field_count: int = 0,
+    ) -> RecordScan:
+        dialect = (ord(self.delimiter), self.data.quoting, self.data.backslash_escapes)
+        array = np.frombuffer(text, np.uint8)
+        return RecordScan(*scan_records(array, *dialect, field_count, max_record_count, is_erasing))
+
+    def check_quotes(self, scan: RecordScan, previous_blocks: Sequence[TextBlock]) -> None:
+        if scan.quote_problem and self.data.check_quotes:
+            line = 1 + sum(block.line_count for block in previous_blocks) + scan.problem_line
+            raise InvalidInputError(
+                f"{self.url}, line {line}: a quoted value {QUOTE_PROBLEMS[scan.quote_problem]}, "
+                f"which can merge or split rows. {QUOTE_REMEDIES} If the value is intended, set "
+                "data.check_quotes = false."
+            )
 
     def read_column_names(self) -> list[str]:
         text = bytearray()
         with self.open_stream() as stream:
             extend_text(text, stream)
         text = text.removeprefix(UTF8_BYTE_ORDER_MARK)
-        record_lines, header_bytes, _ = self.scan(text, 1)
-        return self.parse_header(text[:header_bytes]) if len(record_lines) else []
+        scan = self.scan(text, 1)
+        return self.parse_header(text[: scan.byte_count]) if len(scan.record_lines) else []
 
     def list_blocks(
         self, column_names: list[str], on_progress: Callable[[], None]
@@ -88,14 +114,16 @@ class TextSource:
         with self.open_stream() as stream:
             text = bytearray()
             is_at_end = extend_text(text, stream)
-            header = self.take_header(text, column_names)
+            header, field_count = self.take_header(text, column_names)
             blocks = [header]
             while True:
                 on_progress()
-                record_lines, byte_count, line_count = self.scan(text)
-                if byte_count:
+                scan = self.scan(text, field_count=field_count)
+                self.check_quotes(scan, blocks)
+                if byte_count := scan.byte_count:
+                    row_count = len(scan.record_lines)
                     checksum = xxhash.xxh3_64_intdigest(memoryview(text)[:byte_count])
-                    blocks.append(TextBlock(byte_count, line_count, len(record_lines), checksum))
+                    blocks.append(TextBlock(byte_count, scan.line_count, row_count, checksum))
                     del text[:byte_count]
                 if is_at_end or len(text) > MAX_RECORD_BYTES:
                     break
@@ -104,28 +132,31 @@ class TextSource:
             raise self.describe_open_record(1 + sum(block.line_count for block in blocks))
         return blocks
 
-    def take_header(self, text: bytearray, column_names: list[str]) -> TextBlock:
-        """Remove the byte order mark and the header from the beginning of the file's `text`."""
+    def take_header(self, text: bytearray, column_names: list[str]) -> tuple[TextBlock, int]:
+        """Remove the byte order mark and header from `text`. Return them and the field count."""
         for signatures, problem in UNSUPPORTED_SIGNATURES.items():
             if text.startswith(signatures):
                 raise InvalidInputError(f"{self.url} {problem}.")
         byte_count = len(UTF8_BYTE_ORDER_MARK) if text.startswith(UTF8_BYTE_ORDER_MARK) else 0
-        line_count = 0
+        line_count, field_count = 0, len(self.data.column_names)
         if self.data.has_header:
-            record_lines, header_bytes, line_count = self.scan(text[byte_count:], 1)
-            byte_count += header_bytes
-            if len(record_lines):
-                self.check_header(self.parse_header(text[:byte_count]), column_names)
+            scan = self.scan(text[byte_count:], 1)
+            byte_count, line_count = byte_count + scan.byte_count, scan.line_count
+            if len(scan.record_lines):
+                names = self.parse_header(text[:byte_count])
+                self.check_header(names, column_names)
+                self.check_quotes(scan, [])
+                field_count = len(names)
             elif byte_count < len(text) or byte_count >= BLOCK_BYTES:
                 raise self.describe_open_record(1 + line_count)
         checksum = xxhash.xxh3_64_intdigest(text[:byte_count])
         del text[:byte_count]
-        return TextBlock(byte_count, line_count, 0, checksum)
+        return TextBlock(byte_count, line_count, 0, checksum), field_count
 
     def describe_open_record(self, line: int) -> InvalidInputError:
         return InvalidInputError(
             f"{self.url}, line {line}: a quote is not closed, or the record is longer than "
-            f"{MAX_RECORD_BYTES} bytes. Set data.quoting = false if quotes are ordinary characters."
+            f"{MAX_RECORD_BYTES} bytes. {QUOTE_REMEDIES}"
         )
 
     def parse_header(self, text: bytearray) -> list[str]:
@@ -137,6 +168,7 @@ class TextSource:
             io.StringIO(text.decode(errors="replace").lstrip("\n"), newline=""),
             delimiter=self.delimiter,
             quoting=csv.QUOTE_MINIMAL if self.data.quoting else csv.QUOTE_NONE,
+            escapechar="\\" if self.data.backslash_escapes else None,
         )
         try:
             return [name.strip() for name in next(records)]
@@ -171,13 +203,33 @@ class TextSource:
                 stream.seek(index.byte_starts[first])
             for block_index in range(first, index.row_starts.searchsorted(stop)):
                 text = self.read_block(stream, index.blocks[block_index])
-                record_lines = self.scan(text, is_erasing=True)[0]
-                if len(record_lines):
-                    lines = record_lines.astype(np.int64) + index.line_starts[block_index] + 1
-                    batch = self.parse_block(text, names, column_names, lines)
-                    row = int(index.row_starts[block_index])
-                    rows = slice(max(0, start - row), stop - row)
-                    yield RawRows(batch[rows], self.url, max(row, start), lines[rows])
+                scan = self.scan(text, is_erasing=True, field_count=len(names))
+                if len(scan.record_lines):
+                    lines = scan.record_lines.astype(np.int64) + index.line_starts[block_index] + 1
+                    batch = self.parse_block(text, names, column_names, scan.field_counts)
+                    rows = RawRows(batch, self.url, int(index.row_starts[block_index]), lines)
+                    first, last = max(0, start - rows.first_row), stop - rows.first_row
+                    yield from self.split_malformed_rows(
+                        rows.slice_rows(first, last), scan.field_counts[first:last], len(names)
+                    )
+
+    def split_malformed_rows(
+        self, rows: RawRows, field_counts: NDArray[np.int32], expected_count: int
+    ) -> Iterator[RawRows]:
+        """Yield `rows` in parts, so that each row with another field count is a part of its own."""
+        start = 0
+        for index in np.flatnonzero(field_counts != expected_count).tolist():
+            if start < index:
+                yield rows.slice_rows(start, index)
+            start = index + 1
+            assert rows.line_numbers is not None
+            yield rows.slice_rows(index, start)._replace(
+                parse_error=f"{self.url}, line {rows.line_numbers[index]}: expected "
+                f"{expected_count} fields delimited by {self.delimiter!r}, found "
+                f"{field_counts[index]}."
+            )
+        if start < len(field_counts):
+            yield rows.slice_rows(start, len(field_counts))
 
     def read_block(self, stream: pa.NativeFile, block: TextBlock) -> bytearray:
         # The listing may have added a line feed to the last block. One more ends a trailing "\r".
@@ -187,37 +239,38 @@ class TextSource:
         return text
 
     def parse_block(
-        self, text: bytearray, names: list[str], column_names: list[str], lines: NDArray[np.int64]
+        self,
+        text: bytearray,
+        names: list[str],
+        column_names: list[str],
+        field_counts: NDArray[np.int32],
     ) -> pa.RecordBatch:
-        try:
-            table = arrow_csv.read_csv(
-                pa.BufferReader(text),
-                arrow_csv.ReadOptions(use_threads=False, block_size=len(text), column_names=names),
-                arrow_csv.ParseOptions(
-                    delimiter=self.delimiter,
-                    quote_char='"' if self.data.quoting else False,
-                    newlines_in_values=True,
-                ),
-                arrow_csv.ConvertOptions(
-                    include_columns=column_names,
-                    # No type inference: it would read the ID 623049e6 as a float.
-                    column_types=dict.fromkeys(column_names, pa.binary()),
-                    null_values=[""],
-                    strings_can_be_null=True,
-                ),
-            )
-        except pa.ArrowInvalid as error:
-            if not (match := FIELD_COUNT_ERROR_PATTERN.search(str(error))):
-                raise
+        """Return one row per record. Those that the scan erased for their field count are null."""
+        table = arrow_csv.read_csv(
+            pa.BufferReader(text),
+            arrow_csv.ReadOptions(use_threads=False, block_size=len(text), column_names=names),
+            arrow_csv.ParseOptions(
+                delimiter=self.delimiter,
+                quote_char='"' if self.data.quoting else False,
+                escape_char="\\" if self.data.backslash_escapes else False,
+                newlines_in_values=True,
+            ),
+            arrow_csv.ConvertOptions(
+                include_columns=column_names,
+                # No type inference: it would read the ID 623049e6 as a float.
+                column_types=dict.fromkeys(column_names, pa.binary()),
+                null_values=[""],
+                strings_can_be_null=True,
+            ),
+        )
+        is_parsed = field_counts == len(names)
+        if table.num_rows != is_parsed.sum():
             raise InvalidInputError(
-                f"{self.url}, line {lines[int(match[1]) - 1]}: expected {len(names)} fields "
-                f"delimited by {self.delimiter!r}, found {match[2]}: {format_value(match[3])}."
-            ) from None
-        if table.num_rows != len(lines):
-            raise InvalidInputError(
-                f"{self.url} has {table.num_rows} records from line {lines[0]} on, where "
-                f"{len(lines)} were listed. Check its quotes, or set data.quoting = false."
+                f"{self.url} has {table.num_rows} records in a block where {is_parsed.sum()} were "
+                "listed. Check its quotes."
             )
+        if not is_parsed.all():
+            table = table.take(pa.array(is_parsed.cumsum() - 1, mask=~is_parsed))
         return table.combine_chunks().to_batches()[0]
 
 

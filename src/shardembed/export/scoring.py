@@ -36,7 +36,16 @@ from shardembed.models.environment import get_worker_environment
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 
 # The keys of [data] that describe files. The others are part of the model.
-FORMAT_KEYS = ("format", "delimiter", "header", "quoting", "column_names", "list_separator")
+FORMAT_KEYS = (
+    "format",
+    "delimiter",
+    "header",
+    "quoting",
+    "backslash_escapes",
+    "check_quotes",
+    "column_names",
+    "list_separator",
+)
 # Fewer rows do not repay the start of a process, or decoding the beginning of a segment again.
 MIN_TASK_ROW_COUNT = 4096
 
