@@ -8,7 +8,7 @@ from msgspec import Meta, Struct, field
 
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.config.job import Job
-from shardembed.config.progress import TrainingProgress
+from shardembed.config.progress import TrainingProgress, migrate_progress
 from shardembed.config.stored_job import migrate_job
 from shardembed.models.layout import DenseLayout
 from shardembed.storage.plan import Plan
@@ -172,6 +172,9 @@ def migrate_manifest(content: bytes | memoryview) -> bytes:
     if "job" in fields:
         fields["job"] = msgspec.msgpack.decode(fields["job"])
         migrate_job(fields)
+    if "progress" in fields:
+        fields["progress"] = msgspec.msgpack.decode(fields["progress"])
+        migrate_progress(fields)
     return encode_record(fields)
 
 

@@ -4,7 +4,7 @@ import contextlib
 import logging
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
 
 import msgspec
@@ -69,6 +69,7 @@ class Coordinator:
         self._waiting_for = self._logged_wait_reason = ""
         self._pause_reason = "the coordinator was replaced"
         self._committed_step = -1
+        self._listing_counters: dict[str, int] = {}
         self._outcome: Outcome | None = None
         self._uninformed_ids: set[str] = set()
         self._election_time = self._training_time = self.tick_time = host.clock.get_time()
@@ -209,11 +210,21 @@ class Coordinator:
         ):
             self._stop_generation(decisions.Stop("the traffic calls for a new plan"))
 
+    def _record_listing_progress(self, agents: Sequence[decisions.AgentView], now: float) -> None:
+        """A listing may take longer than the wait timeout, as long as it advances."""
+        for agent in decisions.select_starting(agents):
+            counter = self._roster.get_heartbeat(agent.agent_id).activity_counter
+            # A first value is no progress, or restarting agents would extend any wait.
+            if counter > self._listing_counters.get(agent.agent_id, 0) > 0:
+                self._training_time = now
+            self._listing_counters[agent.agent_id] = counter
+
     def _observe_cluster(self, snapshot: StoreSnapshot) -> Observation:
         now = self._host.clock.get_time()
         agents = self._roster.build_views(snapshot.registered_ids)
         if self._ready_time is None and decisions.select_ready(agents):
             self._ready_time = now
+        self._record_listing_progress(agents, now)
         previous = snapshot.state.generation
         return Observation(
             coordinator_id=self._host.member.agent_id,

@@ -3,7 +3,7 @@
 import datetime
 import secrets
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from shardembed.checkpoint.host import HostCheckpointer
@@ -20,8 +20,9 @@ from shardembed.cluster.step_recorder import StepRecorder
 from shardembed.cluster.workers import Workers
 from shardembed.config.deadline import parse_deadline
 from shardembed.config.job import Job
+from shardembed.config.progress import FileOrder
 from shardembed.config.tables import TableLayout, build_table_layouts
-from shardembed.data.listing import Listing
+from shardembed.data.listing import Listing, sort_listing
 from shardembed.data.schedule import StepSchedule
 from shardembed.export.writer import check_output
 from shardembed.models.layout import DenseLayout
@@ -53,6 +54,13 @@ class PreparedJob:
     # Also covers `warm_start.path`, which may differ between hosts.
     completed_fingerprint: str
 
+    def sort_files(self, order: FileOrder) -> "PreparedJob":
+        return replace(
+            self,
+            listing=sort_listing(self.listing, order),
+            eval_listing=sort_listing(self.eval_listing, order),
+        )
+
 
 def load_kernels(arena: Arena) -> None:
     load_index_kernels(arena)
@@ -75,7 +83,9 @@ class Host:
             settings.name or self.server.address, self.server.address, disk_id, secrets.token_hex(8)
         )
         self.recorder = StepRecorder(events)
-        self.listing_provider = ListingProvider(job, self.member, self.messenger, self.directory)
+        self.listing_provider = ListingProvider(
+            job, self.member, self.messenger, self.directory, events, self._set_wait_reason
+        )
         self._reported_commit_bytes = 0
         self.checkpointer = HostCheckpointer(
             settings.job_id,
@@ -141,6 +151,9 @@ class Host:
         self.client.close()
         self.server.close()
         self.clock.close()
+
+    def _set_wait_reason(self, reason: str) -> None:
+        self.startup_wait_reason = reason
 
     def _report_commit(self, head: CommitHead) -> None:
         """Every member has fsynced `head`."""

@@ -5,7 +5,7 @@ See journal/listing.md.
 
 import itertools
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from importlib.metadata import version
 from pathlib import Path
@@ -44,6 +44,7 @@ from shardembed.faults import reach_fault_point
 SPLITS: tuple[Split, ...] = ("train", "eval")
 MIN_POLL_SECONDS = 0.02
 MAX_POLL_SECONDS = 2.0
+PROGRESS_INTERVAL_SECONDS = 2.0
 
 
 class Listings(Struct, frozen=True):
@@ -53,12 +54,19 @@ class Listings(Struct, frozen=True):
 
 class ListingProvider:
     def __init__(
-        self, job: Job, member: MemberRecord, messenger: Messenger, directory: Path
+        self,
+        job: Job,
+        member: MemberRecord,
+        messenger: Messenger,
+        directory: Path,
+        events: EventLog,
+        on_progress: Callable[[str], None],
     ) -> None:
         self._job = job
         self._member = member
         self._messenger = messenger
-        self._events = EventLog(directory)
+        self._events = events
+        self._on_progress = on_progress
         self._cache = ListingCache(directory)
         self._describer = FileDescriber(job, hashes_content=True, on_progress=self._record_activity)
         self._queue: ListingQueue | None = None
@@ -67,13 +75,11 @@ class ListingProvider:
         self.listings: Listings | None = None
         # Increases while this host lists, even within a large file.
         self.activity_counter = 0
-        # Empty unless this host is listing.
-        self.progress_description = ""
         messenger.register_method("listing", GroupRequest, self._handle_request)
 
     def load_listings(self, timeouts: Timeouts) -> Listings:
         job, start_time = self._job, time.monotonic()
-        self.progress_description = "the search for input files"
+        self._on_progress("finding input files")
         source_keys = dict.fromkeys(get_source_key(job, split) for split in SPLITS)
         groups = {source_key: self._find_groups(source_key) for source_key in source_keys}
         results = self._collect_results(
@@ -87,7 +93,7 @@ class ListingProvider:
         self.listings = Listings(
             *(build_listing(job, split, files[get_source_key(job, split)]) for split in SPLITS)
         )
-        self.progress_description = ""
+        self._on_progress("")
         self._events.append(
             "input_listed",
             file_count=sum(map(len, files.values())),
@@ -123,7 +129,7 @@ class ListingProvider:
         listed_count = sum(len(groups[key]) for key in results)
         unreported: dict[str, bytes] = {}
         task: Future[dict[str, bytes]] | None = None
-        start_time = reply_time = time.monotonic()
+        start_time = reply_time = report_time = time.monotonic()
 
         def add_results(new_results: Mapping[str, bytes]) -> None:
             nonlocal listed_count
@@ -134,7 +140,9 @@ class ListingProvider:
                 listed_count += len(missing.pop(key))
 
         while missing:
-            self.progress_description = f"the listing, at {listed_count:,} of {file_count:,} files"
+            if time.monotonic() >= report_time:
+                report_time = time.monotonic() + PROGRESS_INTERVAL_SECONDS
+                self._on_progress(f"listed {listed_count:,} of {file_count:,} input files")
             if task and task.done():
                 add_results(task.result())
                 unreported |= task.result()

@@ -91,6 +91,7 @@ class Participant:
             fingerprint=prepared.fingerprint if prepared else None,
             description=prepared.description if prepared else None,
             is_leaving=self.is_leaving,
+            activity_counter=host.listing_provider.activity_counter,
             waiting_for="" if prepared else host.startup_wait_reason,
         )
         if session is None:

@@ -201,6 +201,8 @@ class Session:
             case Restore():
                 return self._restore_shards(command)
             case Train():
+                prepared = self._prepared.sort_files(command.progress.file_order)
+                self._host.prepared = self._prepared = prepared
                 return self._train_steps(command)
             case Evaluate():
                 self.has_unfinished_work = True

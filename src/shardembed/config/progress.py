@@ -1,6 +1,10 @@
 """The state of a job apart from its tables. Every commit stores it."""
 
+from typing import Any, Literal
+
 from msgspec import Struct
+
+FileOrder = Literal["natural", "lexicographic"]
 
 
 class TrainingProgress(Struct, frozen=True):
@@ -15,3 +19,11 @@ class TrainingProgress(Struct, frozen=True):
     train_loss: float | None = None
     # Per table layout, the steps that Adam's state received before a warm start. Empty if none did.
     adam_step_offsets: tuple[int, ...] = ()
+    # The order of the input files, which `step` and `data.eval_fraction` refer to.
+    file_order: FileOrder = "natural"
+
+
+def migrate_progress(record: dict[str, Any]) -> None:
+    """Complete a decoded manifest or export index. Before 0.3.0, day_10 sorted before day_2."""
+    if isinstance(progress := record.get("progress"), dict):
+        progress.setdefault("file_order", "lexicographic")

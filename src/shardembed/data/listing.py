@@ -8,9 +8,10 @@ import xxhash
 from msgspec.structs import replace
 
 from shardembed.config.job import Job
+from shardembed.config.progress import FileOrder
 from shardembed.data.description import FileDescriber, FileEntry, get_file_version
 from shardembed.data.files import InputFile
-from shardembed.data.patterns import FileOrder, find_files, get_sort_key, join_url, split_pattern
+from shardembed.data.patterns import find_files, get_sort_key, join_url, split_pattern
 from shardembed.errors import InvalidInputError
 
 Split = Literal["train", "eval"]
@@ -128,7 +129,7 @@ def has_same_content(stored: InputFile, current: InputFile) -> bool:
 def check_same_listing(stored: Listing, current: Listing) -> None:
     """Raise InvalidInputError with the first file that differs between the two listings.
 
-    Files without rows are ignored, and so is `file_order`, which a resumed job takes from `stored`.
+    Files without rows are ignored, and so is `file_order`: a job keeps that of its progress.
     """
     if stored.fingerprint == current.fingerprint:
         return

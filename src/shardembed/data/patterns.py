@@ -4,18 +4,16 @@ import fnmatch
 import posixpath
 import re
 from collections.abc import Callable, Iterator
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 from urllib.parse import quote, unquote
 
 from pyarrow import fs
 
+from shardembed.config.progress import FileOrder
 from shardembed.data.files import get_change_time, translate_read_errors
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.table_formats import TableDetector
 from shardembed.errors import InvalidInputError
-
-# Releases before 0.3.0 sorted lexicographically, and their commits resume in that order.
-FileOrder = Literal["natural", "lexicographic"]
 
 WILDCARD_PATTERN = re.compile(r"[*?[]")
 NUMBER_PATTERN = re.compile(r"0*([0-9]+)")

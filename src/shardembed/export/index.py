@@ -10,7 +10,7 @@ import xxhash
 from msgspec import Meta, Struct
 
 from shardembed.config.job import Job, NonNegativeInt, PositiveInt
-from shardembed.config.progress import TrainingProgress
+from shardembed.config.progress import TrainingProgress, migrate_progress
 from shardembed.config.stored_job import migrate_job
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidInputError, ShardembedError
@@ -181,6 +181,7 @@ def decode_index(content: bytes, url: str) -> ExportIndex:
         document = msgspec.json.decode(content)
         is_intact = document.pop("checksum", None) == compute_document_checksum(document)
         migrate_job(document)
+        migrate_progress(document)
         index = msgspec.convert(document, ExportIndex, str_keys=True)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidExportError(f"{url} is not a valid export index: {error}") from error
