@@ -69,13 +69,20 @@ def run_agent(
     """
     os.environ.update(AGENT_ENVIRONMENT)
 
+    from shardembed.cli.console import error_console
     from shardembed.cli.rendering import ProgressDisplay
     from shardembed.cluster import agent
     from shardembed.config.loader import load_job
+    from shardembed.data.dense_vectors import expand_dense_vectors
+    from shardembed.outages import retry_during_outage
 
     if max_hosts is not None and max_hosts < min_hosts:
         raise InvalidJobError(f"--max-hosts {max_hosts} is less than --min-hosts {min_hosts}.")
-    job = load_job(job_path, overrides or ())
+    job = retry_during_outage(
+        lambda: expand_dense_vectors(load_job(job_path, overrides or ())),
+        wait_timeout,
+        error_console.print,
+    )
     settings = AgentSettings(
         job_id=job_id,
         name=name or "",

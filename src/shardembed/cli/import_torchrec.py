@@ -31,10 +31,10 @@ def run_import_torchrec(
 
     Example: shardembed import-torchrec job.toml checkpoint --dense-prefix dense --output model
     """
-    from shardembed.config.loader import load_job
+    from shardembed.data.dense_vectors import load_expanded_job
     from shardembed.export.torchrec import import_checkpoint
     from shardembed.export.warm_start import format_entries
 
-    job = load_job(job_path, overrides or ())
+    job = load_expanded_job(job_path, overrides or ())
     entries = import_checkpoint(job, checkpoint, output, dense_prefix)
     output_console.print("\n".join(format_entries(f"Wrote {output}", entries)), soft_wrap=True)

@@ -47,8 +47,8 @@ def run_plan(
     import msgspec
 
     from shardembed.cli.plan_rendering import render_plan
-    from shardembed.config.loader import load_job
     from shardembed.config.tables import build_table_layouts
+    from shardembed.data.dense_vectors import load_expanded_job
     from shardembed.data.listing import list_dataset
     from shardembed.planner import cluster as descriptions
     from shardembed.planner.demand import Demand
@@ -64,7 +64,7 @@ def run_plan(
         None if host_disk is None else descriptions.parse_byte_count(host_disk),
     )
     link = descriptions.LinkDescription(descriptions.parse_bandwidth(link_bandwidth))
-    job = load_job(job_path, overrides or ())
+    job = load_expanded_job(job_path, overrides or ())
     statistics = collect_statistics(job, list_dataset(job, "train"))
 
     from shardembed.models.runner import DenseRunner

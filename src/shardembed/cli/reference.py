@@ -13,10 +13,10 @@ def run_reference(
     """
     import os
 
-    from shardembed.config.loader import load_job
+    from shardembed.data.dense_vectors import load_expanded_job
     from shardembed.models.environment import get_worker_environment
 
-    job = load_job(job_path, overrides or ())
+    job = load_expanded_job(job_path, overrides or ())
     os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.
 
     from shardembed.training import reference

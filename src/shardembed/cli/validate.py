@@ -23,10 +23,10 @@ def run_validate(
 
     Example: shardembed validate job.toml --output s3://models/ranking
     """
-    from shardembed.config.loader import load_job
+    from shardembed.data.dense_vectors import load_expanded_job
     from shardembed.training.preflight import run_checks
 
-    job = load_job(job_path, overrides or ())
+    job = load_expanded_job(job_path, overrides or ())
     output_console.print(f"ok  job file: {job_path}", soft_wrap=True)
     for check in run_checks(job, output, is_full):
         output_console.print(f"ok  {check.name}: {check.result}", soft_wrap=True)

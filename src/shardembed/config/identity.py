@@ -81,6 +81,10 @@ def check_same_arithmetic(stored: Mapping[str, str], current: Mapping[str, str])
                 "features": {}
             }
             old_table, new_table = defaults | old_table, defaults | new_table
+            if old_table["verbatim_ids"] == "unrecorded":
+                old_table["verbatim_ids"] = new_table["verbatim_ids"]
+            if old_table == new_table:
+                continue
             name = next(name for name in old_table if old_table[name] != new_table.get(name))
             key = f"{key}.{name}"
             old, new = format_value(old_table[name]), format_value(new_table.get(name))

@@ -150,7 +150,8 @@ class TableConfig(Section, frozen=True, kw_only=True):
     # Makes `NA`, `true`, `7.00` and `[1, 2]` ordinary string IDs. It is off because one value then
     # selects different rows from different file formats. Turn it on for a table whose real IDs have
     # these forms. See journal/id-decoding.md.
-    verbatim_ids: bool = False
+    # Tables stored before 0.3.0 have "unrecorded": it decodes as true, and resumes as either value.
+    verbatim_ids: bool | Literal["unrecorded"] = False
     lr: NonNegativeFloat | None = None
     frozen: bool = False
     initializer: Literal["uniform", "normal", "constant"] = "uniform"

@@ -14,7 +14,9 @@ from shardembed.config.job import CommitConfig, PlanConfig
 # The new name within the same section, by the old key. Applied in order, before the other rules.
 RENAMED_SETTINGS: dict[str, str] = {}
 # The value that selects the earlier behavior, for a setting that was added with another default.
-ADDED_SETTINGS: dict[str, Any] = {}
+ADDED_SETTINGS: dict[str, Any] = {
+    "tables.*.verbatim_ids": "unrecorded",
+}
 # The stored values that this release still implements. None if the value never affected the model.
 REMOVED_SETTINGS: dict[str, tuple[Any, ...] | None] = {}
 
