@@ -30,14 +30,14 @@ ITEM = {"name": "item", "num_embeddings": 101, "embedding_dim": 70}
 USER = {"name": "user", "num_embeddings": 3, "embedding_dim": 4}
 
 
-def add_warm_start(job, path):
-    return msgspec.structs.replace(job, warm_start=WarmStartConfig(path=str(path)))
+def add_warm_start(job, path, **settings):
+    return msgspec.structs.replace(job, warm_start=WarmStartConfig(path=str(path), **settings))
 
 
-def open_warm_start(job, path):
+def open_warm_start(job, path, **settings):
     dense_layout = DenseRunner(job).layout
     layouts = build_table_layouts(job, dense_layout.row_count)
-    return WarmStart(add_warm_start(job, path), layouts, dense_layout), layouts
+    return WarmStart(add_warm_start(job, path, **settings), layouts, dense_layout), layouts
 
 
 def get_actions(warm_start):
@@ -52,7 +52,7 @@ def test_any_sharding_loads_into_any_other(tmp_path, seed):
     old = write_sharded_export(tmp_path / "model", old_job, seed)
     grown = ITEM | {"num_embeddings": 101 + 37 * (seed % 3)}
     job = create_job(tmp_path / "new", tables=[USER, grown], optimizer=optimizer)
-    warm_start, layouts = open_warm_start(job, tmp_path / "model")
+    warm_start, layouts = open_warm_start(job, tmp_path / "model", dense_tensors="load")
     for region in draw_regions(layouts, rng):
         old_index = (1, 0, 2)[region.table_index]
         old_row_count = old.layouts[old_index].row_count

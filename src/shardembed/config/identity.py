@@ -18,6 +18,7 @@ IGNORED_SETTINGS = frozenset(
         "data.eval",
         "data.max_invalid_rows",
         "data.train",
+        "model.raw_outputs",
         "plan",
         "tables",
         "training.deadline",

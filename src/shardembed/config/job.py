@@ -81,6 +81,8 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     factory: str | None = None
     kwargs: dict[str, Any] = {}
     loss: str | None = None
+    # The labels that are served without a sigmoid. None infers them from the gradient of `loss`.
+    raw_outputs: tuple[str, ...] | None = None
     group_count: PositiveInt = 8
     hidden_sizes: tuple[PositiveInt, ...] = (256, 128)
     bottom_sizes: tuple[PositiveInt, ...] = (128,)
@@ -126,6 +128,8 @@ class PlanConfig(Section, frozen=True, kw_only=True):
 
 class WarmStartConfig(Section, frozen=True, kw_only=True):
     path: str
+    # "auto" refuses to load dense tensors whose features or labels have changed their index.
+    dense_tensors: Literal[Auto, "load", "initialize"] = "auto"
 
 
 class FeatureConfig(Section, frozen=True, kw_only=True):

@@ -208,6 +208,9 @@ def validate_training(job: Job) -> None:
     parse_deadline(training.deadline, datetime.datetime.now())
     require(not (model.name and model.factory), "Set only one of model.name and model.factory.")
     require(model.factory or not model.kwargs, "model.kwargs requires model.factory.")
+    require(model.loss or not model.raw_outputs, "model.raw_outputs requires model.loss.")
+    for name in model.raw_outputs or ():
+        require(name in job.data.label_names, f"model.raw_outputs: {name!r} is not in data.label.")
     for key in ("factory", "loss"):
         reference = getattr(model, key)
         require(

@@ -14,6 +14,7 @@ from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
+from shardembed.export.input_order import check_input_order
 from shardembed.export.reader import TableReader, create_table_readers
 from shardembed.export.rounding import round_chunk
 from shardembed.export.rows import Region, RowChunk
@@ -101,6 +102,7 @@ class WarmStart:
         assert job.warm_start is not None
         self._layouts = layouts
         self._dense_layout = dense_layout
+        self._dense_mode = job.warm_start.dense_tensors
         self._directory = ExportDirectory(job.warm_start.path)
         try:
             self._index = self._directory.read_index()
@@ -113,6 +115,8 @@ class WarmStart:
         self._loaded_tensors: list[DenseTensor] = []
         self._has_state = [False] * len(layouts)
         entries = [*self._match_tables(job), *self._match_dense_tensors()]
+        if self._dense_mode == "auto":
+            check_input_order(job, self._index.job, [item.name for item in self._loaded_tensors])
         if all(entry.action in ("initialized", "unused") for entry in entries):
             raise InvalidJobError(
                 f"warm_start.path: no table or tensor of {self._directory.url} matches the job"
@@ -176,6 +180,9 @@ class WarmStart:
         for tensor in self._dense_layout.tensors:
             stored = unused_tensors.pop(tensor.name, None)
             entry = compare_dense_tensor(tensor, stored)
+            if self._dense_mode == "initialize":
+                detail = 'warm_start.dense_tensors is "initialize"'
+                entry = WarmStartEntry("dense tensor", tensor.name, "initialized", detail)
             if entry.action == "loaded":
                 self._loaded_tensors.append(tensor)
             if is_trained(tensor, self._dense_layout) and not (

@@ -21,8 +21,8 @@ LossArguments = tuple[dict[str, Tensor], dict[str, Tensor]]
 def find_raw_labels(runner: "DenseRunner") -> tuple[str, ...]:
     """Return the labels whose output is served without a sigmoid."""
     job, loss_function = runner.job, runner.loss_function
-    if loss_function is None:
-        return ()
+    if job.model.raw_outputs is not None or loss_function is None:
+        return job.model.raw_outputs or ()
     calls = record_loss_arguments(runner, loss_function)
     return tuple(
         name for name in job.data.label_names if not is_logit_output(name, loss_function, calls)

@@ -1,0 +1,97 @@
+"""Outputs that are not logits are served and evaluated without a sigmoid."""
+
+import json
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+import shardembed
+from shardembed.errors import InvalidJobError
+from shardembed.models.runner import DenseRunner
+from shardembed.training.reference import run_reference
+from tests.support.exports import run_command, write_sharded_export
+from tests.support.jobs import create_job
+
+LOSS_SOURCE = """
+import functools
+from torch.nn import functional
+
+cross_entropy = functools.partial(functional.binary_cross_entropy_with_logits, reduction="none")
+
+def compute_loss(outputs, labels):
+    output, label = outputs["seconds"], labels["seconds"]
+    return cross_entropy(outputs["click"], labels["click"]) + ({expression})
+"""
+
+
+def create_two_label_job(directory, expression, **model):
+    model = {"name": "mlp", "hidden_sizes": [8], "loss": "task_loss:compute_loss", **model}
+    job = create_job(directory, model=model, data={"label": ["click", "seconds"]})
+    (directory / "task_loss.py").write_text(LOSS_SOURCE.format(expression=expression))
+    return job
+
+
+@pytest.mark.parametrize(
+    ("expression", "is_raw"),
+    [
+        ("(output - label) ** 2", True),
+        ("(output - label).abs()", True),
+        ("(output - label.log1p()) ** 2", True),
+        ("(output - (label - 30) / 5) ** 2", True),
+        ("labels['click'] * (output - label) ** 2", True),
+        ("(label > 0) * functional.huber_loss(output, label, reduction='none')", True),
+        ("output.exp() - label * output", True),
+        ("cross_entropy(output, label)", False),
+        ("cross_entropy(output, 0.8 * label + 0.1)", False),
+        ("labels['click'] * (1 + 50 * label) * cross_entropy(output, label)", False),
+        ("(output.sigmoid() - label) ** 2", False),
+        ("(output.sigmoid() - label) ** 2 * cross_entropy(output, label)", False),
+        ("0", False),
+    ],
+)
+def test_output_type_is_inferred_from_the_loss(tmp_path, expression, is_raw):
+    layout = DenseRunner(create_two_label_job(tmp_path, expression)).describe_model().layout
+    assert layout.raw_labels == (("seconds",) if is_raw else ())
+
+
+def test_setting_overrides_the_inference(tmp_path):
+    job = create_two_label_job(tmp_path / "valid", "(output - label) ** 2", raw_outputs=["click"])
+    assert DenseRunner(job).describe_model().layout.raw_labels == ("click",)
+    with pytest.raises(InvalidJobError, match=r"model\.raw_outputs.*'second'"):
+        create_two_label_job(tmp_path / "misspelled", "0", raw_outputs=["second"])
+    with pytest.raises(InvalidJobError, match=r"requires model\.loss"):
+        create_job(tmp_path / "default_loss", model={"raw_outputs": ["label"]})
+
+
+def test_export_without_a_code_record_is_served_raw(tmp_path):
+    job = create_two_label_job(tmp_path, "(output - label) ** 2")
+    assert write_sharded_export(tmp_path / "model", job).dense_layout.code is None
+    assert shardembed.load_model(tmp_path / "model").raw_labels == ("seconds",)
+
+
+def test_cluster_reference_and_commands_agree(tmp_path):
+    job = create_two_label_job(tmp_path, "(output - label) ** 2")
+    for path in tmp_path.glob("*/*.parquet"):
+        table = pq.read_table(path)
+        seconds = 30 + table["dense_0"].to_numpy()
+        pq.write_table(table.drop_columns("seconds").append_column("seconds", [seconds]), path)
+    metrics = shardembed.train(job, hosts=2, state_dir=tmp_path / "state")["eval_metrics"]
+    assert metrics == run_reference(job, None)["eval_metrics"]
+    model_path, scores_path = tmp_path / "model", tmp_path / "scores.parquet"
+    run_command("export", tmp_path / "state", "--output", model_path)
+    assert json.loads(run_command("evaluate", model_path, "--json").stdout)["labels"] == metrics
+
+    samples = pq.read_table(tmp_path / "eval")
+    clicks, seconds = shardembed.load_model(model_path).predict(samples).T
+    errors = seconds - samples["seconds"].to_numpy()
+    assert metrics["seconds"]["rmse"] == pytest.approx(np.sqrt(np.mean(errors**2)))
+    assert metrics["seconds"]["mae"] == pytest.approx(np.abs(errors).mean())
+    assert metrics["seconds"]["auc"] is None and metrics["seconds"]["log_loss"] is None
+    assert set(metrics["click"]) == {"auc", "log_loss", "calibration"}
+    run_command("predict", model_path, tmp_path / "eval", "--output", scores_path)
+    expected = {"click_probability": clicks.tolist(), "seconds_prediction": seconds.tolist()}
+    assert pq.read_table(scores_path).to_pydict() == expected
+
+    (tmp_path / "task_loss.py").write_text(LOSS_SOURCE.format(expression="0"))
+    assert "has changed" in run_command("evaluate", model_path, expected_status=2).stderr
