@@ -1,0 +1,80 @@
+# Serving the model that was trained
+
+Release 0.2.0 had several ways to serve wrong scores or lose a model with exit status 0. Timings are
+single runs on three cores of a busy machine.
+
+## The previous export
+
+A run of one step deleted the good export that it replaced.
+
+| Option | Outcome |
+|---|---|
+| A second index with a fixed name | Rejected: two renames, and a crash between them loses the previous export |
+| The old index nested in `model.json` | Rejected: a rollback would re-encode an index of another release |
+| `export-ID-index.previous`, written before `ID` is published | Chosen: the one rename of `model.json` switches both |
+
+A rollback is a publication of the saved bytes, so the tombstone protocol covers it. It swaps the two
+exports because the alternative, a stack, deletes a model. A repeated export of one model inherits
+the previous index: otherwise a coordinator failover just after publication would evict the good
+model. The price is the space of a second export.
+
+## Model code
+
+The existing fingerprint needs the imported modules and includes bits that depend on the CPU, so it
+cannot be checked before the import or on a serving machine. It also misses `from settings import
+SCALE` and imports inside functions. The export has a second fingerprint, from the syntax trees'
+import statements. It is part of the stored `DenseLayout`, which already reaches commits, so `export`
+records the code that trained the commit. Each file has a hash of its bytes and one of `ast.unparse`,
+and either may match: the second ignores comments, but its text differs between Python versions.
+
+Copying the code into the export was rejected: loading would then execute the export's contents.
+Removing the job's directory from `sys.path` would break imports inside `forward`, so a finder
+resolves just the modules that the code names. Its first version kept an earlier job's directory for
+a module that the factory loads with `importlib`; the test of two exports in one process found that.
+
+## Regression outputs
+
+| Rule | Counterexample |
+|---|---|
+| Raw whenever `model.loss` is set | Focal loss, and `examples/two_labels` |
+| Raw if a label is outside [0, 1] | Squared error on a watch ratio. It also needs state in commits |
+| A required setting | Breaks every job with a custom loss |
+| The sign of the loss's gradient at outputs -0.25 and 1.25 (chosen) | Squared error on a 0/1 label that the loss standardizes; `model.raw_outputs` covers it |
+
+The chosen rule classifies all 13 losses of `tests/export/test_regression.py`. It needs only the
+code, so it also corrects exports of earlier releases.
+
+## Warm starts
+
+Permuting weights by name is possible for `mlp`, but not for `deepfm`, whose groups sum features, or
+for a factory. One rule for all models refuses instead. Refusing every change of the feature lists
+would have broken the documented nightly addition of a table, so only an index that changes its
+meaning counts, and only if a tensor that depends on it is loaded.
+
+## Metrics
+
+On 409,600 samples with a constant weight:
+
+| Weight | 32.32 fixed point: AUC, log loss | Limbs: AUC, log loss |
+|---|---|---|
+| 1 | 0.7394, 0.5997 | 0.7394, 0.5997 |
+| 1e-9 | 0.7394, 0.6445 | 0.7394, 0.5997 |
+| 1e19 | 0.6096, undefined | 0.7394, 0.5997 |
+
+Float64 sums would depend on the host count, and dividing by the largest weight needs another pass.
+Each term is instead split into three 24-bit integers at absolute binary positions. That costs 144 ns
+per sample instead of 105 ns.
+
+## Large files on S3
+
+Arrow's stream has fixed parts of 10 MiB (apache/arrow issue 41506) and cannot be aborted from Python,
+which forced a temporary object and a copy. S3 limits a copy to 5 GiB. `boto3.upload_file` would need
+the whole file on a local disk. `S3Upload` streams to the final key with boto3's multipart calls,
+and doubles the part size every 500 parts after the first 5,000. Commit segments use it too.
+
+| 256 MiB to SeaweedFS on loopback | Seconds | CPU seconds |
+|---|---|---|
+| Arrow | 1.5 | 0.23 to 0.24 |
+| `S3Upload` | 1.2 to 1.3 | 0.41 to 0.50, and 0.25 once for the import and the client |
+
+No file above 5 GiB was uploaded: the tests lower the threshold at which parts grow.
