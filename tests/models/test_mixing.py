@@ -1,8 +1,10 @@
 import contextlib
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
+import shardembed
 from shardembed.config.loader import load_job
 from shardembed.training.reference import run_reference
 from tests.support.clusters import JobHarness
@@ -65,8 +67,11 @@ def test_only_losses_that_mix_samples_are_interleaved(tmp_path, model, loss, exp
     assert runner.describe_model().is_interleaved == expected
 
 
+@pytest.mark.parametrize("operation", ["batch_norm_layer", "untracked_batch_norm_layer"])
 @pytest.mark.parametrize("layout", ["sessions", "periodic"])
-def test_batch_norm_on_an_ordered_log_matches_statistics_of_the_whole_batch(tmp_path, layout):
+def test_batch_norm_on_an_ordered_log_matches_statistics_of_the_whole_batch(
+    tmp_path, layout, operation
+):
     rng, row_count = np.random.default_rng(0), 32768
     scores = rng.normal(size=row_count // 64).repeat(64)
     if layout == "periodic":
@@ -80,12 +85,28 @@ def test_batch_norm_on_an_ordered_log_matches_statistics_of_the_whole_batch(tmp_
         row_group_size=row_count,
         eval_sample_count=0,
         data={"eval_fraction": 0.2},
-        model=build_model_section("batch_norm_layer"),
+        model=build_model_section(operation),
         training={"batch_size": 1024, "micro_batch_size": 64},
     )
     expected = run_reference(load_job(path, ["training.micro_batch_size=1024"]))["eval_auc"]
     assert expected > 0.8
     assert run_reference(load_job(path))["eval_auc"] == pytest.approx(expected, abs=0.005)
+
+
+def test_model_that_mixes_in_evaluation_mode_has_equal_scores_in_cluster_and_export(tmp_path):
+    with contextlib.closing(JobHarness(tmp_path)) as harness:
+        model = build_model_section("untracked_batch_norm_layer")
+        harness.write_job(step_count=2, model=model, eval_sample_count=59)
+        summary = harness.check_result(harness.start_train(2))
+    rows = pq.read_table(harness.job_path.with_name("eval"))
+    exported = shardembed.load_model(harness.output_directory)
+    scores = np.concatenate([exported.predict(rows[:32]), exported.predict(rows[32:])])
+    log_loss = -np.log(np.where(rows["label"].to_numpy(), scores, 1 - scores)).mean()
+    assert log_loss == pytest.approx(summary["eval_log_loss"], abs=1e-6)
+
+
+def test_running_statistics_keep_predictions_in_input_order(tmp_path):
+    assert not create_runner(tmp_path, "NormalizedModel").describe_model().interleaves_predictions
 
 
 def test_in_batch_negatives_equal_the_reference_after_a_resume_on_fewer_hosts(tmp_path):

@@ -15,11 +15,13 @@ class ConfigurableModel(nn.Module):
         self.gate = nn.Parameter(torch.zeros(1))
         self.register_buffer("average", torch.ones(spec.dense_feature_count))
         if "batch_norm_layer" in operation:
-            self.normalization = nn.BatchNorm1d(spec.dense_feature_count)
+            self.normalization = nn.BatchNorm1d(
+                spec.dense_feature_count, track_running_stats="untracked" not in operation
+            )
 
     def transform_dense(self, dense, embeddings):
         match self.operation:
-            case "batch_norm_layer":
+            case "batch_norm_layer" | "untracked_batch_norm_layer":
                 return self.normalization(dense)
             case "unreached_batch_norm_layer" if dense.max() > 100:
                 return self.normalization(dense)

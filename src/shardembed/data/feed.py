@@ -20,7 +20,7 @@ from shardembed.data.batch import (
     rebatch_samples,
     slice_batch,
 )
-from shardembed.data.interleaving import compute_interleaved_order
+from shardembed.data.interleaving import PREDICTION_STEP, compute_interleaved_order
 from shardembed.data.invalid_rows import SkippedSample, SkippedSampleQueue, read_valid_batches
 from shardembed.data.listing import Listing, Split
 from shardembed.data.pieces import Buffer, PieceCodec
@@ -65,6 +65,7 @@ class HostFeed:
     ) -> None:
         self.job = job
         self.skipped_samples = skipped_samples or SkippedSampleQueue(job)
+        self.is_training = split == "train"
         self.is_interleaved = is_interleaved
         self.schedule = StepSchedule(job, listing, split)
         self.host_index = host_index
@@ -99,7 +100,8 @@ class HostFeed:
 
     def compute_order(self, step: int, start: int, stop: int) -> NDArray[np.int64]:
         sample_count = self.schedule.get_sample_count(step)
-        return compute_interleaved_order(self.job, step, sample_count, start, stop)
+        order_step = step if self.is_training else PREDICTION_STEP
+        return compute_interleaved_order(self.job, order_step, sample_count, start, stop)
 
     def read_pieces(self, step: int) -> dict[int, Buffer]:
         """Return this host's pieces of `step` by destination host. Call it for each step in order.

@@ -6,13 +6,18 @@ with one positive in every four rows would give micro-batches of a single label.
 See journal/sample-mixing.md.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.data.batch import SampleBatch, permute_batch
 
 # Separates this random stream from those of `data.shuffle`.
 RANDOM_STREAM_KEY = (0, 2)
+# Evaluation and prediction use the order of this step for every batch.
+PREDICTION_STEP = 0
 
 
 def compute_interleaved_order(
@@ -28,3 +33,13 @@ def compute_interleaved_order(
     micro_batch_indices, strata = np.divmod(positions, size)
     stratum_starts = np.cumsum(lengths) - lengths
     return stratum_starts[strata] + (micro_batch_indices + rotations[strata]) % lengths[strata]
+
+
+def predict_interleaved(
+    job: Job, batch: SampleBatch, predict: Callable[[SampleBatch], NDArray[np.float32]]
+) -> NDArray[np.float32]:
+    """Call `predict` on the interleaved samples, and return its rows in the order of `batch`."""
+    if batch.sample_count <= job.training.micro_batch_size:
+        return predict(batch)
+    order = compute_interleaved_order(job, PREDICTION_STEP, batch.sample_count)
+    return predict(permute_batch(batch, order))[np.argsort(order)]

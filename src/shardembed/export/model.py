@@ -18,6 +18,7 @@ from shardembed.config.suggestions import suggest_name
 from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.data.decode import SampleDecoder
 from shardembed.data.ids import log_unseen_ids
+from shardembed.data.interleaving import predict_interleaved
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
@@ -43,6 +44,7 @@ CHUNK_ROW_COUNT = 8192
 class DenseModel(NamedTuple):
     runner: "DenseRunner"
     raw_labels: tuple[str, ...]
+    interleaves_predictions: bool
 
 
 class ExportedModel:
@@ -126,6 +128,13 @@ class ExportedModel:
 
     def predict_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
         """Return [sample_count, label_count], in micro-batches of the size used in training."""
+        with self._lock:
+            is_interleaved = self._dense_model.interleaves_predictions
+        if is_interleaved:
+            return predict_interleaved(self.job, batch, self._predict_micro_batches)
+        return self._predict_micro_batches(batch)
+
+    def _predict_micro_batches(self, batch: SampleBatch) -> NDArray[np.float32]:
         logits = np.empty((batch.sample_count, len(self.label_names)), np.float32)
         size = self.job.training.micro_batch_size
         with self._lock, isolate_torch_state():
@@ -139,6 +148,7 @@ class ExportedModel:
 
     @cached_property
     def _dense_model(self) -> DenseModel:
+        from shardembed.models.mixing import should_interleave_predictions
         from shardembed.models.module_state import allocate_dense_values
         from shardembed.models.output_types import find_raw_labels
         from shardembed.models.runner import DenseRunner
@@ -149,6 +159,7 @@ class ExportedModel:
         with isolate_torch_state():
             runner = DenseRunner(self.job)
             raw_labels = code.raw_labels if code else find_raw_labels(runner)
+            interleaves_predictions = should_interleave_predictions(runner)
         values = allocate_dense_values(runner.layout.row_count)
         check_same_tensors(self._dense_layout, runner.layout)
         stored_tensors = {tensor.name: tensor for tensor in self._dense_layout.tensors}
@@ -156,7 +167,7 @@ class ExportedModel:
             tensor.write(values, stored_tensors[tensor.name].read(self._dense_values))
         runner.bind_values(values)
         runner.module.eval()
-        return DenseModel(runner, raw_labels)
+        return DenseModel(runner, raw_labels, interleaves_predictions)
 
 
 @contextlib.contextmanager

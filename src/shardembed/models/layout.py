@@ -80,6 +80,8 @@ class ModelDescription(Struct, frozen=True):
     fingerprint: str
     # Whether training forms micro-batches in the order of `data.interleaving`.
     is_interleaved: bool
+    # The same for evaluation and prediction.
+    interleaves_predictions: bool
 
 
 def count_stored_values(shape: tuple[int, ...], dtype: str, is_stored_as_words: bool) -> int:

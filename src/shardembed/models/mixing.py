@@ -12,6 +12,7 @@ import torch
 from numpy.typing import NDArray
 from torch.nn.modules.batchnorm import _BatchNorm
 
+from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.probe import ProbeInput, draw_values
@@ -102,22 +103,30 @@ def exceeds_rounding_error(first: NDArray[np.float32], second: NDArray[np.float3
     return bool(difference > RELATIVE_TOLERANCE * np.abs(first).max(initial=0))
 
 
+def get_sample_count(job: Job) -> int:
+    return min(job.training.micro_batch_size, job.training.batch_size, MAX_SAMPLE_COUNT)
+
+
+def bind_nonzero_values(runner: "DenseRunner") -> None:
+    """A gate or output layer that is initialized to zero would hide the layers before it."""
+    values = runner.get_initial_values()
+    for key, tensor in enumerate(runner.layout.tensors):
+        stored = tensor.get_stored_values(values)
+        if tensor.row_start < runner.layout.buffer_row_start and not stored.any():
+            stored[:] = NONZERO_PARAMETER_SCALE * draw_values(len(stored), key)
+    runner.bind_values(values)
+
+
 def detect_sample_mixing(runner: "DenseRunner") -> bool:
     """Return whether a step's result depends on which samples share a micro-batch.
 
     This binds `runner` to a temporary dense table.
     """
     job = runner.job
-    sample_count = min(job.training.micro_batch_size, job.training.batch_size, MAX_SAMPLE_COUNT)
+    sample_count = get_sample_count(job)
     if sample_count == 1 or not (job.model.factory or job.model.loss):
         return False
-    values = runner.get_initial_values()
-    for key, tensor in enumerate(runner.layout.tensors):
-        stored = tensor.get_stored_values(values)
-        # A gate or output layer that is initialized to zero would hide the layers before it.
-        if tensor.row_start < runner.layout.buffer_row_start and not stored.any():
-            stored[:] = NONZERO_PARAMETER_SCALE * draw_values(len(stored), key)
-    runner.bind_values(values)
+    bind_nonzero_values(runner)
     halves = 2 * np.arange(sample_count) // sample_count
     with np.errstate(all="ignore"):
         for has_empty_bags in (False, True):
@@ -132,3 +141,25 @@ def detect_sample_mixing(runner: "DenseRunner") -> bool:
     return any(
         isinstance(layer, _BatchNorm) and layer.training for layer in runner.module.modules()
     )
+
+
+def should_interleave_predictions(runner: "DenseRunner") -> bool:
+    """Return whether an output in evaluation mode depends on the other samples of its micro-batch.
+
+    This binds `runner` to a temporary dense table, and runs no backward pass.
+    """
+    job = runner.job
+    sample_count = get_sample_count(job)
+    if (
+        sample_count == 1
+        or not job.model.factory
+        or job.training.micro_batch_order == "consecutive"
+    ):
+        return False
+    halves = 2 * np.arange(sample_count) // sample_count
+    bind_nonzero_values(runner)
+    outputs = []
+    for groups in (np.zeros_like(halves), halves):
+        inputs, _ = create_grouped_input(runner.spec, groups, np.ones(sample_count, np.bool_))
+        outputs.append(runner.predict_logits(*inputs)[halves == 0])
+    return exceeds_rounding_error(*outputs)

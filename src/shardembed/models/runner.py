@@ -18,7 +18,7 @@ from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_compiled_model, build_module
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
-from shardembed.models.mixing import detect_sample_mixing
+from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.module_state import ModuleState, allocate_dense_values
 from shardembed.models.probe import build_parameter_write_error, probe_model
 from shardembed.models.specification import ModelSpec
@@ -83,7 +83,12 @@ class DenseRunner:
             is_interleaved = (
                 detect_sample_mixing(self) if order == "auto" else order == "interleaved"
             )
-            return ModelDescription(build_stored_layout(self), fingerprint, is_interleaved)
+            return ModelDescription(
+                build_stored_layout(self),
+                fingerprint,
+                is_interleaved,
+                should_interleave_predictions(self),
+            )
         finally:
             self.bind_values(bound_values)
 

@@ -138,7 +138,8 @@ class HostTrainer:
         skipped_samples: SkippedSampleQueue | None,
     ) -> Result:
         routing = self._routing
-        is_interleaved = split == "train" and self._pool.describe_model().is_interleaved
+        model = self._pool.describe_model()
+        is_interleaved = model.is_interleaved if split == "train" else model.interleaves_predictions
         host = (routing.host_index, routing.host_count)
         feed = HostFeed(
             self._job, listing, split, *host, first_step, is_interleaved, skipped_samples

@@ -21,7 +21,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import SampleBatch, permute_batch, slice_batch
 from shardembed.data.feed import HostFeed
-from shardembed.data.interleaving import compute_interleaved_order
+from shardembed.data.interleaving import compute_interleaved_order, predict_interleaved
 from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches, iterate_feed
@@ -76,6 +76,7 @@ class ReferenceTrainer:
         self.runner = DenseRunner(job)
         description = self.runner.describe_model()
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
+        self._interleaves_predictions = description.interleaves_predictions
         self._dense_layout = dense_layout
         self.layouts = build_table_layouts(job, dense_layout.row_count)
         self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
@@ -121,6 +122,11 @@ class ReferenceTrainer:
         return metrics.get_result()
 
     def predict_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
+        if self._interleaves_predictions:
+            return predict_interleaved(self.job, batch, self._predict_micro_batches)
+        return self._predict_micro_batches(batch)
+
+    def _predict_micro_batches(self, batch: SampleBatch) -> NDArray[np.float32]:
         micro_batches = self._iterate_micro_batches(batch, self._find_rows(batch))
         return np.concatenate([self.runner.predict_logits(*inputs) for inputs in micro_batches])
 
