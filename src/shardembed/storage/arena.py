@@ -217,6 +217,7 @@ class GrowingBuffer:
         if byte_count > self.VIRTUAL_BYTES:
             raise MemoryError(
                 f"one step needs a buffer of {byte_count} bytes on this host, and the limit is "
-                f"{self.VIRTUAL_BYTES}; lower training.batch_size or add hosts"
+                f"{self.VIRTUAL_BYTES}; add hosts, or lower training.batch_size and use a new "
+                "state directory"
             )
         self._arena.populate(self.offset, byte_count)
