@@ -20,11 +20,12 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.config.loader import apply_override, expand_column_names, resolve_path
+from shardembed.config.progress import FileOrder
 from shardembed.config.validation import validate_data
 from shardembed.data.decode import RawRows, check_columns
 from shardembed.data.files import InputFile, translate_read_errors
 from shardembed.data.ids import log_unseen_ids
-from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files
+from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files, sort_listing
 from shardembed.data.segments import FileReader, build_segments
 from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
 from shardembed.export.directory import ExportDirectory
@@ -166,10 +167,12 @@ def override_format(job: Job, overrides: Sequence[str]) -> Job:
     return job
 
 
-def list_input(job: Job, request: ScoringRequest) -> tuple[Sequence[str], Listing]:
+def list_input(
+    job: Job, request: ScoringRequest, file_order: FileOrder
+) -> tuple[Sequence[str], Listing]:
     """Return the patterns and the files that match them."""
     if not request.paths:
-        listing = list_dataset(job, "eval")
+        listing = sort_listing(list_dataset(job, "eval"), file_order)
         if not listing.files:
             raise InvalidInputError(
                 "The export's job has no evaluation data: name the input files."
@@ -195,13 +198,14 @@ def create_tasks(listing: Listing, worker_count: int) -> Iterator[Task]:
 
 def score_files(request: ScoringRequest) -> Iterator[ScoredRows]:
     """Yield the results for all input rows in order. This sets the environment of the workers."""
-    job = override_format(ExportDirectory(request.export_url).read_index().job, request.overrides)
+    index = ExportDirectory(request.export_url).read_index()
+    job = override_format(index.job, request.overrides)
     os.environ.update(get_worker_environment(job))
     # The server imports PyTorch once for all workers, while this process verifies the export.
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([__name__, "shardembed.models.runner"])
     multiprocessing.forkserver.ensure_running()
-    patterns, listing = list_input(job, request)
+    patterns, listing = list_input(job, request, index.progress.file_order)
     worker_count = min(
         request.worker_count or get_core_count(), -(-listing.sample_count // MIN_TASK_ROW_COUNT)
     )
