@@ -66,6 +66,13 @@ def test_vector_width_is_that_of_the_first_non_empty_list(tmp_path):
     assert read_split(job).dense.tolist() == [[0, 0, 0, 1], [0, 0, 0, 1], [1, 2, 3, 1]]
 
 
+def test_tensor_column_is_a_vector(tmp_path):
+    tensors = pa.array([[1, 2]], pa.fixed_shape_tensor(pa.float32(), [2]))
+    pq.write_table(pa.table({"label": [1], "item": [1], "x": tensors}), tmp_path / "a.parquet")
+    job = expand_dense_vectors(create_job(tmp_path, dense_features=["x"]))
+    assert read_split(job).dense.tolist() == [[1, 2]]
+
+
 def test_vector_in_a_text_file_needs_its_width(tmp_path):
     (tmp_path / "a.csv").write_text('label,item,x\n1,1,"[0.5, 2]"\n')
     with pytest.raises(InvalidInputError, match=r"name the dense feature .NAME\[\{0\.\.7\}\]"):

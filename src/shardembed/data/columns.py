@@ -9,6 +9,7 @@ from pyarrow import types
 from shardembed.config.null_markers import NULL_TEXTS
 
 NULL_MARKERS = pa.array([None, "", *NULL_TEXTS], pa.large_string())
+UNWRAPPED_TYPES = (pa.JsonType, pa.FixedShapeTensorType)
 MAX_SHOWN_VALUE_LENGTH = 100
 DENSE_VECTOR_HINT = 'For a vector of 8 numbers, name the dense feature "{name}[{{0..7}}]"'
 
@@ -100,17 +101,17 @@ def normalize_text(values: pa.Array) -> pa.Array:
 
 
 def unwrap_type(data_type: pa.DataType) -> pa.DataType:
-    """Return the value type of a dictionary, or the storage type of JSON."""
+    """Return the value type of a dictionary, or the storage type of JSON or a tensor."""
     if types.is_dictionary(data_type):
         return data_type.value_type
-    return data_type.storage_type if isinstance(data_type, pa.JsonType) else data_type
+    return data_type.storage_type if isinstance(data_type, UNWRAPPED_TYPES) else data_type
 
 
 def unwrap_values(values: pa.Array) -> pa.Array:
     """Convert `values` to the type that `unwrap_type` returns."""
     if types.is_dictionary(values.type):
         return values.dictionary_decode()
-    return values.storage if isinstance(values.type, pa.JsonType) else values
+    return values.storage if isinstance(values.type, UNWRAPPED_TYPES) else values
 
 
 def convert_numbers(values: pa.Array) -> pa.Array:

@@ -59,11 +59,14 @@ def read_vector_widths(url: str, dense_names: Sequence[str], widths: dict[str, i
     with translate_read_errors(url), filesystem.open_input_file(path) as stream:
         file = pq.ParquetFile(stream)
         schema = append_struct_fields(create_empty_record_batch(file.schema_arrow)).schema
-        list_names = {field.name for field in schema if columns.is_any_list(field.type)}
+        list_names = {
+            field.name for field in schema if columns.is_any_list(columns.unwrap_type(field.type))
+        }
         unknown_names = list_names.intersection(dense_names).difference(widths)
         for name in unknown_names:
             for batch in file.iter_batches(1024, columns=[name], use_threads=False):
-                lengths = pc.list_value_length(append_struct_fields(batch)[name])
+                lists = columns.unwrap_values(append_struct_fields(batch)[name])
+                lengths = pc.list_value_length(lists)
                 if len(lengths := lengths.filter(pc.greater(lengths, 0))):
                     widths[name] = lengths[0].as_py()
                     break
