@@ -10,7 +10,7 @@ and the rounding that makes it exact must cost no more accuracy than float32 its
 
 | Quantity | Rounding | Why its sum is exact |
 |---|---|---|
-| Embedding weights | To a fixed grid per table: half the float32 spacing at the initializer scale, 2^-31 by default | A bag has at most 2^14 IDs and a weight is below 2^39 grid units |
+| Embedding weights | To a fixed grid per table: half the float32 spacing at the initializer scale, 2^-31 by default | Shards pool at most 2^14 IDs ([longer bags](long-bags.md)) and a weight is below 2^39 grid units |
 | Gradient of one bag | To 24 signed bits (28 with elementwise Adagrad) relative to its largest element, then to one adaptive grid for all tables | The bound below |
 | Dense gradient or buffer change of one micro-batch | To an adaptive grid per tensor | The bound below |
 | Loss of one micro-batch | To 2^-20 | Exact below 2^33 per step. It is only reported |
@@ -25,8 +25,8 @@ one overflow.
 
 Everything inside a micro-batch is ordinary float32, since it runs on one thread in one order. That
 includes mean division and per-ID weights: weighted features cross the link as rows, which needs no
-second grid for `weight * row`. Clipping is per micro-batch too. A global norm would need every
-gradient summed before any could be applied, which is one more collective on the critical path.
+second grid for `weight * row`. Clipping was per micro-batch too, to save a collective. That
+[biased the model](gradient-clipping.md).
 
 ## Accuracy
 
