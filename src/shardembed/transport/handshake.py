@@ -17,7 +17,7 @@ import msgspec
 
 from shardembed.transport.frames import ProtocolError
 
-MAGIC = b"shardembed/2\n"
+MAGIC = b"shardembed/3\n"
 NONCE_BYTES = 32
 # The length and the HMAC-SHA256 of the record that follows.
 RECORD_PREFIX = struct.Struct("<H32s")
