@@ -1,7 +1,6 @@
 """Input files: their records in a listing, their formats, and read errors."""
 
 import contextlib
-import errno
 import os
 import posixpath
 import re
@@ -15,6 +14,7 @@ from pyarrow import fs
 from shardembed.config.job import DataConfig
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.errors import InvalidInputError, RecoverableError
+from shardembed.outages import is_outage
 
 FileFormat = Literal["parquet", "csv", "tsv"]
 
@@ -47,11 +47,6 @@ UNSUPPORTED_FORMAT_SIGNATURES = {
     rb"Obj\x01|ARROW1\x00|ORC[^ -~]": "is an Avro, Arrow IPC or ORC file. Convert it to Parquet",
 }
 SIGNATURE_BYTES = 16
-TRANSIENT_ERROR_NUMBERS = (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
-TRANSIENT_S3_ERROR_PATTERN = re.compile(
-    r"AWS Error (NETWORK_CONNECTION|REQUEST_TIMEOUT|SLOW_DOWN|THROTTLING|SERVICE_UNAVAILABLE"
-    r"|INTERNAL_FAILURE|UNKNOWN \(HTTP status (5\d\d|429)\))"
-)
 
 
 class InputUnavailableError(RecoverableError):
@@ -102,8 +97,7 @@ def translate_read_errors(url: str) -> Iterator[None]:
     try:
         yield
     except (OSError, UnicodeDecodeError, pa.ArrowException) as error:
-        is_transient = getattr(error, "errno", None) in TRANSIENT_ERROR_NUMBERS
-        if is_transient or TRANSIENT_S3_ERROR_PATTERN.search(str(error)):
+        if is_outage(error):
             raise InputUnavailableError(f"Cannot reach {url}: {error}") from None
         raise InvalidInputError(f"Cannot read {url}: {error}") from None
 
