@@ -244,6 +244,8 @@ def run_local_cluster(
     with contextlib.ExitStack() as stack:
         stop_requested = stack.enter_context(catch_stop_signals())
         stack.enter_context(lock_directory(cluster.state_directory))
+        if reason := describe_full_disk(cluster.state_directory):
+            raise RecoverableError(f"The job needs {reason}.")
         job_id, run_token = retry_during_outage(
             lambda: acquire_job_id(job, cluster.state_directory, stack),
             cluster.timeouts.wait,
