@@ -8,6 +8,7 @@ import ctypes
 import json
 import mmap
 import sys
+import zlib
 
 import numpy as np
 from msgspec.structs import replace
@@ -27,8 +28,11 @@ from shardembed.exchange.routing import Routing
 from shardembed.exchange.serving import build_owner_index, check_message
 from shardembed.kernels.replicas import install_replica_messages
 from shardembed.kernels.sums import HEADER_BITS, HEADER_MASK, ROW_MASK, locate_vectors
+from shardembed.models.metrics import MetricAccumulator
 from shardembed.storage.arena import Arena, GrowingBuffer, Scope
 from shardembed.storage.shards import ShardStore
+from shardembed.transport.frames import ProtocolError
+from shardembed.transport.grid import decode_bundle, encode_bundle
 from shardembed.transport.mesh import Received
 from tests.support.hosts import build_plan, relocate_table
 from tests.support.jobs import create_job
@@ -207,6 +211,23 @@ class ParserFixture:
 
         return output, parse_block_sums
 
+    def create_bundle_case(self):
+        def parse_bundle(message, scope):
+            offsets, lengths = decode_bundle(memoryview(message), (0, len(message)), 3)
+            assert np.add(offsets[:-1], lengths).max() <= len(message)
+
+        payloads = [[memoryview(bytes(length))] for length in (5, 0, 64)]
+        return b"".join(encode_bundle(payloads)), parse_bundle
+
+    def create_metrics_case(self):
+        metrics = MetricAccumulator(["label"])
+        metrics.add(self.batch.labels - 0.5, self.batch.labels, self.batch.sample_weights)
+
+        def parse_metrics(message, scope):
+            metrics.merge(zlib.compress(message))
+
+        return zlib.decompress(metrics.encode()), parse_metrics
+
 
 def count_rejections(fixture, name):
     message, parse_message = getattr(fixture, f"create_{name}_case")()
@@ -218,6 +239,8 @@ def count_rejections(fixture, name):
                 parse_message(mutate_message(rng, message), scope)
             except PeerError as error:
                 assert error.host_index in (1, None)
+                rejection_count += 1
+            except ProtocolError:  # The mesh converts it to a PeerError.
                 rejection_count += 1
     return rejection_count
 

@@ -22,7 +22,17 @@ from tests.support.hosts import build_plan
 from tests.support.jobs import create_job
 from tests.support.parser_fuzzer import MUTATION_COUNT
 
-PARSER_NAMES = ["samples", "queries", "locations", "requests", "vectors", "replicas", "block_sums"]
+PARSER_NAMES = [
+    "samples",
+    "queries",
+    "locations",
+    "requests",
+    "vectors",
+    "replicas",
+    "block_sums",
+    "bundle",
+    "metrics",
+]
 
 
 def test_mutated_messages_are_rejected_or_stay_in_bounds(tmp_path, pytestconfig):

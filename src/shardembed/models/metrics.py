@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from shardembed.errors import NumericError
+from shardembed.errors import NumericError, PeerError
 from shardembed.models.exact_sums import ExactSums
 
 # AUC treats the logits in one bin as ties. A bin is 6e-5 wide at logit 0, and 2e-4 at logit 4.
@@ -117,9 +117,12 @@ class MetricAccumulator:
         return zlib.compress(msgspec.msgpack.encode(encoded), 1)
 
     def merge(self, encoded: bytes | memoryview) -> None:
-        state = msgspec.msgpack.decode(zlib.decompress(encoded), type=EncodedMetrics)
-        self._histograms.merge_state(state.histograms)
-        self._totals.merge_state(state.totals)
+        try:
+            state = msgspec.msgpack.decode(zlib.decompress(encoded), type=EncodedMetrics)
+            self._histograms.merge_state(state.histograms)
+            self._totals.merge_state(state.totals)
+        except (zlib.error, msgspec.DecodeError, ValueError, IndexError) as error:
+            raise PeerError(f"another process sent invalid metrics: {error}") from error
         self.sample_count += state.sample_count
         self.unseen_id_count += state.unseen_id_count
 
