@@ -2,6 +2,7 @@
 
 import pytest
 
+from shardembed.cluster.resume import check_same_warm_start
 from shardembed.config.tables import build_table_layouts
 from shardembed.errors import InvalidJobError
 from shardembed.export.warm_start import WarmStart
@@ -61,6 +62,16 @@ def get_dense_actions(tmp_path, model, changes, dense_tensors="auto"):
 def test_reordered_or_replaced_column_is_refused(tmp_path, model, changes, message):
     with pytest.raises(InvalidJobError, match=message):
         get_dense_actions(tmp_path, model, changes)
+
+
+def test_resume_refuses_another_choice_of_dense_tensors(tmp_path):
+    automatic, loaded, initialized = (
+        create_job(tmp_path / mode, warm_start={"path": "model", "dense_tensors": mode})
+        for mode in ("auto", "load", "initialize")
+    )
+    check_same_warm_start(automatic, None, loaded)
+    with pytest.raises(InvalidJobError, match='dense_tensors is "initialize"'):
+        check_same_warm_start(automatic, None, initialized)
 
 
 def test_shifted_dense_features_are_refused(tmp_path):

@@ -24,6 +24,13 @@ def get_warm_start_paths(job: Job) -> tuple[str, str]:
 
 def check_same_warm_start(stored_job: Job, export_id: str | None, job: Job) -> None:
     """Another `warm_start.path` is accepted only if it has the loaded export, `export_id`."""
+    if stored_job.warm_start and job.warm_start:
+        stored_mode, mode = stored_job.warm_start.dense_tensors, job.warm_start.dense_tensors
+        if (stored_mode == "initialize") != (mode == "initialize"):
+            raise InvalidJobError(
+                f'warm_start.dense_tensors is "{mode}", but the job was started with '
+                f'"{stored_mode}". Restore the setting, or use a new state directory.'
+            )
     stored_path, stored_relative_path = get_warm_start_paths(stored_job)
     path, relative_path = get_warm_start_paths(job)
     if path == stored_path or relative_path == stored_relative_path:
