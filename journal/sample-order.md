@@ -22,6 +22,7 @@ rows within each segment. What matters to SGD is which samples share a step, not
 it, so a step takes one contiguous run from each segment of the window. A host then receives from a
 few hosts per step whatever the cluster size, and any step's runs follow from one binary search. A
 micro-batch mostly comes from one segment, which a model with batch normalization can notice.
+That proved to be a wrong model, not a detail: see [sample-mixing.md](sample-mixing.md).
 
 The shares come from `split_proportionally`, which is monotone. Largest-remainder rounding is not
 (the Alabama paradox), and would give a sample to two steps.

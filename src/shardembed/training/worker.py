@@ -84,13 +84,13 @@ def fork_worker(
 def run_template(control: Connection, arena: Arena) -> None:
     """Prepare the model, then fork workers on request. They are killed when this process exits."""
     job = control.recv()
+    load_task_kernels()
     try:
         runner = DenseRunner(job)
         description = describe_model_before_fork(runner)
     except ShardembedError as error:
         control.send(error)
         return
-    load_task_kernels()
     control.send((description, runner.get_initial_values()))
     context = WorkerContext(arena, runner)
     gc.freeze()
