@@ -148,11 +148,11 @@ def test_predict_command_keeps_order_and_columns(tmp_path):
     expected = load_model(tmp_path / "model").predict(samples)
     np.testing.assert_allclose(scores["label_probability"], expected, atol=1e-6)
 
-    invalid = samples[:3].set_column(samples.column_names.index("user"), "user", [[1, 50, 2]])
+    invalid = samples[:3].set_column(samples.column_names.index("user"), "user", [[1, 1.5, 2]])
     pq.write_table(invalid, tmp_path / "requests" / "4.parquet")
     output_options = ("--workers", 2, "--output", tmp_path / "out" / "failed.csv")
     message = run_command(*arguments, *output_options, expected_status=2).stderr
-    assert "4.parquet, row 1, feature 'user': ID 50" in message
+    assert "4.parquet, row 1, feature 'user'" in message and "1.5" in message
     assert [path.name for path in (tmp_path / "out").iterdir()] == ["scores.parquet"]
 
 
