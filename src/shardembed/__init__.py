@@ -40,10 +40,8 @@ def train(
     summary is returned with that `stop_reason`, and nothing has been exported.
     """
     from shardembed.cluster.launcher import LocalCluster, run_local_cluster
-    from shardembed.data.dense_vectors import expand_dense_vectors
 
     start_time = time.monotonic()
-    job = expand_dense_vectors(job)
     cluster = LocalCluster(
         host_count=hosts,
         worker_count=workers_per_host,

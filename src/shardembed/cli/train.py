@@ -70,10 +70,10 @@ def run_train(
     """
     from shardembed.cli.rendering import ProgressDisplay
     from shardembed.cluster.launcher import LocalCluster, run_local_cluster
-    from shardembed.data.dense_vectors import load_expanded_job
+    from shardembed.config.loader import load_job
     from shardembed.planner.cluster import parse_bandwidth
 
-    job = load_expanded_job(job_path, overrides or ())
+    job = load_job(job_path, overrides or ())
     cluster = LocalCluster(
         host_count=hosts,
         worker_count=workers_per_host,

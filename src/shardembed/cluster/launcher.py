@@ -28,6 +28,7 @@ from shardembed.cluster.state_directory import (
 )
 from shardembed.cluster.status import JobStatus, read_latest_status
 from shardembed.config.job import Job
+from shardembed.data.dense_vectors import expand_dense_vectors
 from shardembed.errors import InvalidJobError, RecoverableError
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.outages import retry_during_outage
@@ -246,11 +247,14 @@ def run_local_cluster(
         stack.enter_context(lock_directory(cluster.state_directory))
         if reason := describe_full_disk(cluster.state_directory):
             raise RecoverableError(f"The job needs {reason}.")
+
+        def report_wait(reason: str) -> None:
+            on_status(JobStatus(job_id="", time=0.0, waiting_for=reason))
+
+        retry_arguments = (cluster.timeouts.wait, report_wait, stop_requested)
+        job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
         job_id, run_token = retry_during_outage(
-            lambda: acquire_job_id(job, cluster.state_directory, stack),
-            cluster.timeouts.wait,
-            lambda reason: on_status(JobStatus(job_id="", time=0.0, waiting_for=reason)),
-            stop_requested,
+            lambda: acquire_job_id(job, cluster.state_directory, stack), *retry_arguments
         )
         store = EmbeddedStore(cluster.state_directory / METADATA_FILE_NAME)
         metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), job_id)
