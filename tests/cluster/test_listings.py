@@ -1,0 +1,92 @@
+"""The hosts of a job share the listing, save it, and refuse changed files."""
+
+import os
+import shutil
+import signal
+
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from shardembed.cluster.listing_cache import ListingCache
+from shardembed.cluster.listing_queue import GroupReply, GroupRequest, ListingQueue
+from shardembed.data.description import MAX_GROUP_FILE_COUNT
+from tests.support.clusters import wait_until
+
+
+def write_job_with_groups(harness, group_count):
+    """Empty files fill the groups, and keep the job short."""
+    harness.write_job(step_count=4)
+    for index in range(group_count * MAX_GROUP_FILE_COUNT):
+        (harness.job_path.parent / f"train/empty-{index}.parquet").touch()
+
+
+def test_group_is_assigned_again_after_a_doubling_timeout():
+    queue, request = ListingQueue(["a", "b"], {}, timeout=4), GroupRequest(["a", "b"], is_idle=True)
+    assert [queue.handle_request(request, 0).assigned_key for _ in range(3)] == ["a", "b", None]
+    assert queue.handle_request(GroupRequest(["a"], True, {"b": b"files"}), 3) == GroupReply()
+    assert queue.handle_request(request, 4) == GroupReply({"b": b"files"}, "a")
+    assert [queue.handle_request(request, now).assigned_key for now in (11, 12)] == [None, "a"]
+
+
+def test_invalid_and_unknown_groups_are_assigned_to_every_host():
+    queue = ListingQueue(["invalid"], {}, timeout=4)
+    queue.handle_request(GroupRequest([], is_idle=False, invalid_key="invalid"), 0)
+    for key in ["invalid", "unknown"] * 2:
+        assert queue.handle_request(GroupRequest([key], is_idle=True), 0).assigned_key == key
+
+
+def test_cache_deletes_damaged_and_obsolete_results(tmp_path):
+    cache = ListingCache(tmp_path)
+    for key in ("intact", "truncated", "obsolete"):
+        cache.save_result(key, b"files")
+    (tmp_path / "listing/truncated").write_bytes(b"")
+    shutil.copy(tmp_path / "listing/intact", tmp_path / "listing/renamed")
+    assert cache.load_results(["intact", "truncated", "renamed"]) == {"intact": b"files"}
+    assert [path.name for path in (tmp_path / "listing").iterdir()] == ["intact"]
+
+
+def test_listing_longer_than_the_timeouts_is_shared_reported_and_saved(harness):
+    write_job_with_groups(harness, 90)
+    harness.faults.add_rule("slow", "cluster.listing", "delay", is_repeated=True)
+    command = harness.start_train(2, "--wait-timeout", 20, "--progress-timeout", 20)
+    for host in ("host-0", "host-1"):
+        harness.wait_for_event("input_listed", host=host)
+    command.kill()
+    assert " of 23,043 input files" in command.stderr
+    events = harness.read_events("input_listed")
+    assert len(events) == 2 and all(event["seconds"] > 20 for event in events)
+    assert all(event["opened_file_count"] > 0 for event in events)
+    assert sum(event["opened_file_count"] for event in events) == events[0]["file_count"]
+
+    harness.check_result(harness.start_train(2))
+    assert [event["opened_file_count"] for event in harness.read_events("input_listed")[2:]] == [
+        0,
+        0,
+    ]
+
+
+def test_listing_continues_after_a_host_is_killed(harness):
+    write_job_with_groups(harness, 20)
+    harness.faults.add_rule("block", "cluster.listing", "block")
+    command = harness.start_train(2)
+    pid = harness.wait_for_fault("block")
+    # Both hosts have saved all groups of data.train and data.eval but the blocked one.
+    wait_until(lambda: len(list(harness.state_directory.glob("*/listing/*"))) >= 2 * 21, "results")
+    os.kill(pid, signal.SIGKILL)
+    harness.check_result(command)
+    events = harness.read_events("input_listed")
+    assert sum(event["opened_file_count"] for event in events) == events[0]["file_count"]
+
+
+def test_rewritten_parquet_file_with_the_same_footer_is_refused(harness):
+    harness.write_job(step_count=4)
+    path = harness.job_path.parent / "train/part-00001.parquet"
+    table, options = pq.read_table(path), {"compression": "none", "use_dictionary": False}
+    pq.write_table(table, path, **options)
+    metadata = pq.read_metadata(path)
+    harness.start_train(1, "--set", "training.max_steps=1").wait_for_exit()
+    labels = table["label"].take(pc.sort_indices(table["label"]))
+    index = table.column_names.index("label")
+    pq.write_table(table.set_column(index, table.field(index), labels), path, **options)
+    assert pq.read_metadata(path).equals(metadata)
+    assert "part-00001.parquet has changed" in harness.start_train(2).wait_for_exit(2).stderr
