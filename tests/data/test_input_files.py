@@ -171,6 +171,21 @@ def test_unreadable_file_is_refused_with_its_cause(tmp_path, name, content, mess
         list_dataset(create_job(tmp_path, {name: content}), "train")
 
 
+def test_parquet_file_with_the_name_of_a_sidecar_is_read(tmp_path):
+    job = create_job(tmp_path, {"0.parquet": b"", "clicks.md": PARQUET, "part-0.ready": PARQUET})
+    assert read_split(job).sample_count == 6
+
+
+@pytest.mark.parametrize("pattern", ["input/t=1%3A0/*", "input/t=1%3A0", "input/t=1%3A0/a"])
+def test_percent_signs_in_a_pattern(tmp_path, pattern):
+    job = create_job(tmp_path / "job%3A1", {"t=1%3A0/a": PARQUET}, f"data.train={pattern}")
+    assert read_split(job).sample_count == 3
+    override = f"data.train=file://{tmp_path}/job%3A1/{pattern}"
+    with pytest.raises(InvalidInputError, match="as %25"):
+        read_split(create_job(tmp_path, {}, override))
+    assert read_split(create_job(tmp_path, {}, override.replace("%", "%25"))).sample_count == 3
+
+
 def test_parquet_file_may_be_named_after_its_codec(tmp_path):
     job = create_job(tmp_path, {"a.parquet.snappy": PARQUET, "b.parquet.gz": PARQUET})
     assert read_split(job).sample_count == 6

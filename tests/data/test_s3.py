@@ -5,7 +5,7 @@ import pytest
 from pyarrow import fs
 
 from shardembed.config.loader import load_job
-from shardembed.data.files import InputUnavailableError
+from shardembed.data.files import InputUnavailableError, get_change_time
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
@@ -33,3 +33,19 @@ def test_s3_equals_local_files_and_an_outage_is_recoverable(tmp_path):
         environment = {name: os.environ[name] for name in os.environ if name.startswith("AWS_")}
     with mock.patch.dict(os.environ, environment), pytest.raises(InputUnavailableError):
         next(batches)
+
+
+def test_keys_are_literal_and_tables_are_refused(tmp_path):
+    path = write_job(tmp_path / "job", sample_counts=[20])
+    with start_s3(tmp_path / "s3") as bucket_url:
+        filesystem, root = resolve_filesystem(f"{bucket_url}/table")
+        directory = f"{root}/data/time=10%3A00"
+        fs.copy_files(str(tmp_path / "job/train"), directory, destination_filesystem=filesystem)
+        job = load_job(path, [f"data.train={bucket_url}/table/data/time=10%3A00/*"])
+        assert read_split(job).sample_count == 20
+        (file,) = list_dataset(job, "train").files
+        info = filesystem.get_file_info(f"{directory}/{file.name}")
+        assert get_change_time(filesystem, info) == file.change_time > 0
+        filesystem.open_output_stream(f"{root}/metadata/v1.metadata.json").close()
+        with pytest.raises(InvalidInputError, match="Iceberg table"):
+            list_dataset(job, "train")

@@ -28,6 +28,9 @@ SIDECAR_PATTERN = re.compile(
     r"|(.*[._-])?(info|manifest|metadata|schema|stats)\.json|thumbs\.db",
     re.IGNORECASE,
 )
+MAX_SIDECAR_BYTES = 1 << 20
+# A smaller file cannot be Parquet with a label and a feature, so it need not be opened.
+MIN_PARQUET_BYTES = 128
 
 
 class FoundFile(NamedTuple):
@@ -95,19 +98,27 @@ def find_files(
     return sorted(files, key=lambda file: get_sort_key(file.name))
 
 
-def is_skipped(info: fs.FileInfo, component: str) -> bool:
-    """Return whether the wildcards of `component` skip `info` although its name matches."""
-    name = info.base_name
-    if name.startswith(HIDDEN_PREFIXES) and not component.startswith(HIDDEN_PREFIXES):
-        return True
-    return component.endswith("*") and info.is_file and bool(SIDECAR_PATTERN.fullmatch(name))
-
-
 class PatternMatcher:
     def __init__(self, filesystem: fs.FileSystem, on_progress: Callable[[], None]) -> None:
         self.filesystem = filesystem
         self.on_progress = on_progress
         self.table_detector = TableDetector(filesystem)
+
+    def is_skipped(self, info: fs.FileInfo, component: str) -> bool:
+        """Return whether the wildcards of `component` skip `info` although its name matches."""
+        name = info.base_name
+        if name.startswith(HIDDEN_PREFIXES) and not component.startswith(HIDDEN_PREFIXES):
+            return True
+        return component.endswith("*") and info.is_file and self.is_sidecar(info)
+
+    def is_sidecar(self, info: fs.FileInfo) -> bool:
+        """The name alone does not decide: clicks.md and part-0.ready may hold samples."""
+        if info.size > MAX_SIDECAR_BYTES or not SIDECAR_PATTERN.fullmatch(info.base_name):
+            return False
+        if info.size < MIN_PARQUET_BYTES:
+            return True
+        with self.filesystem.open_input_file(info.path) as file:
+            return file.read(4) != b"PAR1"
 
     def match_components(self, directory: str, components: list[str]) -> Iterator[fs.FileInfo]:
         """Yield the files that match `components`, and all files in matching directories."""
@@ -128,7 +139,7 @@ class PatternMatcher:
                 entry
                 for entry in children
                 if fnmatch.fnmatchcase(entry.base_name, component)
-                and not is_skipped(entry, component)
+                and not self.is_skipped(entry, component)
             ]
         for entry in entries:
             if entry.type == fs.FileType.Directory:
