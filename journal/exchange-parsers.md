@@ -9,6 +9,12 @@ fitted in the socket buffers. The kernel now adds up the unsent bytes of all seg
 segments in the relay would have left the fault for any other caller.
 
 With 32 KiB send buffers, the new test times out on 0.2.0 for `grid` and passes for the other routes.
+`train` on 16 local hosts with `grid` and 8 KiB send buffers:
+
+| Workload | 0.2.0 | Fixed |
+|---|---|---|
+| `demo`, 500 steps | No recovery: it does not trigger the fault | No recovery; the reference's digest |
+| `long_bags` in 2 files, 40 steps | 10 recoveries and no commit after step 0 in 100 s | No recovery |
 
 ## Invalid messages
 
