@@ -28,9 +28,9 @@ from concurrent.futures import Future
 
 import numpy as np
 
-from shardembed.cluster.namespaces import create_test_hosts
+from shardembed.launcher.namespaces import create_test_hosts
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
-from shardembed.storage.arena import Arena
+from shardembed.system.arena import Arena
 from shardembed.transport.connector import Connector
 from shardembed.transport.mesh import Mesh, Received
 from shardembed.transport.server import Server

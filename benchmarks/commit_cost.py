@@ -19,7 +19,7 @@ import psutil
 from resource_monitor import MemoryMeter
 from training_runs import SHARDEMBED_COMMAND, run_json_command
 
-from shardembed.cluster.events import EVENT_FILE_NAME
+from shardembed.telemetry.events import EVENT_FILE_NAME
 
 SAMPLE_SECONDS = 0.5
 # Peak memory and disk use are reported for this many equal parts of the commits.

@@ -23,17 +23,17 @@ import msgspec
 import numpy as np
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
+from shardembed.checkpoint.format.records import HostCommit, Inventory
 from shardembed.checkpoint.host import HostCheckpointer
-from shardembed.checkpoint.records import HostCommit, Inventory
-from shardembed.cluster.namespaces import create_test_hosts
 from shardembed.config.job import CommitConfig, DataConfig, Job, TableConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import ROW_KEY_BITS, build_table_layouts
+from shardembed.launcher.namespaces import create_test_hosts
 from shardembed.models.layout import DenseLayout
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
-from shardembed.storage.arena import Arena
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.shards import ShardStore
+from shardembed.system.arena import Arena
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
 

@@ -14,9 +14,9 @@ from planner_accuracy import collect_records, list_fit_cases
 from planner_runs import Record
 
 from shardembed.planner.cluster import ModelConstants
-from shardembed.planner.estimate import CostModel
+from shardembed.planner.cost.estimate import CostModel
+from shardembed.planner.cost.loads import compute_shard_loads
 from shardembed.planner.exchange_settings import build_cost_model
-from shardembed.planner.loads import compute_shard_loads
 
 FITTED_SUFFIXES = ("_factor", "_operations", "_exponent")
 # The spans of the trace that the fields of PhaseWork and the indexing time predict.

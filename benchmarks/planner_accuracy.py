@@ -22,7 +22,7 @@ import msgspec
 import numpy as np
 from planner_runs import Case, Record, measure_case
 
-from shardembed.planner.estimate import compute_imbalance
+from shardembed.planner.cost.estimate import compute_imbalance
 
 STANDARD_WORKLOADS = ("marketplace", "multihot", "uniform", "mixed", "long_bags", "low_skew")
 RELOCATABLE_WORKLOADS = ("marketplace", "uniform", "low_skew")

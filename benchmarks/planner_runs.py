@@ -21,22 +21,22 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from shardembed.checkpoint.reader import open_commit
-from shardembed.cluster.planning import Attachment
+from shardembed.cluster.coordinator.planning import Attachment
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.synthetic import ROW_GROUP_SIZE, generate_workload
-from shardembed.exchange.trace import TRACE_DIRECTORY_VARIABLE
 from shardembed.planner.cluster import (
     ClusterDescription,
     HostDescription,
     LinkDescription,
     ModelConstants,
 )
-from shardembed.planner.demand import Demand
-from shardembed.planner.estimate import Estimate
+from shardembed.planner.cost.access_profile import Demand
+from shardembed.planner.cost.estimate import Estimate
 from shardembed.planner.exchange_settings import estimate_plan
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
+from shardembed.workers.trace import TRACE_DIRECTORY_VARIABLE
 
 POLL_SECONDS = 0.05
 MEMORY_POLL_SECONDS = 1.0

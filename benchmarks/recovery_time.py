@@ -22,7 +22,7 @@ from benchmarks.campaign.record import check_generations, check_restored_steps
 from benchmarks.campaign.scenarios import Scenarios
 from benchmarks.campaign.testbed import create_testbed, send_signal
 from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME
-from shardembed.cluster.state_directory import IDENTITY_FILE_NAME
+from shardembed.cluster.agent.state_directory import IDENTITY_FILE_NAME
 from shardembed.planner.cluster import parse_bandwidth
 
 FAULT_KINDS = (

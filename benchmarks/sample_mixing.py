@@ -25,7 +25,7 @@ from shardembed.config.job import Job
 from shardembed.config.loader import build_job
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
-from shardembed.training.reference import ReferenceTrainer
+from shardembed.reference.trainer import ReferenceTrainer
 
 ROW_COUNTS = {"user": 944, "item": 1683}
 EMBEDDING_DIM = 32

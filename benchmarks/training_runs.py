@@ -17,9 +17,9 @@ import numpy as np
 from resource_monitor import ResourceMonitor
 from torchrec_baseline.inputs import write_inputs
 
-from shardembed.cluster.events import EVENT_FILE_NAME
-from shardembed.cluster.namespaces import INTERFACE, TestHost, create_test_hosts
 from shardembed.config.loader import load_job
+from shardembed.launcher.namespaces import INTERFACE, TestHost, create_test_hosts
+from shardembed.telemetry.events import EVENT_FILE_NAME
 
 SHARDEMBED_COMMAND = [sys.executable, "-m", "shardembed"]
 # jemalloc keeps freed memory and uses huge pages, so a step of TorchRec has no page faults.

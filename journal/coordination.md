@@ -16,7 +16,7 @@ The coordinator's pass (build the observation, decide, build the status) takes 0
 hosts, 1.0 ms for 250 and 4.3 ms for 1,000, measured with synthetic heartbeats. A heartbeat is about
 630 bytes and its reply 3.5 kB at any size, because the reply lists only the 16 busiest hosts.
 
-The decision is a pure function (`cluster/decisions.py`). The script of a generation runs in a second
+The decision is a pure function (`cluster/coordinator/decisions.py`). The script of a generation runs in a second
 thread that the control loop can abandon: it needs no clean shutdown, since its next head update
 fails the comparison on the generation.
 

@@ -14,7 +14,7 @@ def remove_fsync():
 
 def remove_worker_fence():
     """Start new workers for a rollback, but do not kill those that still run a task."""
-    from shardembed.training.pool import WorkerPool
+    from shardembed.workers.pool import WorkerPool
 
     kill_workers = WorkerPool._kill_workers
 

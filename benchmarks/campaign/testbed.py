@@ -16,7 +16,7 @@ import psutil
 from benchmarks.campaign.disks import LoopDisk, run_command
 from benchmarks.campaign.handler import FIRED_NAME, TRIGGER_DIRECTORY_VARIABLE
 from benchmarks.campaign.record import Record, Violation
-from shardembed.cluster.namespaces import NAMESPACE_DIRECTORY, create_test_hosts
+from shardembed.launcher.namespaces import NAMESPACE_DIRECTORY, create_test_hosts
 
 ETCD_MEMBER_COUNT = 3
 POLL_SECONDS = 0.05

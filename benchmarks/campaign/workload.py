@@ -82,7 +82,7 @@ def count_samples(job, epoch_sample_count, step):
 def compute_reference(job_path, steps):
     """Train up to the last of `steps`, and keep the state after each of them."""
     from shardembed.data.listing import list_dataset
-    from shardembed.training.reference import run_reference
+    from shardembed.reference.trainer import run_reference
 
     job = load_job(job_path)
     training = msgspec.structs.replace(job.training, max_steps=max(steps, default=0))

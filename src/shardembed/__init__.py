@@ -39,7 +39,7 @@ def train(
     An error is raised as a `shardembed.errors.ShardembedError`. After a signal or a `stop`, the
     summary is returned with that `stop_reason`, and nothing has been exported.
     """
-    from shardembed.cluster.launcher import LocalCluster, run_local_cluster
+    from shardembed.launcher.local_cluster import LocalCluster, run_local_cluster
 
     start_time = time.monotonic()
     cluster = LocalCluster(

@@ -12,7 +12,7 @@ import torch
 
 from benchmarks.resource_monitor import MemoryMeter
 from benchmarks.torchrec_baseline.heads import Head
-from shardembed.linux import create_memfd
+from shardembed.system.linux import create_memfd
 from tests.support.etcd import reserve_addresses
 
 SAMPLE_COUNT, FEATURE_COUNT, SPARSE_FEATURE_COUNT, DIM, GROUP_COUNT = 6, 7, 4, 4, 3

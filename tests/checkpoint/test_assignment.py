@@ -1,8 +1,8 @@
 import numpy as np
 
 from shardembed.checkpoint.assignment import assign_segments
-from shardembed.checkpoint.locations import list_candidates
-from shardembed.checkpoint.records import Manifest, Piece, Segment, StoredFile
+from shardembed.checkpoint.format.records import Manifest, Piece, Segment, StoredFile
+from shardembed.checkpoint.redundancy.locations import list_candidates
 from shardembed.checkpoint.restore import may_overlap
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts

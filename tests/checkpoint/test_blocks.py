@@ -3,10 +3,10 @@ import functools
 import numpy as np
 import pytest
 
-from shardembed.checkpoint.blocks import BlockStream
-from shardembed.checkpoint.chunks import MAX_ENCODED_BYTES
 from shardembed.checkpoint.files import BLOCK_BYTES
-from shardembed.checkpoint.stripes import encode_groups
+from shardembed.checkpoint.format.chunks import MAX_ENCODED_BYTES
+from shardembed.checkpoint.redundancy.blocks import BlockStream
+from shardembed.checkpoint.redundancy.stripes import encode_groups
 
 
 @pytest.mark.parametrize("block_bytes", [BLOCK_BYTES, 8 * BLOCK_BYTES])

@@ -13,7 +13,7 @@ import pytest
 from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
 from shardembed.checkpoint.inspection import iterate_restored_shards
 from shardembed.checkpoint.reader import StoredCommit, find_head
-from shardembed.checkpoint.retention import get_proven_sequence, select_job_files
+from shardembed.checkpoint.redundancy.retention import get_proven_sequence, select_job_files
 from tests.support.checkpoints import JOB_ID, CheckpointCluster, build_job, inject_faults
 
 

@@ -5,29 +5,29 @@ import contextlib
 import numpy as np
 import pytest
 
-from shardembed.checkpoint.blocks import BlockStream
 from shardembed.checkpoint.cancellation import Cancellation
-from shardembed.checkpoint.chunks import (
+from shardembed.checkpoint.directory import CommitDirectory
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.files import BLOCK_BYTES, PieceWriter, verify_file
+from shardembed.checkpoint.format.chunk_kernels import ChunkRows
+from shardembed.checkpoint.format.chunks import (
     decode_chunk,
     decode_index,
     encode_index,
 )
-from shardembed.checkpoint.directory import CommitDirectory
-from shardembed.checkpoint.errors import CorruptFileError
-from shardembed.checkpoint.files import BLOCK_BYTES, PieceWriter, verify_file
-from shardembed.checkpoint.records import (
+from shardembed.checkpoint.format.records import (
     CommitHead,
     Manifest,
     decode_record,
     encode_record,
 )
-from shardembed.checkpoint.remote import FILE_METHOD, FileRequest
-from shardembed.checkpoint.tracker import RowTracker
+from shardembed.checkpoint.redundancy.blocks import BlockStream
+from shardembed.checkpoint.redundancy.remote import FILE_METHOD, FileRequest
+from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.tables import build_table_layouts
 from shardembed.errors import ShardembedError
-from shardembed.kernels.chunks import ChunkRows
-from shardembed.kernels.digest import hash_rows
-from shardembed.kernels.rows import initialize_rows
+from shardembed.numerics.digest import hash_rows
+from shardembed.numerics.rows import initialize_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from tests.support.checkpoints import build_job

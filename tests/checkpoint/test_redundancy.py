@@ -6,12 +6,12 @@ from collections import Counter
 
 import pytest
 
-from shardembed.checkpoint import distribution, handoff
 from shardembed.checkpoint import host as host_module
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
-from shardembed.checkpoint.locations import Locations
 from shardembed.checkpoint.reader import open_commit
+from shardembed.checkpoint.redundancy import byte_queue, writer
+from shardembed.checkpoint.redundancy.locations import Locations
 from tests.support.checkpoints import CheckpointCluster, build_job, flip_byte, inject_faults
 
 
@@ -281,8 +281,8 @@ def test_large_file_is_intact_after_a_late_stripe_failure(
 ):
     row_count = 90_000 if has_small_blocks else 300_000
     if has_small_blocks:
-        monkeypatch.setattr(handoff, "MAX_BUFFERED_BYTES", 2**21)
-        monkeypatch.setattr(distribution, "get_block_bytes", lambda count: count * 2**20)
+        monkeypatch.setattr(byte_queue, "MAX_BUFFERED_BYTES", 2**21)
+        monkeypatch.setattr(writer, "get_block_bytes", lambda count: count * 2**20)
     write_counts = Counter()
 
     def fail_third_write(name, path=None, **context):

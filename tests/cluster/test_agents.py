@@ -9,7 +9,7 @@ import signal
 import httpx
 import pytest
 
-from shardembed.cluster.job_metadata import JobMetadata
+from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.metadata.etcd import EtcdStore
 from tests.support.clusters import JOB_ID
 from tests.support.etcd import reserve_addresses, start_etcd

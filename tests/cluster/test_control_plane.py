@@ -6,12 +6,12 @@ import types
 
 import pytest
 
-from shardembed.cluster import commit_interval
-from shardembed.cluster.commit_interval import DurationStatistics
-from shardembed.cluster.job_metadata import MemberRecord
-from shardembed.cluster.messages import Envelope, Export, Failure, Heartbeat
-from shardembed.cluster.messenger import BROADCAST_FANOUT, Messenger
-from shardembed.cluster.roster import MAX_PROBE_TARGET_COUNT, Roster
+from shardembed.cluster.common import commit_interval
+from shardembed.cluster.common.commit_interval import DurationStatistics
+from shardembed.cluster.common.job_metadata import MemberRecord
+from shardembed.cluster.common.messages import Envelope, Export, Failure, Heartbeat
+from shardembed.cluster.common.rpc import BROADCAST_FANOUT, Messenger
+from shardembed.cluster.coordinator.agent_registry import MAX_PROBE_TARGET_COUNT, Roster
 from shardembed.config.deadline import parse_deadline
 from shardembed.errors import InvalidJobError, PeerError
 

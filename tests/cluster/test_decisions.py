@@ -6,8 +6,9 @@ from dataclasses import replace
 
 import pytest
 
-from shardembed.cluster import decisions
-from shardembed.cluster.decisions import (
+from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.coordinator import decisions
+from shardembed.cluster.coordinator.decisions import (
     AgentView,
     Blocker,
     GenerationView,
@@ -17,7 +18,6 @@ from shardembed.cluster.decisions import (
     decide_action,
     find_excluded,
 )
-from shardembed.cluster.messages import Failure
 
 POLICY = Policy(min_host_count=4, required_host_count=3)
 IDS = tuple("abcd")

@@ -8,10 +8,10 @@ import tempfile
 
 import pytest
 
-from shardembed import linux
+from shardembed.calibration import links as calibration
 from shardembed.errors import InvalidJobError
-from shardembed.kernels.cache_directory import create_temporary_cache_directory
-from shardembed.planner import calibration
+from shardembed.jit.cache_directory import create_temporary_cache_directory
+from shardembed.system import linux
 
 CONDA_SITE_MODULE = """
 import os, signal, socket
@@ -20,7 +20,7 @@ for module, name in [(os, "memfd_create"), (os, "pidfd_open"), (signal, "pidfd_s
     vars(module).pop(name, None)
 """
 KERNEL_SCRIPT = """
-from shardembed.kernels.compilation import kernel
+from shardembed.jit.compilation import kernel
 
 @kernel
 def add_one(value):

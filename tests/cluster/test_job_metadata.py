@@ -5,14 +5,14 @@ import threading
 
 import pytest
 
-from shardembed.checkpoint.records import CommitHead, Piece, StoredFile
-from shardembed.cluster import job_metadata
-from shardembed.cluster.job_metadata import FencedError, JobMetadata, MemberRecord
-from shardembed.cluster.outcome import Outcome
+from shardembed.checkpoint.format.records import CommitHead, Piece, StoredFile
+from shardembed.cluster.common import job_metadata
+from shardembed.cluster.common.job_metadata import FencedError, JobMetadata, MemberRecord
 from shardembed.errors import AbortedError, InvalidJobError
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.metadata.store import MetadataUnavailableError
+from shardembed.telemetry.outcome import Outcome
 
 FIRST = MemberRecord("first", "127.0.0.1:1", "disk-1", "agent-1")
 SECOND = MemberRecord("second", "127.0.0.1:2", "disk-2", "agent-2")

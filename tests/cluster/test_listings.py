@@ -7,8 +7,8 @@ import signal
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from shardembed.cluster.listing_cache import ListingCache
-from shardembed.cluster.listing_queue import GroupReply, GroupRequest, ListingQueue
+from shardembed.cluster.common.listing_cache import ListingCache
+from shardembed.cluster.common.listing_queue import GroupReply, GroupRequest, ListingQueue
 from shardembed.data.description import MAX_GROUP_FILE_COUNT
 from tests.support.clusters import wait_until
 

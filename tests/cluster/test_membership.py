@@ -2,8 +2,8 @@
 
 import contextlib
 
-from shardembed.cluster.job_metadata import JobMetadata, MemberRecord
-from shardembed.cluster.membership import Membership
+from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
+from shardembed.cluster.common.membership import Membership
 from shardembed.metadata.embedded import EmbeddedStore
 from tests.support.clusters import wait_until
 

@@ -5,8 +5,8 @@ import sys
 
 import pytest
 
-from shardembed.cluster.namespaces import NAMESPACE_DIRECTORY, create_test_hosts, run_command
 from shardembed.errors import InvalidJobError
+from shardembed.launcher.namespaces import NAMESPACE_DIRECTORY, create_test_hosts, run_command
 
 RECEIVER_SCRIPT = """
 import socket, sys
@@ -20,7 +20,7 @@ socket.create_connection((sys.argv[1], int(sys.argv[2]))).sendall(bytes(10**6))
 """
 ORPHAN_SCRIPT = """
 import os
-from shardembed.cluster.namespaces import create_test_hosts
+from shardembed.launcher.namespaces import create_test_hosts
 with create_test_hosts(1, None) as hosts:
     print(hosts[0].namespace, flush=True)
     os._exit(0)

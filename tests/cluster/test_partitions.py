@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from shardembed.cluster.namespaces import NETWORK
+from shardembed.launcher.namespaces import NETWORK
 
 pytestmark = pytest.mark.skipif(
     os.geteuid() != 0 or not shutil.which("nft") or not shutil.which("tc"),

@@ -2,7 +2,7 @@ import stat
 
 import pytest
 
-from shardembed.cluster.state_directory import lock_directory
+from shardembed.cluster.agent.state_directory import lock_directory
 
 
 @pytest.mark.parametrize(("mode", "expected"), [(None, 0o700), (0o2775, 0o2770), (0o1777, 0o1777)])

@@ -9,9 +9,9 @@ import signal
 import psutil
 import pytest
 
-from shardembed.cluster.job_metadata import JobMetadata
-from shardembed.cluster.launcher import METADATA_FILE_NAME
-from shardembed.cluster.state_directory import LOCAL_JOB_ID
+from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID
+from shardembed.cluster.common.job_metadata import JobMetadata
+from shardembed.launcher.local_cluster import METADATA_FILE_NAME
 from shardembed.metadata.embedded import EmbeddedStore
 from tests.support.clusters import wait_until
 

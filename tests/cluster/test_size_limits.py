@@ -1,8 +1,8 @@
 import pytest
 
 import shardembed
-from shardembed.cluster.agent import run_agent
-from shardembed.cluster.settings import AgentSettings
+from shardembed.cluster.agent.main import run_agent
+from shardembed.cluster.common.settings import AgentSettings
 from shardembed.errors import InvalidJobError
 from tests.support.jobs import create_job
 

@@ -3,11 +3,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from shardembed.cluster import step_hooks
-from shardembed.cluster.events import EventLog
-from shardembed.cluster.step_hooks import CommitHooks
+from shardembed.cluster.agent import commit_scheduler
+from shardembed.cluster.agent.commit_scheduler import CommitHooks
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
+from shardembed.telemetry.events import EventLog
 from shardembed.training.hooks import StepReport
 from tests.support.clusters import read_events
 
@@ -18,7 +18,7 @@ class SimulatedHost:
     def __init__(self, directory, monkeypatch, interval_seconds, step_count):
         self.time, self.snapshot_steps = 0.0, []
         self.needs_commit = self.is_commit_running = False
-        monkeypatch.setattr(step_hooks, "time", SimpleNamespace(monotonic=lambda: self.time))
+        monkeypatch.setattr(commit_scheduler, "time", SimpleNamespace(monotonic=lambda: self.time))
         recorder = SimpleNamespace(progress=TrainingProgress(), record_step=lambda report: None)
         recorder.get_recent_times = lambda: SimpleNamespace(step_seconds=1.0)
         config, events = CommitConfig(interval_seconds=interval_seconds), EventLog(directory)

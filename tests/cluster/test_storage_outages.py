@@ -5,10 +5,10 @@ import socket
 import pytest
 from pyarrow import fs
 
-from shardembed.cluster.decisions import MAX_BLOCKED_ATTEMPT_COUNT
+from shardembed.cluster.coordinator.decisions import MAX_BLOCKED_ATTEMPT_COUNT
 from shardembed.config.loader import load_job
 from shardembed.data.filesystem import resolve_filesystem
-from shardembed.training.reference import run_reference
+from shardembed.reference.trainer import run_reference
 from tests.support.clusters import wait_until
 from tests.support.s3 import start_s3
 from tests.support.s3_outage import start_outage_proxy

@@ -11,14 +11,14 @@ from pathlib import Path
 import msgspec
 from msgspec import inspect
 
-from shardembed.checkpoint.records import CommitHead, Manifest
-from shardembed.cluster.job_metadata import GenerationRecord, MemberRecord
-from shardembed.cluster.outcome import Outcome
-from shardembed.cluster.planning import Attachment
-from shardembed.cluster.state_directory import DiskIdentity
+from shardembed.checkpoint.format.records import CommitHead, Manifest
+from shardembed.cluster.agent.state_directory import DiskIdentity
+from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
+from shardembed.cluster.coordinator.planning import Attachment
 from shardembed.config import stored_job
 from shardembed.config.job import Job
 from shardembed.export.index import ExportIndex
+from shardembed.telemetry.outcome import Outcome
 
 RECORD_TYPES = {
     "job": Job,

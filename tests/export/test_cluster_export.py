@@ -7,7 +7,7 @@ import numpy as np
 from shardembed.config.loader import load_job
 from shardembed.export.inspection import verify_export
 from shardembed.export.model import load_model
-from shardembed.training.reference import run_reference
+from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command
 from tests.support.jobs import write_job
 

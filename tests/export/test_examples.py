@@ -14,7 +14,7 @@ from shardembed.cli.main import app
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, JobStoppedError
 from shardembed.export.inspection import verify_export
-from shardembed.training.reference import run_reference
+from shardembed.reference.trainer import run_reference
 from tests.support.etcd import reserve_addresses, start_etcd
 from tests.support.jobs import write_job
 

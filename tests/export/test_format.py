@@ -21,7 +21,7 @@ from shardembed.export.index import ExportError, InvalidExportError
 from shardembed.export.inspection import describe_export, has_model, is_export, verify_export
 from shardembed.export.model import load_model
 from shardembed.export.writer import check_output
-from shardembed.training.reference import ReferenceTrainer
+from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.exports import (
     draw_model_values,
     publish_parts,
@@ -209,7 +209,7 @@ def test_table_larger_than_the_memory_limit(tmp_path):
         import numpy as np, psutil, pyarrow.parquet
         from shardembed.config.loader import load_job
         from shardembed.export.model import load_model
-        from shardembed.training.reference import ReferenceTrainer
+        from shardembed.reference.trainer import ReferenceTrainer
         from shardembed.data.decode import decode_table
 
         job = load_job("job.toml")

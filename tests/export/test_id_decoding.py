@@ -15,7 +15,7 @@ from shardembed.config.stored_job import migrate_job
 from shardembed.data.decode import decode_table
 from shardembed.data.dense_vectors import load_expanded_job
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.training.reference import run_reference
+from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command
 from tests.support.samples import list_bags
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from shardembed.cluster.resume import check_same_warm_start
+from shardembed.cluster.common.resume import check_same_warm_start
 from shardembed.config.tables import build_table_layouts
 from shardembed.errors import InvalidJobError
 from shardembed.export.warm_start import WarmStart

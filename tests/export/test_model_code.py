@@ -9,7 +9,7 @@ import pytest
 
 import shardembed
 from shardembed.errors import InvalidJobError
-from shardembed.training.reference import run_reference
+from shardembed.reference.trainer import run_reference
 from tests.support.jobs import create_job
 
 SOURCES = {

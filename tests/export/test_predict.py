@@ -17,7 +17,7 @@ from shardembed.config.loader import load_job
 from shardembed.data.decode import decode_table
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.model import load_model
-from shardembed.training.reference import ReferenceTrainer, run_reference
+from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job, draw_samples, write_job
 

@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from shardembed.cli.html_report.page import render_page
-from shardembed.cluster.history import read_history
+from shardembed.telemetry.history import read_history
 from tests.support.exports import run_command
 
 START_TIME = 1_700_000_000

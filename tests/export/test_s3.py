@@ -14,7 +14,7 @@ from shardembed.export.index import InvalidExportError
 from shardembed.export.inspection import is_export, verify_export
 from shardembed.export.model import load_model
 from shardembed.export.writer import check_output
-from shardembed.training.reference import ReferenceTrainer
+from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job
 from tests.support.s3 import start_s3

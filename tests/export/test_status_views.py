@@ -11,9 +11,9 @@ from prometheus_client.parser import text_string_to_metric_families
 from rich.console import Console
 
 from shardembed.cli.rendering import ProgressDisplay, render_status
-from shardembed.cluster.monitoring import MonitoringServer
-from shardembed.cluster.status import HostStatus, JobStatus, StepTimes
 from shardembed.errors import InvalidJobError
+from shardembed.telemetry.monitoring import MonitoringServer
+from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes
 
 SLOW_NAME = '[bold]"slow\\'
 

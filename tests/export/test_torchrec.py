@@ -15,7 +15,7 @@ from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.inspection import verify_export
 from shardembed.export.model import load_model
 from shardembed.export.torchrec import flatten_tensors, import_checkpoint
-from shardembed.training.reference import ReferenceTrainer
+from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.etcd import reserve_addresses
 from tests.support.exports import run_command
 

@@ -12,9 +12,9 @@ from shardembed.export.index import InvalidExportError
 from shardembed.export.model import load_model
 from shardembed.export.rows import TableRegion, get_table_region
 from shardembed.export.warm_start import WarmStart
-from shardembed.kernels.rows import choose_row_multiplier
 from shardembed.models.runner import DenseRunner
-from shardembed.training.reference import ReferenceTrainer, run_reference
+from shardembed.numerics.rows import choose_row_multiplier
+from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.support.exports import (
     draw_model_values,
     draw_regions,

@@ -2,7 +2,8 @@ import numba
 import numpy as np
 import pytest
 
-from shardembed.kernels import codec, simd
+from shardembed.jit import simd
+from shardembed.numerics import codec
 
 
 @numba.njit

@@ -9,7 +9,7 @@ import pytest
 import shardembed
 
 KERNEL_SOURCE = """
-from shardembed.kernels.compilation import kernel
+from shardembed.jit.compilation import kernel
 {statement}
 
 @kernel

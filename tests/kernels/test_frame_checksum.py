@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from shardembed.kernels.frame_checksum import hash_bytes, hash_segments
+from shardembed.transport.frame_checksum import hash_bytes, hash_segments
 
 
 @pytest.mark.parametrize("byte_count", [0, 1, 127, 128, 129, 5000])

@@ -6,7 +6,7 @@ import pytest
 
 import shardembed
 from shardembed.config.loader import load_job
-from shardembed.training.reference import run_reference
+from shardembed.reference.trainer import run_reference
 from tests.support.clusters import JobHarness
 from tests.support.jobs import write_job
 from tests.support.models import create_runner

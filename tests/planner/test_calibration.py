@@ -3,11 +3,11 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
+from shardembed.calibration import links as calibration
+from shardembed.calibration.links import describe_host, measure_link
 from shardembed.errors import InvalidJobError
-from shardembed.linux import read_memory_limit
-from shardembed.planner import calibration
-from shardembed.planner.calibration import describe_host, measure_link
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
+from shardembed.system.linux import read_memory_limit
 from tests.support.mesh import CountingArena, connect_meshes
 
 

@@ -8,7 +8,7 @@ from shardembed.config.job import PlanConfig
 from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
 from shardembed.data.synthetic import generate_workload
-from shardembed.planner.estimate import COUNTER_NAMES
+from shardembed.planner.cost.estimate import COUNTER_NAMES
 from shardembed.planner.search import create_plan
 from shardembed.planner.statistics import collect_statistics
 from tests.support.hosts import ThreadCluster, train_reference

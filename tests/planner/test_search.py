@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from shardembed.config.job import CommitConfig, FeatureConfig, OptimizerConfig, OptimizersConfig
 from shardembed.data.workloads import SyntheticTable
 from shardembed.planner.cluster import ClusterDescription, HostDescription
-from shardembed.planner.demand import Demand
+from shardembed.planner.cost.access_profile import Demand
 from shardembed.planner.options import get_sharding
 from shardembed.planner.statistics import compute_statistics
 from tests.support.planning import (

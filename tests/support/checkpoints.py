@@ -10,7 +10,7 @@ import numpy as np
 from shardembed import faults
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.host import HostCheckpointer
-from shardembed.checkpoint.retention import get_head_name
+from shardembed.checkpoint.redundancy.retention import get_head_name
 from shardembed.config.job import (
     CommitConfig,
     DataConfig,
@@ -21,12 +21,12 @@ from shardembed.config.job import (
 )
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, ROW_KEY_BITS, build_table_layouts
-from shardembed.kernels.digest import format_digest, hash_rows
-from shardembed.kernels.rows import choose_row_multiplier, initialize_rows
 from shardembed.models.layout import DenseLayout, DenseTensor
-from shardembed.storage.arena import Arena
+from shardembed.numerics.digest import format_digest, hash_rows
+from shardembed.numerics.rows import choose_row_multiplier, initialize_rows
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.shards import ShardStore
+from shardembed.system.arena import Arena
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
 

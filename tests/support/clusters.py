@@ -156,7 +156,7 @@ class JobHarness:
     @functools.cached_property
     def reference(self):
         """The summary of the single-process reference, and its digest after each step."""
-        from shardembed.training.reference import run_reference
+        from shardembed.reference.trainer import run_reference
 
         job, digests = load_job(self.job_path), {}
         summary = run_reference(

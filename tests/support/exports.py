@@ -12,10 +12,10 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH, build_table_layouts
 from shardembed.export.rows import TableRegion, build_array_source
 from shardembed.export.writer import create_attempt_id, publish_export, write_part
-from shardembed.kernels.digest import format_digest, hash_rows
-from shardembed.kernels.rows import choose_row_multiplier
 from shardembed.models.layout import DenseLayout
 from shardembed.models.runner import DenseRunner
+from shardembed.numerics.digest import format_digest, hash_rows
+from shardembed.numerics.rows import choose_row_multiplier
 
 
 class ModelValues(NamedTuple):

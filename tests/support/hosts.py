@@ -16,16 +16,16 @@ from shardembed.config.tables import (
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.exchange.routing import list_routes
-from shardembed.kernels.digest import format_digest, hash_rows
-from shardembed.kernels.rows import choose_row_multiplier
-from shardembed.kernels.sums import ROW_MASK
-from shardembed.storage.arena import Arena
+from shardembed.exchange.sums import ROW_MASK
+from shardembed.numerics.digest import format_digest, hash_rows
+from shardembed.numerics.rows import choose_row_multiplier
+from shardembed.reference.trainer import ReferenceTrainer
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.shards import ShardStore
+from shardembed.system.arena import Arena
 from shardembed.training.hooks import Vote
 from shardembed.training.host_trainer import HostTrainer
-from shardembed.training.pool import WorkerPool
-from shardembed.training.reference import ReferenceTrainer
+from shardembed.workers.pool import WorkerPool
 from tests.support.mesh import connect_meshes
 
 ROUTES = ("host", "direct", "grid")

@@ -3,7 +3,7 @@
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
-from shardembed.storage.arena import Arena
+from shardembed.system.arena import Arena
 from shardembed.transport.mesh import Mesh
 from shardembed.transport.server import Server
 

@@ -20,17 +20,17 @@ from shardembed.data.pieces import PieceCodec
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import PeerError
 from shardembed.exchange.block_sums import BlockSumLayout
-from shardembed.exchange.directory import RowDirectory
-from shardembed.exchange.moves import list_queries, read_locations
+from shardembed.exchange.owner import build_owner_index, check_message
+from shardembed.exchange.relocation.location_table import RowDirectory
+from shardembed.exchange.relocation.moves import list_queries, read_locations
+from shardembed.exchange.replica_kernels import install_replica_messages
 from shardembed.exchange.replicas import list_all_copies, write_replica_message
-from shardembed.exchange.requests import RequestBuilder
+from shardembed.exchange.requester import RequestBuilder
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.serving import build_owner_index, check_message
-from shardembed.kernels.replicas import install_replica_messages
-from shardembed.kernels.sums import HEADER_BITS, HEADER_MASK, ROW_MASK, locate_vectors
+from shardembed.exchange.sums import HEADER_BITS, HEADER_MASK, ROW_MASK, locate_vectors
 from shardembed.models.metrics import MetricAccumulator
-from shardembed.storage.arena import Arena, GrowingBuffer, Scope
 from shardembed.storage.shards import ShardStore
+from shardembed.system.arena import Arena, GrowingBuffer, Scope
 from shardembed.transport.frames import ProtocolError
 from shardembed.transport.grid import decode_bundle, encode_bundle
 from shardembed.transport.mesh import Received

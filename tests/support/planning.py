@@ -19,9 +19,9 @@ from shardembed.config.tables import COLUMN_BLOCK_WIDTH, build_table_layouts
 from shardembed.data.decode import decode_table
 from shardembed.data.synthetic import draw_samples
 from shardembed.data.workloads import WORKLOADS, SyntheticTable, solve_skew_exponent
-from shardembed.kernels.rows import choose_row_multiplier
+from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.planner.cluster import ClusterDescription, HostDescription, LinkDescription
-from shardembed.planner.demand import Demand
+from shardembed.planner.cost.access_profile import Demand
 from shardembed.planner.search import create_plan
 from shardembed.planner.statistics import compute_statistics
 

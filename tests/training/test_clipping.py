@@ -8,8 +8,8 @@ import pytest
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
-from shardembed.kernels.clipping import compute_clipped_divisor, sum_dense_squares
-from shardembed.training.reference import ReferenceTrainer
+from shardembed.numerics.clipping import compute_clipped_divisor, sum_dense_squares
+from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.hosts import ThreadCluster, draw_plan, train_reference
 from tests.support.jobs import create_job
 

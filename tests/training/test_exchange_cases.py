@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from shardembed import faults
 from shardembed.errors import NumericError, ReplicaMismatchError
-from shardembed.training.grid import MAX_BOUND_BITS, TARGET_BOUND_BITS
+from shardembed.numerics.gradient_exponents import MAX_BOUND_BITS, TARGET_BOUND_BITS
 from shardembed.training.hooks import Vote
 from tests.support.hosts import ThreadCluster, build_plan, train_reference
 from tests.support.jobs import create_job

@@ -7,7 +7,7 @@ import torch
 from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
-from shardembed.training.reference import ReferenceTrainer
+from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.float64_trainer import train_plain_pytorch
 from tests.support.jobs import write_job
 

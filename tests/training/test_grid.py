@@ -3,8 +3,7 @@ import pytest
 
 from shardembed.config.progress import TrainingProgress
 from shardembed.errors import NumericError
-from shardembed.models.layout import DenseLayout, DenseTensor
-from shardembed.training.grid import (
+from shardembed.numerics.gradient_exponents import (
     MIN_EXPONENT,
     adapt_exponents,
     advance_progress,
@@ -12,19 +11,19 @@ from shardembed.training.grid import (
     round_loss,
 )
 
-LAYOUT = DenseLayout((DenseTensor("head.weight", (3,), "float32", 0, 1),), 1, 1, 1)
+TENSOR_NAMES = ["head.weight"]
 
 
 def test_accepted_grids_are_exact_and_precise_after_at_most_one_redo():
     rng = np.random.default_rng(0)
-    exponents = get_initial_exponents(LAYOUT)
+    exponents = get_initial_exponents(len(TENSOR_NAMES))
     for step in range(2000):
         magnitudes = 2.0 ** rng.uniform(-149, 127, 2) * (rng.random(2) < 0.9)
         count = int(rng.integers(1, 5000))
-        decision = adapt_exponents(exponents, magnitudes, count, step, LAYOUT)
+        decision = adapt_exponents(exponents, magnitudes, count, step, TENSOR_NAMES)
         if decision.must_redo:
             exponents = decision.exponents
-            decision = adapt_exponents(exponents, magnitudes, count, step, LAYOUT)
+            decision = adapt_exponents(exponents, magnitudes, count, step, TENSOR_NAMES)
         assert not decision.must_redo
         for magnitude, exponent in zip(magnitudes, exponents, strict=True):
             grid_units = magnitude * count / 2.0**exponent
@@ -34,11 +33,11 @@ def test_accepted_grids_are_exact_and_precise_after_at_most_one_redo():
 
 
 def test_exponent_rises_at_once_and_falls_by_one():
-    assert adapt_exponents((-40, -40), np.array([2.0**8, 2.0**-4]), 1, 0, LAYOUT) == (
+    assert adapt_exponents((-40, -40), np.array([2.0**8, 2.0**-4]), 1, 0, TENSOR_NAMES) == (
         False,
         (-35, -41),
     )
-    assert adapt_exponents((-40, -7), np.zeros(2), 1, 0, LAYOUT) == (False, (-40, -7))
+    assert adapt_exponents((-40, -7), np.zeros(2), 1, 0, TENSOR_NAMES) == (False, (-40, -7))
 
 
 @pytest.mark.parametrize(
@@ -46,7 +45,7 @@ def test_exponent_rises_at_once_and_falls_by_one():
 )
 def test_non_finite_magnitude_names_tensor_and_step(magnitudes, name):
     with pytest.raises(NumericError, match=f"step 12.*{name}"):
-        adapt_exponents((-40, -40), np.array(magnitudes), 1, 12, LAYOUT)
+        adapt_exponents((-40, -40), np.array(magnitudes), 1, 12, TENSOR_NAMES)
 
 
 def test_rounded_losses_add_exactly():

@@ -10,14 +10,14 @@ import pytest
 
 from shardembed.config.tables import build_table_layouts
 from shardembed.errors import PeerError
+from shardembed.exchange.owner import expect_split_replies
+from shardembed.exchange.request_messages import Incoming
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.serving import expect_split_replies
-from shardembed.kernels.codec import ABSENT_HEADER, FLOAT32_HEADER
-from shardembed.kernels.directory import get_max_guest_quota
-from shardembed.kernels.request_messages import Incoming
-from shardembed.kernels.sums import locate_vectors
-from shardembed.storage.arena import Arena, Scope
+from shardembed.exchange.sums import locate_vectors
+from shardembed.numerics.codec import ABSENT_HEADER, FLOAT32_HEADER
+from shardembed.storage.plan import get_max_guest_quota
 from shardembed.storage.shards import ShardStore
+from shardembed.system.arena import Arena, Scope
 from tests.support.hosts import build_plan
 from tests.support.jobs import create_job
 from tests.support.parser_fuzzer import MUTATION_COUNT

@@ -2,13 +2,13 @@ import contextlib
 
 import pytest
 
+from shardembed.calibration.kernels import measure_kernels, measure_new_workers
 from shardembed.config.loader import load_job
 from shardembed.data.listing import list_dataset
 from shardembed.errors import AbortedError
 from shardembed.planner.statistics import collect_statistics, list_vector_rates
-from shardembed.storage.arena import Arena
-from shardembed.training.calibration import measure_kernels, measure_new_workers
-from shardembed.training.pool import WorkerPool
+from shardembed.system.arena import Arena
+from shardembed.workers.pool import WorkerPool
 from tests.support.jobs import DEFAULT_TABLES, write_job
 
 SEQUENCE_TABLE = {

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
-from shardembed.training.reference import ReferenceTrainer
+from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.hosts import ThreadCluster, build_plan, draw_plan, hash_store, train_reference
 from tests.support.jobs import create_job
 

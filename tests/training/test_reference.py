@@ -12,7 +12,7 @@ from shardembed.config.loader import load_job
 from shardembed.data.decode import decode_table
 from shardembed.errors import InvalidJobError, NumericError
 from shardembed.export.model import load_model
-from shardembed.training.reference import ReferenceTrainer, run_reference
+from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from tests.support.jobs import create_job, draw_samples, write_job
 from tests.support.models import get_tensor
 
@@ -172,7 +172,7 @@ def test_portable_arithmetic_is_applied_or_refused(tmp_path):
         run_reference(load_job(path))
     script = (
         "import sys, json; from shardembed.config.loader import load_job;"
-        "from shardembed.training.reference import run_reference;"
+        "from shardembed.reference.trainer import run_reference;"
         "summary = run_reference(load_job(sys.argv[1])); import torch;"
         "print(json.dumps([summary['committed_step'], torch.backends.cpu.get_cpu_capability()]))"
     )

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from shardembed.config.job import CommitConfig
-from shardembed.exchange import directory
+from shardembed.exchange.relocation import location_table
 from shardembed.training.hooks import Vote
 from tests.support.hosts import ThreadCluster, build_plan, list_reference_digests
 from tests.support.jobs import create_job
@@ -103,7 +103,7 @@ def test_stop_returns_a_small_guest_pool_at_once(cluster, reference_digests):
 
 
 def test_stop_returns_a_large_guest_pool_in_several_steps(cluster, reference_digests, monkeypatch):
-    monkeypatch.setattr(directory, "MIN_STOP_RETURN_COUNT", 1)
+    monkeypatch.setattr(location_table, "MIN_STOP_RETURN_COUNT", 1)
     plan = build_relocating_plan(cluster, 4000)
     _, progress, _ = cluster.train(plan, lambda step, _: Vote(requires_stop=step >= 30))
     assert get_checked_snapshot_steps(cluster, reference_digests) == [progress.step]

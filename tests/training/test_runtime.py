@@ -4,10 +4,10 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from shardembed.config.loader import load_job
-from shardembed.exchange.trace import Tracer
-from shardembed.storage.arena import Arena
-from shardembed.training.pool import WorkerPool
-from shardembed.training.runtime import Runtime
+from shardembed.system.arena import Arena
+from shardembed.workers.pool import WorkerPool
+from shardembed.workers.runtime import Runtime
+from shardembed.workers.trace import Tracer
 from tests.support.jobs import write_job
 
 

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from shardembed.transport.buffers import acquire_buffer
+from shardembed.system.buffers import acquire_buffer
 
 
 @pytest.mark.parametrize("byte_count", [1, 2**17, 2**21 + 1, 3 * 2**21, 2**23])

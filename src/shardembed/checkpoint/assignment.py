@@ -6,8 +6,8 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from shardembed.checkpoint.records import HostCommit, Manifest, Segment, StoredFile
-from shardembed.checkpoint.stripes import get_piece_size
+from shardembed.checkpoint.format.records import HostCommit, Manifest, Segment, StoredFile
+from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.storage.plan import Plan, Shard, TablePlan
 
 

@@ -7,19 +7,19 @@ from concurrent.futures import Future
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.checkpoint.blocks import BlockStream
 from shardembed.checkpoint.cancellation import Cancellation, start_thread
-from shardembed.checkpoint.chunks import ChunkEntry, encode_index
 from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
-from shardembed.checkpoint.distribution import Pace, RedundantWriter
 from shardembed.checkpoint.files import compute_checksum
-from shardembed.checkpoint.maintenance import FileMaintainer
-from shardembed.checkpoint.names import FileName
-from shardembed.checkpoint.records import HostCommit, HostView, Segment, get_next_sequence
-from shardembed.checkpoint.stripes import get_piece_size
-from shardembed.checkpoint.tracker import RowTracker
+from shardembed.checkpoint.format.chunks import ChunkEntry, encode_index
+from shardembed.checkpoint.format.names import FileName
+from shardembed.checkpoint.format.records import HostCommit, HostView, Segment, get_next_sequence
+from shardembed.checkpoint.redundancy.blocks import BlockStream
+from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
+from shardembed.checkpoint.redundancy.stripes import get_piece_size
+from shardembed.checkpoint.redundancy.writer import Pace, RedundantWriter
+from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
-from shardembed.linux import get_core_count
+from shardembed.system.linux import get_core_count
 
 # The sweep of a paced commit uses at most this fraction of the host's cores, unless the snapshot
 # buffer is low.

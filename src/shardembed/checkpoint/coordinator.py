@@ -11,22 +11,14 @@ from shardembed.checkpoint.assignment import (
     merge_segments,
 )
 from shardembed.checkpoint.cancellation import start_thread
-from shardembed.checkpoint.distribution import Pace
 from shardembed.checkpoint.errors import (
     CommitUnavailableError,
     CommitWriteError,
     DigestMismatchError,
 )
 from shardembed.checkpoint.fencing import RunFence
-from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
-from shardembed.checkpoint.locations import (
-    REDUNDANT_HOST_COUNT,
-    has_full_redundancy,
-    list_candidates,
-)
-from shardembed.checkpoint.names import MANIFEST_LABEL, FileName
-from shardembed.checkpoint.reader import check_readable, read_manifest
-from shardembed.checkpoint.records import (
+from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName
+from shardembed.checkpoint.format.records import (
     SHARED_ADDRESS,
     CommitHead,
     GenerationStart,
@@ -39,18 +31,26 @@ from shardembed.checkpoint.records import (
     encode_record,
     get_next_sequence,
 )
-from shardembed.checkpoint.remote import WRITE_TIMEOUT_SECONDS
-from shardembed.checkpoint.retention import (
+from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
+from shardembed.checkpoint.reader import check_readable, read_manifest
+from shardembed.checkpoint.redundancy.locations import (
+    REDUNDANT_HOST_COUNT,
+    has_full_redundancy,
+    list_candidates,
+)
+from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
+from shardembed.checkpoint.redundancy.retention import (
     delete_abandoned_files,
     get_proven_sequence,
     select_job_files,
     write_head,
 )
+from shardembed.checkpoint.redundancy.writer import Pace
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
 from shardembed.errors import PeerError
-from shardembed.kernels.digest import format_digest
 from shardembed.models.layout import DenseLayout
+from shardembed.numerics.digest import format_digest
 from shardembed.storage.plan import Plan
 
 THREAD_COUNT = 32

@@ -10,10 +10,10 @@ import numpy as np
 
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes
-from shardembed.data.durability import fsync_directory
 from shardembed.faults import reach_fault_point
-from shardembed.storage.arena import round_up
-from shardembed.transport.buffers import acquire_buffer
+from shardembed.system.arena import round_up
+from shardembed.system.buffers import acquire_buffer
+from shardembed.system.durability import fsync_directory
 
 COMMIT_DIRECTORY_NAME = "commits"
 # Direct I/O needs addresses, offsets and sizes that are multiples of this.

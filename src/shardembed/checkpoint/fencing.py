@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from shardembed.checkpoint.errors import CommitUnavailableError, RunSupersededError
 from shardembed.checkpoint.files import ManagedFileStore
-from shardembed.checkpoint.names import get_job_tag
+from shardembed.checkpoint.format.names import get_job_tag
 
 # The fields are the job's tag, the run's token and a generation of the run. The files are empty.
 # They are never deleted, because a concurrent listing could then miss both an old and a new one.

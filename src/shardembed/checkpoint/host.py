@@ -14,14 +14,9 @@ from numpy.typing import NDArray
 from shardembed.checkpoint.cancellation import Cancellation, start_thread
 from shardembed.checkpoint.committer import HostCommitter
 from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
-from shardembed.checkpoint.distribution import RedundantWriter
 from shardembed.checkpoint.errors import CommitUnavailableError
-from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
-from shardembed.checkpoint.locations import Locations
-from shardembed.checkpoint.maintenance import FileMaintainer
-from shardembed.checkpoint.names import MANIFEST_LABEL, FileName, get_job_tag
-from shardembed.checkpoint.object_store import open_store
-from shardembed.checkpoint.records import (
+from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_job_tag
+from shardembed.checkpoint.format.records import (
     CommitHead,
     GenerationStart,
     HostCommit,
@@ -31,22 +26,31 @@ from shardembed.checkpoint.records import (
     get_next_sequence,
     select_latest_head,
 )
-from shardembed.checkpoint.remote import FAST_READ_TIMEOUT_SECONDS, FILE_METHOD, FileService
-from shardembed.checkpoint.restore import Baseline, RowLoader
-from shardembed.checkpoint.retention import (
+from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
+from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.redundancy.locations import Locations
+from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
+from shardembed.checkpoint.redundancy.remote import (
+    FAST_READ_TIMEOUT_SECONDS,
+    FILE_METHOD,
+    FileService,
+)
+from shardembed.checkpoint.redundancy.retention import (
     delete_abandoned_files,
     read_heads,
     select_job_files,
     write_head,
 )
-from shardembed.checkpoint.stripes import FileReader
-from shardembed.checkpoint.tracker import RowTracker
+from shardembed.checkpoint.redundancy.stripes import FileReader
+from shardembed.checkpoint.redundancy.writer import RedundantWriter
+from shardembed.checkpoint.restore import Baseline, RowLoader
+from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import DENSE_TABLE_NAME, ROW_KEY_BITS
 from shardembed.errors import AbortedError, PeerError
 from shardembed.export.rows import RowChunk
-from shardembed.planner.memory import MAX_DATA_STRIPE_COUNT, get_snapshot_budget
+from shardembed.planner.cost.memory import MAX_DATA_STRIPE_COUNT, get_snapshot_budget
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.transport.rpc import RpcClient

@@ -10,19 +10,19 @@ from typing import Any
 import numpy as np
 
 from shardembed.checkpoint.cancellation import Cancellation
-from shardembed.checkpoint.chunks import ChunkEntry, get_row_bytes
 from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.checkpoint.files import STORE_ERRORS, verify_file
+from shardembed.checkpoint.format.chunks import ChunkEntry, get_row_bytes
+from shardembed.checkpoint.format.records import Segment, StoredFile
 from shardembed.checkpoint.reader import StoredCommit, check_readable, open_commit
-from shardembed.checkpoint.records import Segment, StoredFile
+from shardembed.checkpoint.redundancy.stripes import get_piece_size, is_readable
 from shardembed.checkpoint.restore import RowLoader, read_index
-from shardembed.checkpoint.stripes import get_piece_size, is_readable
-from shardembed.checkpoint.tracker import RowTracker
+from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.export.rows import build_array_source
 from shardembed.export.threads import map_in_threads
 from shardembed.export.writer import check_output, create_attempt_id, publish_export, write_part
-from shardembed.kernels.digest import format_digest
+from shardembed.numerics.digest import format_digest
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 

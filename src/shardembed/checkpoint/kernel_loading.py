@@ -4,16 +4,16 @@ import functools
 
 import numpy as np
 
-from shardembed.checkpoint.blocks import BlockStream
 from shardembed.checkpoint.cancellation import Cancellation
-from shardembed.checkpoint.chunks import decode_chunk
 from shardembed.checkpoint.files import BLOCK_BYTES
-from shardembed.checkpoint.stripes import encode_groups
-from shardembed.checkpoint.tracker import RowTracker, hash_local_rows
+from shardembed.checkpoint.format.chunk_kernels import ShardTarget, place_rows
+from shardembed.checkpoint.format.chunks import decode_chunk
+from shardembed.checkpoint.redundancy.blocks import BlockStream
+from shardembed.checkpoint.redundancy.stripes import encode_groups
+from shardembed.checkpoint.snapshot.tracker import RowTracker, hash_local_rows
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
-from shardembed.kernels.chunks import ShardTarget, place_rows
-from shardembed.kernels.simd import LANE_COUNT
+from shardembed.jit.simd import LANE_COUNT
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 

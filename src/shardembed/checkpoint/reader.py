@@ -11,23 +11,27 @@ from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.files import ManagedFileStore
-from shardembed.checkpoint.names import get_job_tag
-from shardembed.checkpoint.object_store import open_store
-from shardembed.checkpoint.records import (
+from shardembed.checkpoint.format.names import get_job_tag
+from shardembed.checkpoint.format.records import (
     CommitHead,
     Manifest,
     StoredFile,
     decode_record,
     select_latest_head,
 )
-from shardembed.checkpoint.retention import (
+from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.redundancy.retention import (
     PIN_SECONDS,
     create_pin,
     get_proven_sequence,
     read_heads,
     select_job_files,
 )
-from shardembed.checkpoint.stripes import FileReader, describe_missing_pieces, is_readable
+from shardembed.checkpoint.redundancy.stripes import (
+    FileReader,
+    describe_missing_pieces,
+    is_readable,
+)
 from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.errors import InvalidInputError
 

@@ -11,26 +11,26 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.checkpoint.cancellation import Cancellation, start_thread
-from shardembed.checkpoint.chunks import (
+from shardembed.checkpoint.format.chunk_kernels import ChunkRows, ShardTarget, place_rows
+from shardembed.checkpoint.format.chunks import (
     ChunkEntry,
     decode_chunk,
     decode_index,
 )
-from shardembed.checkpoint.records import Segment
-from shardembed.checkpoint.stripes import FileReader
-from shardembed.checkpoint.tracker import (
+from shardembed.checkpoint.format.records import Segment
+from shardembed.checkpoint.redundancy.stripes import FileReader
+from shardembed.checkpoint.snapshot.tracker import (
     SEEDED_VERSION,
     RowTracker,
     get_shard_row_bytes,
     hash_local_rows,
 )
 from shardembed.config.tables import TableLayout
-from shardembed.kernels.chunks import ChunkRows, ShardTarget, place_rows
-from shardembed.kernels.digest import DIGEST_MODULUS
-from shardembed.kernels.rows import initialize_rows
-from shardembed.linux import get_core_count
+from shardembed.numerics.digest import DIGEST_MODULUS
+from shardembed.numerics.rows import initialize_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
+from shardembed.system.linux import get_core_count
 
 CORE_COUNT = get_core_count()
 # The threads that load chunks wait for disks and peers about as long as they compute.

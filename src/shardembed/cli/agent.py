@@ -25,9 +25,14 @@ from shardembed.cli.cluster_options import (
 from shardembed.cli.console import report_error
 from shardembed.cli.options import JobArgument, OutputOption, OverridesOption
 from shardembed.cli.train import report_outcome
-from shardembed.cluster.outcome import RESUME_ADVICE
-from shardembed.cluster.settings import AGENT_ENVIRONMENT, DEFAULT_TIMEOUTS, AgentSettings, Timeouts
+from shardembed.cluster.common.settings import (
+    AGENT_ENVIRONMENT,
+    DEFAULT_TIMEOUTS,
+    AgentSettings,
+    Timeouts,
+)
 from shardembed.errors import InvalidJobError, ShardembedError
+from shardembed.telemetry.outcome import RESUME_ADVICE
 
 
 def run_agent(
@@ -71,7 +76,7 @@ def run_agent(
 
     from shardembed.cli.console import error_console
     from shardembed.cli.rendering import ProgressDisplay
-    from shardembed.cluster import agent
+    from shardembed.cluster.agent import main
     from shardembed.config.loader import load_job
     from shardembed.data.dense_vectors import expand_dense_vectors
     from shardembed.outages import retry_during_outage
@@ -97,7 +102,7 @@ def run_agent(
         timeouts=Timeouts(host=host_timeout, progress=progress_timeout, wait=wait_timeout),
     )
     with ProgressDisplay() as display:
-        outcome = agent.run_agent(
+        outcome = main.run_agent(
             job,
             settings,
             lambda: open_etcd(etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user),

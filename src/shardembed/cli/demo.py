@@ -27,9 +27,9 @@ def run_demo(
     Example: shardembed demo --directory demo
     """
     from shardembed.cli.rendering import ProgressDisplay
-    from shardembed.cluster.launcher import LocalCluster, run_local_cluster
     from shardembed.config.loader import load_job
     from shardembed.data.synthetic import generate_workload
+    from shardembed.launcher.local_cluster import LocalCluster, run_local_cluster
 
     with contextlib.ExitStack() as stack:
         root = directory or Path(stack.enter_context(tempfile.TemporaryDirectory("-shardembed")))

@@ -12,7 +12,7 @@ from shardembed.cli.options import (
     OverridesOption,
     WorkersPerHostOption,
 )
-from shardembed.linux import get_core_count
+from shardembed.system.linux import get_core_count
 
 
 def run_plan(
@@ -51,7 +51,7 @@ def run_plan(
     from shardembed.data.dense_vectors import load_expanded_job
     from shardembed.data.listing import list_dataset
     from shardembed.planner import cluster as descriptions
-    from shardembed.planner.demand import Demand
+    from shardembed.planner.cost.access_profile import Demand
     from shardembed.planner.explanation import explain_tables, list_alternatives
     from shardembed.planner.search import search_best_plan
     from shardembed.planner.statistics import collect_statistics, list_vector_rates
@@ -71,7 +71,7 @@ def run_plan(
 
     layouts = build_table_layouts(job, DenseRunner(job).layout.row_count)
     if calibrates:
-        from shardembed.training.calibration import measure_new_workers
+        from shardembed.calibration.kernels import measure_new_workers
 
         worker_count = min(hosts * workers_per_host, get_core_count())
         times = measure_new_workers(job, worker_count, list_vector_rates(job, statistics))

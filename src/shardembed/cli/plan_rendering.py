@@ -8,7 +8,7 @@ from rich.table import Table
 from rich.text import Text
 
 from shardembed.planner.cluster import format_byte_count
-from shardembed.planner.estimate import Estimate
+from shardembed.planner.cost.estimate import Estimate
 from shardembed.planner.exchange_settings import PlanResult
 from shardembed.planner.explanation import Alternative, TableExplanation
 

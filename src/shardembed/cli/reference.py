@@ -19,6 +19,6 @@ def run_reference(
     job = load_expanded_job(job_path, overrides or ())
     os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.
 
-    from shardembed.training import reference
+    from shardembed.reference import trainer
 
-    print_json(reference.run_reference(job, output))
+    print_json(trainer.run_reference(job, output))

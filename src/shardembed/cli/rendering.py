@@ -12,7 +12,7 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from shardembed.cli.console import error_console
-from shardembed.cluster.status import HostStatus, JobStatus
+from shardembed.telemetry.status import HostStatus, JobStatus
 
 PLAIN_LINE_INTERVAL_SECONDS = 10
 MAX_HOST_ROW_COUNT = 32

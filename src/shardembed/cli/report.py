@@ -26,7 +26,7 @@ def run_report(
     Example: shardembed report state --output report.html
     """
     from shardembed.cli.html_report.page import render_page
-    from shardembed.cluster.history import read_history
+    from shardembed.telemetry.history import read_history
 
     try:
         page = render_page(read_history(paths), title=paths[0].resolve().name)

@@ -26,7 +26,7 @@ def run_resume(
 
     Example: shardembed resume --etcd http://etcd:2379 --job-id nightly
     """
-    from shardembed.cluster import control
+    from shardembed.launcher import control
 
     store = open_etcd(etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user)
     if control.resume_job(store, job_id):

@@ -22,7 +22,7 @@ from shardembed.cli.cluster_options import (
 )
 from shardembed.cli.console import output_console, print_json
 from shardembed.cli.options import JsonOption
-from shardembed.cluster.status import JobStatus
+from shardembed.telemetry.status import JobStatus
 
 WATCH_SECONDS = 1.0
 
@@ -69,7 +69,7 @@ def run_status(
 
     Example: shardembed status --state-dir state --watch
     """
-    from shardembed.cluster import control
+    from shardembed.launcher import control
 
     check_job_location(state_directory, etcd, job_id)
     if state_directory:

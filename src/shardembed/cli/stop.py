@@ -38,7 +38,7 @@ def run_stop(
 
     Example: shardembed stop --state-dir state
     """
-    from shardembed.cluster import control
+    from shardembed.launcher import control
 
     check_job_location(state_directory, etcd, job_id)
     if state_directory:

@@ -22,8 +22,8 @@ from shardembed.cli.options import (
     OverridesOption,
     WorkersPerHostOption,
 )
-from shardembed.cluster.outcome import Outcome
-from shardembed.cluster.settings import DEFAULT_TIMEOUTS, Timeouts
+from shardembed.cluster.common.settings import DEFAULT_TIMEOUTS, Timeouts
+from shardembed.telemetry.outcome import Outcome
 
 RESTART_ADVICE = "Run the same command again to resume."
 
@@ -69,8 +69,8 @@ def run_train(
     --output model
     """
     from shardembed.cli.rendering import ProgressDisplay
-    from shardembed.cluster.launcher import LocalCluster, run_local_cluster
     from shardembed.config.loader import load_job
+    from shardembed.launcher.local_cluster import LocalCluster, run_local_cluster
     from shardembed.planner.cluster import parse_bandwidth
 
     job = load_job(job_path, overrides or ())

@@ -24,7 +24,7 @@ def run_validate(
     Example: shardembed validate job.toml --output s3://models/ranking
     """
     from shardembed.data.dense_vectors import load_expanded_job
-    from shardembed.training.preflight import run_checks
+    from shardembed.reference.preflight import run_checks
 
     job = load_expanded_job(job_path, overrides or ())
     output_console.print(f"ok  job file: {job_path}", soft_wrap=True)

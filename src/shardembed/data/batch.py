@@ -8,8 +8,8 @@ import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
 from shardembed.config.job import Job
+from shardembed.data.kernels.bags import append_bags, gather_bags, slice_bags
 from shardembed.errors import InvalidInputError
-from shardembed.kernels.bags import append_bags, gather_bags, slice_bags
 
 MAX_IDS_PER_BATCH = 2**31 - 1
 

@@ -22,10 +22,10 @@ from shardembed.data.batch import (
 )
 from shardembed.data.columns import InvalidValueError, format_value
 from shardembed.data.ids import compute_padding_key, convert_ids, describe_out_of_range_id
+from shardembed.data.kernels import arrow_bags
+from shardembed.data.kernels.keys import apply_signed_log1p
 from shardembed.data.list_text import split_text
 from shardembed.errors import InvalidInputError
-from shardembed.kernels import arrow_bags
-from shardembed.kernels.keys import apply_signed_log1p
 
 get_capsule_pointer = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctypes.c_char_p)(
     ("PyCapsule_GetPointer", ctypes.pythonapi)

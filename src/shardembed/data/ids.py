@@ -16,9 +16,9 @@ from pyarrow import types
 from shardembed.config.job import TableConfig
 from shardembed.data import columns
 from shardembed.data.columns import InvalidValueError, format_value, reject_values
+from shardembed.data.kernels import id_strings
 from shardembed.data.list_text import LIST_PATTERN
 from shardembed.errors import InvalidJobError
-from shardembed.kernels import id_strings
 
 SIGNIFICAND_BIT_COUNTS = {16: 11, 32: 24, 64: 53}
 UUID_HYPHEN_INDICES = (8, 12, 16, 20)

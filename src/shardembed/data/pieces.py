@@ -1,7 +1,7 @@
 """The encoding of the samples that one host decodes for another.
 
 A piece is a concatenation of fragments. A fragment holds consecutive samples of one step: a header,
-the float32 labels, sample weights and dense features, and the bags of `kernels.fragments`.
+the float32 labels, sample weights and dense features, and the bags of `data.kernels.bit_packing`.
 """
 
 import struct
@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import MAX_BAG_LENGTH, Job
 from shardembed.data.batch import Allocator, SampleBatch, allocate_array, allocate_bags
+from shardembed.data.kernels.bit_packing import measure_bags, pack_bags, unpack_bags
 from shardembed.errors import PeerError
-from shardembed.kernels.fragments import measure_bags, pack_bags, unpack_bags
 
 Buffer = bytes | bytearray | memoryview | NDArray[np.uint8]
 

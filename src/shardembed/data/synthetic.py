@@ -15,7 +15,7 @@ from shardembed.config.job import MAX_ROW_COUNT
 from shardembed.config.suggestions import suggest_name
 from shardembed.data.workloads import WORKLOADS, SyntheticTable, Workload, solve_skew_exponent
 from shardembed.errors import InvalidJobError
-from shardembed.kernels.rows import permute_rows
+from shardembed.numerics.rows import permute_rows
 
 DENSE_FEATURE_COUNT = 13
 ROW_GROUP_SIZE = 8192

@@ -21,15 +21,15 @@ from shardembed.data.files import (
     get_file_format,
 )
 from shardembed.data.filesystem import resolve_filesystem
-from shardembed.data.nested import select_source_names
-from shardembed.errors import InvalidInputError
-from shardembed.kernels.records import (
+from shardembed.data.kernels.records import (
     BACKSLASH_BEFORE_QUOTE,
     RECORDS_IN_QUOTES,
     TEXT_AFTER_QUOTE,
     RecordScan,
     scan_records,
 )
+from shardembed.data.nested import select_source_names
+from shardembed.errors import InvalidInputError
 
 # Blocks are the segments of an uncompressed file, so this size is part of the shuffled order.
 BLOCK_BYTES = 4 << 20

@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH
 from shardembed.errors import PeerError
-from shardembed.exchange.requests import get_starts
+from shardembed.exchange.requester import get_starts
 from shardembed.exchange.routing import Routing
-from shardembed.storage.arena import Scope
+from shardembed.system.arena import Scope
 from shardembed.transport.frames import Buffer
 from shardembed.transport.mesh import Received
 

@@ -10,14 +10,14 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.exchange.owner import check_message, check_messages
+from shardembed.exchange.request_messages import Incoming
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.serving import check_message, check_messages
-from shardembed.exchange.trace import Tracer
-from shardembed.kernels.request_messages import Incoming
-from shardembed.kernels.sums import SumList, list_segments, locate_vectors
-from shardembed.storage.arena import Scope
+from shardembed.exchange.sums import SumList, list_segments, locate_vectors
+from shardembed.system.arena import Scope
 from shardembed.transport.frames import Buffer
 from shardembed.transport.mesh import Mesh, Received
+from shardembed.workers.trace import Tracer
 
 Payloads = Sequence[Sequence[Buffer] | None]
 PendingSends = list[Future[None]]

@@ -6,10 +6,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.exchange import replica_kernels
+from shardembed.exchange.replica_kernels import WIDTH_BITS
 from shardembed.exchange.routing import Routing
-from shardembed.kernels import replicas
-from shardembed.kernels.replicas import WIDTH_BITS
-from shardembed.storage.arena import Scope
+from shardembed.system.arena import Scope
 
 CHECKSUM_RUN_LENGTH = 2**15
 
@@ -25,7 +25,7 @@ class CopyList(NamedTuple):
 def list_copies(routing: Routing, row_keys: NDArray[np.int64], scope: Scope) -> CopyList:
     """Select the replicated rows among `row_keys`."""
     sources, copies = scope.create_array(np.int64, 2, len(row_keys))
-    count, float_count = replicas.list_copies(
+    count, float_count = replica_kernels.list_copies(
         routing.routes, routing.owned_shards, row_keys, routing.replica_offset, sources, copies
     )
     return CopyList(sources[:count], copies[:count], float_count)
@@ -48,7 +48,7 @@ def write_replica_message(copy_list: CopyList, scope: Scope) -> NDArray[np.uint8
     sources, copies, float_count = copy_list
     message = scope.create_array(np.uint8, 8 + 8 * len(copies) + 4 * float_count)
     arena = scope.arena
-    replicas.write_replica_message(arena.address, sources, copies, arena.get_offset(message))
+    replica_kernels.write_replica_message(arena.address, sources, copies, arena.get_offset(message))
     return message
 
 
@@ -60,6 +60,8 @@ def compute_checksums(routing: Routing, owned: CopyList) -> NDArray[np.uint64]:
     base = routing.store.arena.address
     starts = np.arange(0, len(routing.replicas), CHECKSUM_RUN_LENGTH)
     runs = starts << WIDTH_BITS | np.minimum(CHECKSUM_RUN_LENGTH, len(routing.replicas) - starts)
-    owned_checksum = replicas.sum_checksums(base, owned.sources, owned.copies)
-    replica_checksum = replicas.sum_checksums(base, routing.replica_offset + 4 * starts, runs)
+    owned_checksum = replica_kernels.sum_checksums(base, owned.sources, owned.copies)
+    replica_checksum = replica_kernels.sum_checksums(
+        base, routing.replica_offset + 4 * starts, runs
+    )
     return np.array([owned_checksum, replica_checksum, *routing.running_checksum], np.uint64)

@@ -8,14 +8,19 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job, Route
 from shardembed.config.tables import get_relocation_class
 from shardembed.errors import PeerError
-from shardembed.kernels.directory import MAX_ENTRY_COUNT, get_max_guest_quota
-from shardembed.kernels.gradients import build_feature_arrays
-from shardembed.kernels.requests import MAX_ROUND_COUNT, SHARD_ROUTE, TABLE_ROUTE, Routes
-from shardembed.kernels.rows import permute_rows
-from shardembed.kernels.serving import OWNED_SHARD
-from shardembed.storage.arena import Scope
-from shardembed.storage.plan import Plan, Shard
+from shardembed.exchange.owner_kernels import OWNED_SHARD
+from shardembed.exchange.requester_kernels import SHARD_ROUTE, TABLE_ROUTE, Routes
+from shardembed.numerics.gradients import build_feature_arrays
+from shardembed.numerics.rows import permute_rows
+from shardembed.storage.plan import (
+    MAX_ENTRY_COUNT,
+    MAX_ROUND_COUNT,
+    Plan,
+    Shard,
+    get_max_guest_quota,
+)
 from shardembed.storage.shards import LocalShard, ShardStore
+from shardembed.system.arena import Scope
 
 
 def list_routes(plan: Plan) -> list[Route]:

@@ -10,11 +10,11 @@ from typing import Any
 
 from pyarrow import fs
 
-from shardembed.data.durability import fsync_directory
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.errors import ShardembedError
 from shardembed.export.directory import open_local_output
 from shardembed.faults import reach_fault_point
+from shardembed.system.durability import fsync_directory
 
 
 @contextlib.contextmanager

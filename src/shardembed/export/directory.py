@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pyarrow.fs
 
-from shardembed.data.durability import fsync_directory
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.export.index import (
     INDEX_FILE_NAME,
@@ -19,6 +18,7 @@ from shardembed.export.index import (
     decode_index,
 )
 from shardembed.faults import reach_fault_point
+from shardembed.system.durability import fsync_directory
 
 # Arrow uploads to S3 in the background from an unbounded queue. A flush waits for that queue.
 FLUSH_INTERVAL_BYTES = 2**25

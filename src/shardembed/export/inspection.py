@@ -8,7 +8,7 @@ from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportE
 from shardembed.export.publication import get_export_id
 from shardembed.export.reader import TableReader, create_table_readers, verify_part
 from shardembed.export.threads import map_in_threads
-from shardembed.kernels.digest import format_digest, hash_rows
+from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.outages import is_outage
 
 

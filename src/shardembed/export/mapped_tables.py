@@ -13,13 +13,13 @@ from numpy.typing import NDArray
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import VALUE_BYTES, InvalidExportError
 from shardembed.export.reader import TableReader
-from shardembed.kernels import simd
-from shardembed.kernels.codec import prefetch_range
-from shardembed.kernels.compilation import inline_kernel, kernel
-from shardembed.kernels.gradients import FeatureArrays
-from shardembed.kernels.reference import pool_rows
-from shardembed.kernels.rows import multiply_modulo
+from shardembed.jit import simd
+from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.models.vectors import ReusableBuffer
+from shardembed.numerics.codec import prefetch_range
+from shardembed.numerics.gradients import FeatureArrays
+from shardembed.numerics.pooling import pool_rows
+from shardembed.numerics.rows import multiply_modulo
 
 PREFETCH_ROW_COUNT = 16
 

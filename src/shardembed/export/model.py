@@ -27,10 +27,10 @@ from shardembed.export.mapped_tables import MappedTables
 from shardembed.export.reader import create_table_readers
 from shardembed.export.row_ids import decode_row_ids
 from shardembed.export.threads import map_in_threads
-from shardembed.kernels.gradients import FeatureArrays, build_feature_arrays
 from shardembed.models.layout import DenseLayout
 from shardembed.models.sources import verify_sources
 from shardembed.models.vectors import index_engine_vectors
+from shardembed.numerics.gradients import FeatureArrays, build_feature_arrays
 
 if TYPE_CHECKING:
     import torch

@@ -10,7 +10,7 @@ from shardembed.config.tables import TableLayout
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import VALUE_BYTES, PartInfo, Piece, group_pieces
 from shardembed.export.rows import Rows
-from shardembed.kernels.rows import permute_rows
+from shardembed.numerics.rows import permute_rows
 
 
 def read_block(

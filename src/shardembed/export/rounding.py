@@ -6,8 +6,8 @@ from numpy.typing import NDArray
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
 from shardembed.export.rows import RowChunk, Rows
-from shardembed.kernels.compilation import kernel
-from shardembed.kernels.rows import initialize_rows
+from shardembed.jit.compilation import kernel
+from shardembed.numerics.rows import initialize_rows
 
 
 @kernel

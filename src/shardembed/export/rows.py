@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.tables import TableLayout
-from shardembed.kernels.rows import initialize_rows
+from shardembed.numerics.rows import initialize_rows
 
 Rows = NDArray[np.float32]
 

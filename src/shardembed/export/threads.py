@@ -5,7 +5,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import TypeVar
 
-from shardembed.linux import get_core_count
+from shardembed.system.linux import get_core_count
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")

@@ -22,9 +22,9 @@ from shardembed.export.rounding import round_chunk
 from shardembed.export.rows import RowChunk, Rows, RowSource, build_array_source, get_table_region
 from shardembed.export.warm_start import WarmStartEntry
 from shardembed.export.writer import check_output, create_attempt_id, publish_export, write_part
-from shardembed.kernels.rows import initialize_rows
 from shardembed.models.code_description import build_stored_layout
 from shardembed.models.runner import DenseRunner
+from shardembed.numerics.rows import initialize_rows
 
 # The keys of EmbeddingBagCollection and EmbeddingCollection, below any parent modules.
 TABLE_KEY_PATTERN = re.compile(r"(?:^|\.)(?:embedding_bags|embeddings)\.([^.]+)\.weight$")

@@ -19,8 +19,8 @@ from shardembed.export.reader import TableReader, create_table_readers
 from shardembed.export.rounding import round_chunk
 from shardembed.export.rows import Region, RowChunk
 from shardembed.export.threads import map_in_threads
-from shardembed.kernels.rows import permute_rows
 from shardembed.models.layout import DenseLayout, DenseTensor
+from shardembed.numerics.rows import permute_rows
 
 Action = Literal["loaded", "grown", "initialized", "unused"]
 

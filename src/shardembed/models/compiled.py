@@ -11,8 +11,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.kernels.dense_deepfm import compute_vector_gradients, sum_feature_groups
-from shardembed.kernels.dense_layers import (
+from shardembed.models.kernels.deepfm import compute_vector_gradients, sum_feature_groups
+from shardembed.models.kernels.layers import (
     add_layer_outputs,
     add_rounded_weight_gradients,
     compute_input_gradients,
@@ -26,7 +26,7 @@ LOSSLESS_EXPONENT = -1000
 
 
 class InputBlocks(NamedTuple):
-    """Some columns of a layer's input, as `kernels.dense_layers` describes them."""
+    """Some columns of a layer's input, as `models.kernels.layers` describes them."""
 
     values: Floats
     vector_starts: NDArray[np.int64]

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from shardembed.errors import InvalidJobError
-from shardembed.kernels.interaction import copy_segments
+from shardembed.models.kernels.interaction import copy_segments
 from shardembed.models.vectors import PooledVectors
 
 # An input of each operation on the flat vectors, so that autograd calls its backward function.

@@ -73,6 +73,10 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
     def raw_labels(self) -> tuple[str, ...]:
         return self.code.raw_labels if self.code else ()
 
+    @property
+    def tensor_names(self) -> list[str]:
+        return [tensor.name for tensor in self.tensors]
+
 
 class ModelDescription(Struct, frozen=True):
     layout: DenseLayout

@@ -9,7 +9,7 @@ from torch import Tensor
 
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
-from shardembed.kernels.dense_gradients import compute_cross_entropy
+from shardembed.models.kernels.gradients import compute_cross_entropy
 
 # (outputs by name, labels by name) -> the loss of each sample.
 LossFunction = Callable[[dict[str, Tensor], dict[str, Tensor]], Tensor]

@@ -17,11 +17,11 @@ from torch import Tensor, nn
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
-from shardembed.kernels.rows import write_initial_rows
 from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, read_normalized_sources
 from shardembed.models.vectors import index_engine_vectors
+from shardembed.numerics.rows import write_initial_rows
 
 if TYPE_CHECKING:
     from shardembed.models.runner import DenseRunner

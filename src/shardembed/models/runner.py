@@ -11,11 +11,11 @@ from torch import Tensor
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
-from shardembed.kernels.dense_gradients import add_rounded_values
 from shardembed.models.code_description import build_stored_layout
 from shardembed.models.compiled import CompiledPerceptron, DenseGradient, WeightGradient
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_compiled_model, build_module
+from shardembed.models.kernels.gradients import add_rounded_values
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions

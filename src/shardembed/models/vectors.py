@@ -6,10 +6,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.data.batch import SampleBatch
-from shardembed.kernels.addresses import allocate_aligned
-from shardembed.kernels.gradients import NO_MAGNITUDES
-from shardembed.kernels.interaction import VectorIndex, apply_pooling_weights, index_vectors
+from shardembed.jit.addresses import allocate_aligned
+from shardembed.models.kernels.interaction import VectorIndex, apply_pooling_weights, index_vectors
 from shardembed.models.specification import ModelSpec
+from shardembed.numerics.gradients import NO_MAGNITUDES
 
 # The alignment of PyTorch's own allocations. BLAS libraries choose their summation order by it.
 ALIGNMENT_BYTES = 64

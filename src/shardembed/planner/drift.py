@@ -8,8 +8,8 @@ from msgspec import Struct
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
-from shardembed.planner.demand import Demand
-from shardembed.planner.estimate import COUNTER_NAMES, Estimate, compute_imbalance
+from shardembed.planner.cost.access_profile import Demand
+from shardembed.planner.cost.estimate import COUNTER_NAMES, Estimate, compute_imbalance
 from shardembed.planner.exchange_settings import PlanResult, estimate_plan
 from shardembed.planner.feasibility import InfeasiblePlanError
 from shardembed.planner.migration import compute_moved_bytes

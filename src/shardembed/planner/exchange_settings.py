@@ -6,12 +6,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shardembed.config.job import Route
-from shardembed.kernels.requests import MAX_ROUND_COUNT
-from shardembed.planner.demand import Demand, get_plan_setting
-from shardembed.planner.estimate import CostModel, Estimate
-from shardembed.planner.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
+from shardembed.planner.cost.access_profile import Demand, get_plan_setting
+from shardembed.planner.cost.estimate import CostModel, Estimate
+from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
 from shardembed.planner.options import divide_range
-from shardembed.storage.plan import Plan, TablePlan
+from shardembed.storage.plan import MAX_ROUND_COUNT, Plan, TablePlan
 
 ROUND_COUNTS = (1, 2, 3, 4, 6, 8)
 # With fewer hosts a grid saves less than half of the messages.

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from shardembed.config.job import Route, Scheme, Sharding
 from shardembed.errors import InvalidJobError
 from shardembed.planner.cluster import format_byte_count
-from shardembed.planner.demand import LOOKUPS, REQUESTS, Demand, get_plan_setting
+from shardembed.planner.cost.access_profile import LOOKUPS, REQUESTS, Demand, get_plan_setting
+from shardembed.planner.cost.memory import compute_shard_capacities
 from shardembed.planner.exchange_settings import (
     PlanResult,
     build_cost_model,
@@ -18,7 +19,6 @@ from shardembed.planner.exchange_settings import (
     estimate_plan,
 )
 from shardembed.planner.feasibility import InfeasiblePlanError
-from shardembed.planner.memory import compute_shard_capacities
 from shardembed.planner.options import get_sharding
 from shardembed.planner.search import search_best_plan
 from shardembed.storage.plan import TablePlan

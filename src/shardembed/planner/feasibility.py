@@ -7,11 +7,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardembed.errors import InvalidJobError
-from shardembed.planner import memory
 from shardembed.planner.cluster import MAX_HOST_COUNT, format_byte_count
-from shardembed.planner.demand import Demand, get_plan_setting
-from shardembed.planner.estimate import Estimate
-from shardembed.planner.loads import ShardLoads
+from shardembed.planner.cost import memory
+from shardembed.planner.cost.access_profile import Demand, get_plan_setting
+from shardembed.planner.cost.estimate import Estimate
+from shardembed.planner.cost.loads import ShardLoads
 from shardembed.planner.options import UNASSIGNED, OptionCosts
 from shardembed.planner.placement import Placement
 

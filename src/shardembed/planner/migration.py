@@ -5,8 +5,8 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from shardembed.planner.demand import Demand
-from shardembed.planner.loads import get_shard_hosts
+from shardembed.planner.cost.access_profile import Demand
+from shardembed.planner.cost.loads import get_shard_hosts
 from shardembed.planner.options import (
     PREFERRED_SHARD_FRACTION,
     UNASSIGNED,

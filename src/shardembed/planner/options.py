@@ -11,11 +11,17 @@ import numpy as np
 from shardembed.config.job import Sharding
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH
 from shardembed.errors import InvalidJobError
-from shardembed.kernels.rows import choose_row_multiplier
-from shardembed.planner.demand import BoolArray, Demand, FloatArray, IntArray, get_plan_setting
-from shardembed.planner.loads import ShardLoads, ShardShapes, compute_shard_loads
-from shardembed.planner.memory import compute_shard_capacities
-from shardembed.planner.step_time import compute_dense_seconds
+from shardembed.numerics.rows import choose_row_multiplier
+from shardembed.planner.cost.access_profile import (
+    BoolArray,
+    Demand,
+    FloatArray,
+    IntArray,
+    get_plan_setting,
+)
+from shardembed.planner.cost.loads import ShardLoads, ShardShapes, compute_shard_loads
+from shardembed.planner.cost.memory import compute_shard_capacities
+from shardembed.planner.cost.step_time import compute_dense_seconds
 from shardembed.storage.plan import TablePlan
 
 UNASSIGNED = -1

@@ -9,9 +9,10 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from shardembed.planner import memory
-from shardembed.planner.demand import BoolArray, Demand, IntArray
-from shardembed.planner.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
+from shardembed.planner.cost import memory
+from shardembed.planner.cost.access_profile import BoolArray, Demand, IntArray
+from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
+from shardembed.planner.cost.step_time import compute_dense_seconds
 from shardembed.planner.options import (
     MAX_SHARD_ROW_COUNT,
     MEMORY_WEIGHT,
@@ -19,7 +20,6 @@ from shardembed.planner.options import (
     allows_row_splits,
     get_settings,
 )
-from shardembed.planner.step_time import compute_dense_seconds
 from shardembed.storage.plan import TablePlan
 
 # After each commit the owners serve relocated rows, until those have spread again. Each owner

@@ -8,13 +8,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardembed.config.tables import get_relocation_class
-from shardembed.kernels.directory import get_max_guest_quota
-from shardembed.planner import memory
-from shardembed.planner.demand import Demand, get_plan_setting
-from shardembed.planner.estimate import estimate_guest_returns
+from shardembed.planner.cost import memory
+from shardembed.planner.cost.access_profile import Demand, get_plan_setting
+from shardembed.planner.cost.estimate import estimate_guest_returns
+from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads
 from shardembed.planner.exchange_settings import PlanResult
-from shardembed.planner.loads import build_shard_shapes, compute_shard_loads
-from shardembed.storage.plan import TablePlan
+from shardembed.storage.plan import TablePlan, get_max_guest_quota
 
 # Each host's list of moves has a header that grows with the square of the host count.
 MAX_RELOCATION_HOST_COUNT = 128

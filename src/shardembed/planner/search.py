@@ -7,10 +7,9 @@ import numpy as np
 
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
-from shardembed.kernels.directory import MAX_ENTRY_COUNT
 from shardembed.planner.cluster import ClusterDescription
-from shardembed.planner.demand import Demand, IntArray
-from shardembed.planner.estimate import COUNTER_NAMES, compute_imbalance
+from shardembed.planner.cost.access_profile import Demand, IntArray
+from shardembed.planner.cost.estimate import COUNTER_NAMES, compute_imbalance
 from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings
 from shardembed.planner.feasibility import (
     InfeasiblePlanError,
@@ -33,7 +32,7 @@ from shardembed.planner.relocation import (
     mark_relocated_tables,
 )
 from shardembed.planner.statistics import Statistics
-from shardembed.storage.plan import Plan
+from shardembed.storage.plan import MAX_ENTRY_COUNT, Plan
 
 __all__ = ["InfeasiblePlanError", "PlanResult", "create_plan"]
 

@@ -6,6 +6,16 @@ from msgspec import Struct, field
 
 from shardembed.config.job import Route, Scheme
 
+# A round is sent in four bits. One value is for the dense gradients, and one for no round.
+MAX_ROUND_COUNT = 14
+# The relocatable rows that one host may own.
+MAX_ENTRY_COUNT = 2**31 - 1
+
+
+def get_max_guest_quota(host_count: int) -> int:
+    """Return the most slots per home and holder for which every location fits in an int32."""
+    return (1 << 31 - (host_count - 1).bit_length()) - 1
+
 
 class Shard(Struct, frozen=True, order=True):
     """A rectangle of a table. Row `r` has the position `r * row_multiplier % row_count`."""
@@ -35,7 +45,7 @@ class TablePlan(Struct, frozen=True, kw_only=True):
     column_boundaries: tuple[int, ...]
     # The owner of row block r and column block c is hosts[r * column_block_count + c].
     hosts: tuple[int, ...]
-    # `kernels.rows.choose_row_multiplier(row_count)`, or 1 for one row block and the dense table.
+    # `numerics.rows.choose_row_multiplier(row_count)`, or 1 for one row block and the dense table.
     row_multiplier: int = 1
     scheme: Scheme = "dedup"
     route: Route = "host"

@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import ROW_KEY_BITS as ROW_KEY_BITS
 from shardembed.config.tables import TableLayout
-from shardembed.kernels.rows import initialize_rows, permute_rows
-from shardembed.linux import get_core_count
-from shardembed.storage.arena import Arena
+from shardembed.numerics.rows import initialize_rows, permute_rows
 from shardembed.storage.plan import Plan, Shard
+from shardembed.system.arena import Arena
+from shardembed.system.linux import get_core_count
 
 INITIALIZATION_CHUNK_BYTES = 2**25
 

@@ -7,7 +7,7 @@ through the update, until the first reply. See journal/step-pipeline.md.
 import asyncio
 
 from shardembed.exchange.links import Phase
-from shardembed.exchange.serving import expect_split_replies, take_early_replies
+from shardembed.exchange.owner import expect_split_replies, take_early_replies
 from shardembed.training.forward import ForwardPass, Priority, VectorExchange, wait_for_all
 from shardembed.training.prefetch import Prefetcher, PreparedStep
 

@@ -5,9 +5,9 @@ import numpy as np
 from shardembed.config.job import Job
 from shardembed.data.feed import HostFeed
 from shardembed.exchange.links import Phase
-from shardembed.exchange.requests import RequestBuilder
+from shardembed.exchange.requester import RequestBuilder
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
-from shardembed.storage.arena import Scope
+from shardembed.system.arena import Scope
 from shardembed.training import tasks
 from shardembed.training.forward import ForwardPass, wait_for_all
 from shardembed.training.prefetch import Prefetcher

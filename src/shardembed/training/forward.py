@@ -8,18 +8,18 @@ from typing import Any
 import numpy as np
 
 from shardembed.exchange.links import Links, PendingSends, Phase, wait_until_sent
+from shardembed.exchange.owner import check_message
+from shardembed.exchange.replica_kernels import install_replica_messages
 from shardembed.exchange.replicas import CopyList, write_replica_message
+from shardembed.exchange.request_messages import Incoming, Outgoing
+from shardembed.exchange.requester_kernels import NO_ROUND
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.serving import check_message
-from shardembed.kernels.replicas import install_replica_messages
-from shardembed.kernels.request_messages import Incoming, Outgoing
-from shardembed.kernels.requests import NO_ROUND
-from shardembed.storage.arena import GrowingBuffer, Scope
+from shardembed.system.arena import GrowingBuffer, Scope
 from shardembed.training import tasks
 from shardembed.training.prefetch import PreparedStep
-from shardembed.training.runtime import Runtime
-from shardembed.training.task_protocol import Shared
 from shardembed.transport.mesh import Received
+from shardembed.workers.runtime import Runtime
+from shardembed.workers.task_protocol import Shared
 
 # About 0.3 ms of work, several times the cost of dispatching a task.
 MIN_SOURCES_PER_TASK = 4000

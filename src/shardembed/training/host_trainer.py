@@ -17,21 +17,21 @@ from shardembed.errors import AbortedError
 from shardembed.exchange.links import Links
 from shardembed.exchange.replicas import list_all_copies
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.trace import Tracer
 from shardembed.models.layout import DenseLayout
 from shardembed.models.metrics import EvaluationResult
-from shardembed.storage.arena import Scope
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import ShardStore
+from shardembed.system.arena import Scope
 from shardembed.training.evaluation import evaluate_model
 from shardembed.training.forward import ForwardPass, StepBuffers
 from shardembed.training.hooks import StepHooks
 from shardembed.training.loop import TrainingLoop
-from shardembed.training.pool import WorkerPool
 from shardembed.training.prefetch import INDEX_LOOKAHEAD_STEPS
-from shardembed.training.runtime import Runtime
 from shardembed.transport.mesh import Mesh
 from shardembed.transport.tuning import set_niceness
+from shardembed.workers.pool import WorkerPool
+from shardembed.workers.runtime import Runtime
+from shardembed.workers.trace import Tracer
 
 Result = TypeVar("Result")
 

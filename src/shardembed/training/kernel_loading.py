@@ -7,18 +7,19 @@ from msgspec.structs import replace
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import create_empty_batch, slice_batch
-from shardembed.exchange import replicas
-from shardembed.exchange.directory import RowDirectory
-from shardembed.exchange.moves import list_queries, read_locations
-from shardembed.exchange.requests import RequestBuilder
+from shardembed.exchange import dense_norm, replicas, sums
+from shardembed.exchange.owner import build_owner_index, take_early_replies
+from shardembed.exchange.relocation.location_table import RowDirectory
+from shardembed.exchange.relocation.moves import list_queries, read_locations
+from shardembed.exchange.replica_kernels import install_replica_messages
+from shardembed.exchange.requester import RequestBuilder
 from shardembed.exchange.routing import Routing
-from shardembed.exchange.serving import build_owner_index, take_early_replies
-from shardembed.kernels import clipping, optimizers, sums, task_queue
-from shardembed.kernels.gradients import build_feature_arrays, round_vector_gradients
-from shardembed.kernels.replicas import install_replica_messages
-from shardembed.storage.arena import Arena, GrowingBuffer, Scope
+from shardembed.numerics import clipping, optimizers
+from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.shards import ShardStore
+from shardembed.system.arena import Arena, GrowingBuffer, Scope
+from shardembed.workers import task_queue
 
 MINIMAL_JOB = msgspec.convert(
     {"data": {"train": ""}, "tables": [{"name": "a", "num_embeddings": 1, "embedding_dim": 1}]}, Job
@@ -40,7 +41,7 @@ def load_task_kernels() -> None:
     sums.encode_sums(*work, 1, 0, NO_HEADERS, 0, True)
     sums.update_rows(*work, 1, 0, NO_RULES, (1.0, 1.0), NO_FLOATS)
     sums.write_block_squares(*work, 1, 0, 1.0, NO_FLOATS, NO_INTEGERS)
-    clipping.write_dense_squares(*work, 1, 0, NO_RULES, np.empty((1, 0), np.int64))
+    dense_norm.write_dense_squares(*work, 1, 0, NO_RULES, np.empty((1, 0), np.int64))
     batch = slice_batch(create_empty_batch(MINIMAL_JOB), 0, 0)
     round_vector_gradients(
         NO_FLOATS, batch.offsets, 0, build_feature_arrays(MINIMAL_JOB), 0, NO_FLOATS

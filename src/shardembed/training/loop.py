@@ -10,13 +10,13 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.feed import HostFeed
 from shardembed.errors import ReplicaMismatchError
-from shardembed.exchange.directory import RowDirectory
 from shardembed.exchange.links import Phase
+from shardembed.exchange.relocation.location_table import RowDirectory
 from shardembed.exchange.replicas import CopyList, compute_checksums
-from shardembed.exchange.requests import RequestBuilder
+from shardembed.exchange.requester import RequestBuilder
 from shardembed.faults import reach_fault_point
 from shardembed.models.layout import DenseLayout
-from shardembed.storage.arena import Scope
+from shardembed.system.arena import Scope
 from shardembed.training.early_replies import EarlyReplySender
 from shardembed.training.forward import ForwardPass, wait_for_all
 from shardembed.training.hooks import StepHooks, StepReport

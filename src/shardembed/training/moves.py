@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.exchange.links import Phase
-from shardembed.exchange.moves import EARLY, LATE
+from shardembed.exchange.relocation.moves import EARLY, LATE
 from shardembed.training import tasks
 from shardembed.training.forward import (
     ForwardPass,

@@ -8,15 +8,15 @@ import numpy as np
 
 from shardembed.data.batch import SampleBatch
 from shardembed.data.feed import HostFeed
-from shardembed.exchange.directory import RowDirectory
 from shardembed.exchange.links import Links, Phase
-from shardembed.exchange.moves import Moves, list_queries, read_locations
-from shardembed.exchange.requests import NO_QUERIES, RequestBuilder, RequesterIndex
-from shardembed.exchange.serving import OwnerIndex, build_owner_index
+from shardembed.exchange.owner import OwnerIndex, build_owner_index
+from shardembed.exchange.relocation.location_table import RowDirectory
+from shardembed.exchange.relocation.moves import Moves, list_queries, read_locations
+from shardembed.exchange.requester import NO_QUERIES, RequestBuilder, RequesterIndex
 from shardembed.faults import reach_fault_point
-from shardembed.storage.arena import Scope
-from shardembed.training.runtime import Runtime
+from shardembed.system.arena import Scope
 from shardembed.transport.frames import Buffer
+from shardembed.workers.runtime import Runtime
 
 SAMPLE_LOOKAHEAD_STEPS = 8
 INDEX_LOOKAHEAD_STEPS = 3

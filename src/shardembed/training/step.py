@@ -21,10 +21,11 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.data.schedule import StepSchedule
 from shardembed.exchange.links import Phase
-from shardembed.kernels.requests import NO_ROUND
+from shardembed.exchange.requester_kernels import NO_ROUND
 from shardembed.models.layout import DenseLayout
-from shardembed.storage.arena import Scope
-from shardembed.training import grid, tasks
+from shardembed.numerics import gradient_exponents
+from shardembed.system.arena import Scope
+from shardembed.training import tasks
 from shardembed.training.forward import ForwardPass, Priority, VectorExchange, wait_for_all
 from shardembed.training.hooks import StepHooks, Vote
 from shardembed.training.moves import WriteGate
@@ -88,20 +89,28 @@ class StepRunner:
         rows_prepared = runtime.start_coroutine(self._gate.prepare_rows(prepared.owner.row_keys))
         sample_count = self._schedule.get_sample_count(step)
         micro_batch_count = -(-sample_count // self._micro_batch_size)
-        exponents = progress.gradient_exponents or grid.get_initial_exponents(self._dense_layout)
+        exponents = progress.gradient_exponents or gradient_exponents.get_initial_exponents(
+            len(self._dense_layout.tensors)
+        )
         attempt_index = 0
         while True:
             attempt = await self._compute_gradients(
                 prepared, replies, exponents, attempt_index, on_model_done
             )
-            must_redo, exponents = grid.adapt_exponents(
-                exponents, attempt.magnitudes, micro_batch_count, step, self._dense_layout
+            must_redo, exponents = gradient_exponents.adapt_exponents(
+                exponents,
+                attempt.magnitudes,
+                micro_batch_count,
+                step,
+                self._dense_layout.tensor_names,
             )
             if not must_redo:
                 break
             await wait_for_all(*attempt.gradient_rounds, self._clear_dense_sums(prepared))
             attempt_index += 1
-        progress = grid.advance_progress(progress, sample_count, attempt.loss_sum, exponents)
+        progress = gradient_exponents.advance_progress(
+            progress, sample_count, attempt.loss_sum, exponents
+        )
         runtime.waiting_for = "the running commit"
         start_time = time.perf_counter()
         await rows_prepared

@@ -10,15 +10,15 @@ from numpy.typing import NDArray
 from shardembed.config.job import MAX_EMBEDDING_DIM
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.data.batch import SampleBatch, slice_batch
-from shardembed.exchange.requests import MicroBatchInput
+from shardembed.exchange import dense_norm
+from shardembed.exchange import sums as sum_kernels
+from shardembed.exchange.requester import MicroBatchInput
+from shardembed.exchange.sums import SumList
 from shardembed.faults import reach_fault_point
-from shardembed.kernels import clipping
-from shardembed.kernels import sums as sum_kernels
-from shardembed.kernels.codec import allocate_scratch
-from shardembed.kernels.gradients import build_feature_arrays, round_vector_gradients
-from shardembed.kernels.sums import SumList
-from shardembed.storage.arena import Arena
-from shardembed.training.grid import round_loss
+from shardembed.numerics.codec import allocate_scratch
+from shardembed.numerics.gradient_exponents import round_loss
+from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
+from shardembed.system.arena import Arena
 
 if TYPE_CHECKING:  # The agent imports this module, but not torch.
     from shardembed.models.runner import DenseRunner
@@ -165,7 +165,7 @@ def write_dense_squares(
     context: WorkerContext, index: int, source: SumInput, work: SumRange, *arguments: Any
 ) -> None:
     base, scratch = context.arena.address, context.scratch
-    clipping.write_dense_squares(base, scratch, *source, *work, index, *arguments)
+    dense_norm.write_dense_squares(base, scratch, *source, *work, index, *arguments)
 
 
 def write_block_squares(

@@ -12,13 +12,13 @@ from shardembed.exchange.block_sums import BlockSumLayout
 from shardembed.exchange.links import Phase
 from shardembed.exchange.replicas import list_copies
 from shardembed.exchange.routing import Routing
-from shardembed.kernels import clipping, optimizers
 from shardembed.models.layout import DenseLayout
-from shardembed.storage.arena import Scope
+from shardembed.numerics import clipping, optimizers
+from shardembed.system.arena import Scope
 from shardembed.training import tasks
 from shardembed.training.forward import ForwardPass, Priority, share_sums, wait_for_all
 from shardembed.training.prefetch import PreparedStep
-from shardembed.training.task_protocol import Shared
+from shardembed.workers.task_protocol import Shared
 
 # Small tasks let the other workers take over from one that is preempted.
 UPDATE_TASKS_PER_WORKER = 4

@@ -13,19 +13,19 @@ from multiprocessing.connection import Connection
 
 from shardembed.errors import ShardembedError, WorkerError
 from shardembed.faults import reach_fault_point
-from shardembed.kernels.task_queue import claim_task, finish_task
 from shardembed.models.runner import DenseRunner
-from shardembed.storage.arena import Arena
+from shardembed.system.arena import Arena
 from shardembed.training.kernel_loading import load_task_kernels
 from shardembed.training.model_check import describe_model_before_fork, exit_with_parent
-from shardembed.training.task_protocol import (
+from shardembed.training.tasks import WorkerContext
+from shardembed.workers.task_protocol import (
     RESULT_HEADER,
     TASK_TIMES,
     WAKE_MESSAGE,
     get_task_slots,
     worker_arenas,
 )
-from shardembed.training.tasks import WorkerContext
+from shardembed.workers.task_queue import claim_task, finish_task
 
 MAX_ERROR_CHARACTERS = 8000
 # The agent's short bursts keep the links and all workers busy, so it must be able to preempt them.

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import msgspec
 
 from shardembed.errors import ShardembedError
-from shardembed.transport.buffers import acquire_buffer
+from shardembed.system.buffers import acquire_buffer
 from shardembed.transport.frames import (
     MAX_FRAME_BYTES,
     Buffer,

@@ -15,9 +15,9 @@ from typing import Any
 
 import numpy as np
 
-from shardembed.kernels import sockets
-from shardembed.kernels.addresses import get_array_address
-from shardembed.kernels.frame_checksum import hash_bytes
+from shardembed.jit.addresses import get_array_address
+from shardembed.transport import socket_kernels
+from shardembed.transport.frame_checksum import hash_bytes
 from shardembed.transport.frames import Buffer, MessageReader, OutgoingMessage
 from shardembed.transport.transfers import TransferTable
 from shardembed.transport.tuning import MeshTuning, set_niceness
@@ -32,7 +32,7 @@ def hash_payload(payload: Buffer) -> int:
 
 
 def create_socket_error(code: int) -> OSError:
-    if code == sockets.END_OF_STREAM:
+    if code == socket_kernels.END_OF_STREAM:
         return ConnectionResetError("the peer closed the connection")
     return OSError(code, os.strerror(code))
 
@@ -40,18 +40,20 @@ def create_socket_error(code: int) -> OSError:
 def load_socket_kernels() -> None:
     """Compile or load the kernels, so that no timeout of a mesh covers the delay."""
     with open(os.eventfd(1), "rb", buffering=0) as file:
-        polls = np.array([(file.fileno(), sockets.POLLIN, 0)], sockets.POLL)
-        words = np.zeros(sockets.MESSAGE_WORD_COUNT, np.int64)
-        sockets.send_frames(np.empty(0, sockets.SEND_STATE), polls, words)
-        sockets.signal_event(file.fileno())
-        sockets.receive_frames(np.empty(0, sockets.RECEIVE_STATE), polls, False, words)
+        polls = np.array([(file.fileno(), socket_kernels.POLLIN, 0)], socket_kernels.POLL)
+        words = np.zeros(socket_kernels.MESSAGE_WORD_COUNT, np.int64)
+        socket_kernels.send_frames(np.empty(0, socket_kernels.SEND_STATE), polls, words)
+        socket_kernels.signal_event(file.fileno())
+        socket_kernels.receive_frames(
+            np.empty(0, socket_kernels.RECEIVE_STATE), polls, False, words
+        )
     for buffer in (bytes(1), bytearray(1)):
         get_buffer_address(buffer)
     hash_payload(bytearray(1))
 
 
 class FrameTable:
-    """The frames of one message, as `sockets.send_frames` reads them."""
+    """The frames of one message, as `socket_kernels.send_frames` reads them."""
 
     def __init__(self, message: OutgoingMessage, stream_id: int, frame_bytes: int) -> None:
         self.message = message
@@ -69,7 +71,9 @@ class FrameTable:
 
     def get_frame_stop(self, frame: int) -> int:
         """Return the address after the frame at the address `frame`."""
-        return frame + sockets.PAIR_BYTES * (1 + int(self._words[(frame - self._start) // 8]))
+        return frame + socket_kernels.PAIR_BYTES * (
+            1 + int(self._words[(frame - self._start) // 8])
+        )
 
 
 class IoLoop:
@@ -90,14 +94,14 @@ class IoLoop:
         # The file object closes the descriptor when no thread can write to it any more.
         self._wake_file = open(os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC), "r+b", buffering=0)  # noqa: SIM115
         self._wake_lock = threading.Lock()
-        self._polls = np.zeros(len(connections) + 1, sockets.POLL)
-        self._polls[-1] = self._wake_file.fileno(), sockets.POLLIN, 0
+        self._polls = np.zeros(len(connections) + 1, socket_kernels.POLL)
+        self._polls[-1] = self._wake_file.fileno(), socket_kernels.POLLIN, 0
         self.thread = threading.Thread(target=self._run_thread, name="mesh", daemon=True)
 
     def wake(self) -> None:
         with self._wake_lock:
             if not self._wake_file.closed:
-                sockets.signal_event(self._wake_file.fileno())
+                socket_kernels.signal_event(self._wake_file.fileno())
 
     def _run_thread(self) -> None:
         try:
@@ -117,7 +121,7 @@ class IoLoop:
 class ReceiveLoop(IoLoop):
     def _serve_connections(self) -> None:
         table, polls = self._table, self._polls
-        polls["descriptor"][:-1], polls["events"] = self._descriptors, sockets.POLLIN
+        polls["descriptor"][:-1], polls["events"] = self._descriptors, socket_kernels.POLLIN
         readers = [
             MessageReader(
                 self._stream_id,
@@ -127,7 +131,7 @@ class ReceiveLoop(IoLoop):
             )
             for peer in self._peers
         ]
-        states = np.zeros(len(readers), sockets.RECEIVE_STATE)
+        states = np.zeros(len(readers), socket_kernels.RECEIVE_STATE)
         finished, count = np.arange(len(readers) + 1), len(readers)
         while table.failure is None:
             for index in finished[:count].tolist():
@@ -146,7 +150,7 @@ class ReceiveLoop(IoLoop):
                 states[index] = *payload_segment, *staging_segment, 0, low_water, 0
             if table.failure is None:
                 waits_for_frames = self._tuning.wait_for_whole_frames
-                count = sockets.receive_frames(states, polls, waits_for_frames, finished)
+                count = socket_kernels.receive_frames(states, polls, waits_for_frames, finished)
 
 
 class SendLoop(IoLoop):
@@ -155,9 +159,9 @@ class SendLoop(IoLoop):
         self.sent_message_count = 0
         self._indices = {peer: index for index, peer in enumerate(self._peers)}
         self._inbox: collections.deque[tuple[int, int, OutgoingMessage]] = collections.deque()
-        self._states = np.zeros(len(self._peers), sockets.SEND_STATE)
+        self._states = np.zeros(len(self._peers), socket_kernels.SEND_STATE)
         self._states["descriptor"] = self._descriptors
-        self._polls[:-1] = -1, sockets.POLLOUT, 0
+        self._polls[:-1] = -1, socket_kernels.POLLOUT, 0
 
     def add_message(self, peer: int, priority: int, message: OutgoingMessage) -> None:
         """Thread-safe. The message is sent after the next call of `wake` at the latest."""
@@ -171,7 +175,7 @@ class SendLoop(IoLoop):
         queues: list[list[tuple[int, int, FrameTable]]] = [[] for _ in self._peers]
         # The entry of `queues` that each busy connection has taken.
         current: dict[int, tuple[int, int, FrameTable]] = {}
-        sequence, scratch = itertools.count(), np.zeros(sockets.MESSAGE_WORD_COUNT, np.int64)
+        sequence, scratch = itertools.count(), np.zeros(socket_kernels.MESSAGE_WORD_COUNT, np.int64)
         while self._table.failure is None:
             idle = []
             for index, entry in list(current.items()):
@@ -200,4 +204,4 @@ class SendLoop(IoLoop):
                     *_, table = current[index] = heapq.heappop(queues[index])
                     frames[index], stops[index] = table.frame, table.stop
             if self._table.failure is None:
-                sockets.send_frames(self._states, self._polls, scratch)
+                socket_kernels.send_frames(self._states, self._polls, scratch)

@@ -4,7 +4,7 @@ import jinja2
 
 from shardembed.cli.html_report import charts
 from shardembed.cli.rendering import format_duration, format_timestamp
-from shardembed.cluster.history import STEP_PARTS, JobHistory
+from shardembed.telemetry.history import STEP_PARTS, JobHistory
 
 PART_TITLES = dict(zip(STEP_PARTS, ("Read", "Compute", "Exchange", "Commit"), strict=True))
 MAX_HOST_ROW_COUNT = 64

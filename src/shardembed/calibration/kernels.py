@@ -1,0 +1,228 @@
+"""Times the row kernels and the job's dense model on all workers of a host at once."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import itertools
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.config.tables import DENSE_ROW_WIDTH, TableLayout, build_embedding_layout
+from shardembed.exchange import sums
+from shardembed.numerics import gradient_exponents, optimizers
+from shardembed.numerics.codec import FLOAT32_HEADER
+from shardembed.planner.cluster import NARROW_WIDTH, REFERENCE_WIDTH, KernelTimes, RowTimes
+from shardembed.system.arena import Arena, Scope
+from shardembed.training.tasks import GradientOutput, WorkerContext, compute_gradients
+from shardembed.workers.pool import WorkerPool
+from shardembed.workers.runtime import Runtime
+from shardembed.workers.trace import Tracer
+
+# Each exceeds a processor's cache. As in a step, most rows and buffers then come from main memory.
+TABLE_BYTES = 2**26 + 2**25
+BUFFER_BYTES = 2**26
+VECTOR_COUNT = 2**11
+BAG_LENGTH = 8
+WEIGHT_BIT_COUNT = 26
+INTERPRETER_OPERATION_COUNT = 5000
+PROBE_SECONDS = 0.25
+ABORT_POLL_SECONDS = 0.02
+
+# Returns the times of one repetition.
+Probe = Callable[[], list[float]]
+
+
+class ProbeMemory(NamedTuple):
+    """Arrays in the arena."""
+
+    table: NDArray[np.float32]  # All workers share it.
+    buffers: NDArray[np.float32]  # [worker, buffer, value]. Each takes a message or its vectors.
+
+
+def time_call(function: Callable[..., object], *arguments: Any) -> float:
+    start_time = time.perf_counter()
+    function(*arguments)
+    return time.perf_counter() - start_time
+
+
+def build_sums(sources: NDArray[np.int64], bag_length: int, width: int) -> sums.SumList:
+    starts = np.arange(0, len(sources) + 1, bag_length, dtype=np.int32)
+    widths = np.full(len(starts) - 1, width, np.int16)
+    return sums.SumList(starts, sources, widths, width * np.arange(len(starts)))
+
+
+def build_row_probe(
+    context: WorkerContext, table: NDArray[np.float32], buffers: Iterator[int], layout: TableLayout
+) -> Probe:
+    """Time the fields of RowTimes on random rows with the width and the optimizer of `layout`."""
+    arena, width, rng = context.arena, layout.width, np.random.default_rng()
+    row_count = len(table) // (width + layout.get_state_width(width))
+    weights = arena.get_offset(table)
+    state = weights + 4 * width * row_count
+    rule = optimizers.build_update_rule(layout, weights, state, width, row_count, 0)
+    rules = np.array([rule], optimizers.UPDATE_RULE)  # With a step size of 0.
+    rules["step_epsilon"] = 1
+    references = np.zeros(VECTOR_COUNT, np.int64)
+    received = build_sums(~np.arange(VECTOR_COUNT), 1, width)
+    bounds = np.array([0, VECTOR_COUNT])
+
+    def time_kernel(kernel: Callable[..., object], work: sums.SumList, *rest: Any) -> float:
+        task = (0, len(work.widths), 1, 0)
+        seconds = time_call(kernel, arena.address, context.scratch, work, references, *task, *rest)
+        return seconds / len(work.sources)
+
+    def draw_rows(bag_length: int) -> sums.SumList:
+        offsets = weights + 4 * width * rng.integers(row_count, size=VECTOR_COUNT * bag_length)
+        return build_sums(offsets << sums.HEADER_BITS | FLOAT32_HEADER, bag_length, width)
+
+    def encode_rows(message: int, is_packed: bool) -> float:
+        """A message has all headers and then all vectors."""
+        headers = arena.get_array(message, np.uint16, VECTOR_COUNT)
+        output = (headers, message + headers.nbytes, is_packed)
+        seconds = time_kernel(sums.encode_sums, draw_rows(1), *output)
+        ((_, start, stop),) = sums.list_segments(received, bounds, 1, headers)
+        extent = np.array([message]), np.array([headers.nbytes + stop - start])
+        sums.locate_vectors(arena.address, *extent, bounds, received.widths, references)
+        return seconds
+
+    def time_kernels() -> list[float]:
+        updates = received._replace(targets=rng.integers(row_count, size=VECTOR_COUNT + 1))
+        return [
+            time_kernel(sums.write_sums, draw_rows(BAG_LENGTH), arena.address + next(buffers)),
+            encode_rows(next(buffers), is_packed=False),
+            encode_rows(next(buffers), is_packed=True),
+            time_kernel(sums.write_sums, received, arena.address + next(buffers)),
+            time_kernel(sums.update_rows, updates, rules, (1.0, 1.0), np.empty(0, np.float32)),
+        ]
+
+    return time_kernels
+
+
+def run_interpreter_loop() -> None:
+    values = {}
+    for index in range(INTERPRETER_OPERATION_COUNT):
+        values[index & 255] = abs(index)
+
+
+def build_model_probe(context: WorkerContext, vector_rates: Sequence[float]) -> Probe:
+    """Time a micro-batch with `vector_rates` vectors per feature and sample."""
+    # The agent imports this module, but not torch.
+    from shardembed.models.probe import PROBE_VECTOR_SCALE, create_probe_input
+    from shardembed.models.vectors import index_engine_vectors
+
+    runner, rng = context.runner, np.random.default_rng(0)
+    sample_count = min(runner.job.training.micro_batch_size, runner.job.training.batch_size)
+    runner.bind_values(runner.get_initial_values())
+    context.bound_dense_offset = -1
+    rates = np.repeat(vector_rates, sample_count)
+    offsets = np.append(0, (rates + rng.random(len(rates))).astype(int)).cumsum(dtype=np.int32)
+    batch = create_probe_input(runner.spec, 1, key=0).batch
+    labels, weights, dense = (values.repeat(sample_count, axis=0) for values in batch[:3])
+    ids = np.zeros(offsets[-1], np.int64)
+    batch = type(batch)(labels, weights, dense, offsets, ids, np.ones(len(ids), np.float32))
+    value_count = index_engine_vectors(runner.spec, batch).value_starts[-1]
+    inputs = np.resize(rng.normal(0, PROBE_VECTOR_SCALE, 4099).astype(np.float32), value_count)
+    vectors, exponents = (
+        inputs.copy(),
+        gradient_exponents.get_initial_exponents(len(runner.layout.tensors)),
+    )
+    dense_shape = (runner.layout.constant_row_start, DENSE_ROW_WIDTH)
+    row_count = context.worker_index + 1
+    output = GradientOutput(
+        0,
+        0,
+        exponents,
+        np.zeros((row_count, *dense_shape)),
+        np.zeros((row_count, len(exponents))),
+        np.zeros(row_count),
+    )
+
+    def time_model() -> list[float]:
+        vectors[:] = inputs
+        return [time_call(compute_gradients, context, batch, vectors, 0, output)]
+
+    return time_model
+
+
+def time_worker(
+    context: WorkerContext, index: int, memory: ProbeMemory, vector_rates: Sequence[float]
+) -> list[float]:
+    """Return the median of each time of KernelTimes, in the order of its fields."""
+    job, arena = context.runner.job, context.arena
+    layout = build_embedding_layout(job, job.tables[0])
+    buffers = itertools.cycle([arena.get_offset(buffer) for buffer in memory.buffers[index]])
+    # The probes take turns, so that each evicts the others' data from the caches, as tasks do.
+    probes = [
+        build_row_probe(context, memory.table, buffers, replace(layout, width=REFERENCE_WIDTH)),
+        build_row_probe(context, memory.table, buffers, replace(layout, width=NARROW_WIDTH)),
+        lambda: [time_call(run_interpreter_loop) / INTERPRETER_OPERATION_COUNT],
+        build_model_probe(context, vector_rates),
+    ]
+    stop_time, results = time.perf_counter() + PROBE_SECONDS, list[list[float]]()
+    # The first repetition faults in pages.
+    while len(results) < 2 or time.perf_counter() < stop_time:
+        results.append([seconds for probe in probes for seconds in probe()])
+    return np.median(results[1:], axis=0).tolist()
+
+
+def create_probe_memory(scope: Scope, worker_count: int, weight_grid: float) -> ProbeMemory:
+    table = scope.create_array(np.float32, TABLE_BYTES // 4)
+    # Non-negative, since a part of the table serves as optimizer state.
+    values = np.random.default_rng(0).integers(2 ** (WEIGHT_BIT_COUNT - 1), size=VECTOR_COUNT)
+    table.reshape(-1, VECTOR_COUNT)[:] = (values * weight_grid).astype(np.float32)
+    value_count = VECTOR_COUNT * (REFERENCE_WIDTH + 1)
+    # A message must outlast the use of the next buffer.
+    buffer_count = max(BUFFER_BYTES // (4 * value_count * worker_count), 2)
+    return ProbeMemory(
+        table, scope.create_array(np.float32, worker_count, buffer_count, value_count)
+    )
+
+
+def measure_kernels(
+    job: Job,
+    pool: WorkerPool,
+    vector_rates: Sequence[float],
+    check_aborted: Callable[[], None] = lambda: None,
+) -> KernelTimes:
+    """Return the mean times of the idle workers of `pool`, after about 0.4 s.
+
+    `check_aborted` may raise an error to end the measurement.
+    """
+
+    async def run_probes(runtime: Runtime, scope: Scope) -> KernelTimes:
+        weight_grid = build_embedding_layout(job, job.tables[0]).weight_grid
+        memory = create_probe_memory(scope, pool.worker_count, weight_grid)
+        results = runtime.scheduler.run_tasks(
+            time_worker, pool.worker_count, 0, scope, memory, vector_rates
+        )
+        while not results.done():
+            check_aborted()
+            await asyncio.wait([results], timeout=ABORT_POLL_SECONDS)
+        *row_times, operation_seconds, model_seconds = np.mean(results.result(), axis=0).tolist()
+        wide, narrow = (RowTimes(*times) for times in np.reshape(row_times, (2, -1)).tolist())
+        return KernelTimes(wide, narrow, operation_seconds, model_seconds)
+
+    async def run(executor: ThreadPoolExecutor, scope: Scope) -> KernelTimes:
+        runtime = Runtime(pool, executor, Tracer(0))
+        return await runtime.run(run_probes(runtime, scope))
+
+    with Scope(pool.arena) as scope, ThreadPoolExecutor(1) as executor:
+        try:
+            return asyncio.run(run(executor, scope))
+        finally:
+            pool.fence()  # No task may write to the blocks of `scope` after they are freed.
+
+
+def measure_new_workers(job: Job, worker_count: int, vector_rates: Sequence[float]) -> KernelTimes:
+    """Call `measure_kernels` with workers that exist only for the measurement."""
+    with contextlib.closing(WorkerPool(job, Arena(), worker_count, lambda _: None)) as pool:
+        pool.describe_model()
+        return measure_kernels(job, pool, vector_rates)

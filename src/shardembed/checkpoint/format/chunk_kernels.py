@@ -1,0 +1,179 @@
+"""The encoding of rows in commit files, and their placement in a shard.
+
+A chunk is positions, optimizer state and weights; see docs/commit-format.md. Each function handles
+a whole chunk, because threads that release the GIL many times per chunk spend their time waking.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.checkpoint.snapshot.dirty_rows import PREFETCH_DISTANCE, copy_words
+from shardembed.jit import simd
+from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.simd import LANE_COUNT
+from shardembed.numerics import codec
+from shardembed.numerics.rows import multiply_modulo
+
+NEGATIVE_ZERO_BITS = 0x80000000
+
+
+class ChunkRows(NamedTuple):
+    positions: NDArray[np.int64]  # Strictly increasing.
+    weights: NDArray[np.float32]
+    state: NDArray[np.float32]
+
+
+@inline_kernel
+def get_position_bytes(span: int, row_count: int) -> int:
+    """Positions are a bitmap if that is smaller than one uint32 each."""
+    return 4 * min((span + 31) >> 5, row_count)
+
+
+@inline_kernel
+def has_negative_zero(address: int, width: int) -> bool:
+    other_lanes = 0xFFFF
+    for column in range(0, width, LANE_COUNT):
+        bits = simd.load_prefix(address + 4 * column, np.uint32, width - column)
+        other_lanes &= simd.extract_mask(bits ^ NEGATIVE_ZERO_BITS)
+    return other_lanes != 0xFFFF
+
+
+@inline_kernel
+def write_positions(positions: NDArray[np.int64], output: NDArray[np.uint8]) -> int:
+    """Write the first part of a chunk, and return its size."""
+    byte_count = get_position_bytes(positions[-1] + 1 - positions[0], len(positions))
+    output[:byte_count] = 0
+    for row in range(len(positions)):
+        position = positions[row] - positions[0]
+        if byte_count < 4 * len(positions):
+            output[position >> 3] |= 1 << (position & 7)
+        else:
+            simd.store(simd.get_address(output) + 4 * row, np.uint32(position))
+    return byte_count
+
+
+@inline_kernel
+def pack_weights(lanes: simd.Vector, source: int, target: int, width: int) -> int:
+    is_packable = not has_negative_zero(source, width)  # The codec drops its sign.
+    return codec.encode_float32(lanes, source, target, width, is_packable)
+
+
+@inline_kernel
+def encode_weights(
+    source: int, width: int, is_packed: bool, header_address: int, target: int
+) -> int:
+    """Write one row's weights, and its header if `is_packed`. Return the size of the weights."""
+    if not is_packed:
+        copy_words(target, source, width)
+        return 4 * width
+    if width == simd.WIDE_LANE_COUNT:
+        header = pack_weights(simd.get_wide_lanes(), source, target, simd.WIDE_LANE_COUNT)
+    else:
+        header = pack_weights(simd.get_narrow_lanes(), source, target, width)
+    simd.store(header_address, np.uint16(header))
+    return codec.get_encoded_size(header, width)
+
+
+@kernel
+def decode_rows(
+    encoded: NDArray[np.uint8],
+    position_start: int,
+    span: int,
+    is_packed: bool,
+    scratch: NDArray[np.float64],
+    rows: ChunkRows,
+) -> bool:
+    """Fill `rows`, and return whether `encoded` is a valid chunk of exactly their shape."""
+    positions, weights, state = rows
+    row_count, width = weights.shape
+    address, scratch_address = simd.get_address(encoded), simd.get_address(scratch)
+    offset = get_position_bytes(span, row_count)
+    if offset + 4 * state.size + row_count * (2 if is_packed else 4 * width) > len(encoded):
+        return False
+    position = -1
+    for row in range(row_count):
+        previous = position
+        if offset < 4 * row_count:
+            position += 1
+            while position < span and not encoded[position >> 3] >> (position & 7) & 1:
+                position += 1
+        else:
+            position = simd.load_scalar(address + 4 * row, np.uint32) & 0xFFFFFFFF
+        if not previous < position < span:
+            return False
+        positions[row] = position_start + position
+    copy_words(simd.get_address(state), address + offset, state.size)
+    offset += 4 * state.size
+    if not is_packed:
+        copy_words(simd.get_address(weights), address + offset, weights.size)
+        return offset + 4 * weights.size == len(encoded)
+    headers = address + offset
+    offset += 2 * row_count
+    for row in range(row_count):
+        header = np.int64(simd.load_scalar(headers + 2 * row, np.uint16))
+        size = codec.get_encoded_size(header, width)
+        if 0 < header & codec.BIT_COUNT_MASK < codec.MIN_BIT_COUNT or offset + size > len(encoded):
+            return False
+        codec.add_vector(
+            simd.get_narrow_lanes(), scratch_address, address + offset, header, width, True
+        )
+        codec.write_float32(
+            simd.get_narrow_lanes(),
+            scratch_address,
+            simd.get_address(weights) + 4 * row * width,
+            width,
+        )
+        offset += size
+    return offset == len(encoded)
+
+
+class ShardTarget(NamedTuple):
+    """A shard, and how a chunk maps to it."""
+
+    weights: NDArray[np.float32]
+    state: NDArray[np.float32]
+    versions: NDArray[np.int32]
+    is_stale: NDArray[np.bool_]
+    # A chunk's position p is the local row `p * multiplier % modulus - position_start`.
+    multiplier: int
+    modulus: int
+    position_start: int
+    # The shard's first column minus the chunk's.
+    column_shift: int
+    is_state_row_wise: bool
+
+
+@kernel
+def place_rows(rows: ChunkRows, target: ShardTarget, version: int, only_stale: bool) -> None:
+    """Copy the values that lie in the shard, give their rows `version`, and mark them stale."""
+    positions, weights, state = rows
+    target_weights, target_state, versions, is_stale = target[:4]
+    source_width, target_width = weights.shape[1], target_weights.shape[1]
+    source_column, target_column = max(0, target.column_shift), max(0, -target.column_shift)
+    count = min(source_width - source_column, target_width - target_column)
+    slot_count = 0 if target.is_state_row_wise else state.shape[1] // source_width
+    weight_address = simd.get_address(target_weights) + 4 * target_column
+    for index in range(len(positions)):
+        ahead = positions[min(index + PREFETCH_DISTANCE, len(positions) - 1)]
+        row = multiply_modulo(ahead, target.multiplier, target.modulus) - target.position_start
+        if 0 <= row < len(versions) and (is_stale[row] or not only_stale):
+            codec.prefetch_range(weight_address + 4 * row * target_width, min(4 * count, 1024))
+        row = multiply_modulo(positions[index], target.multiplier, target.modulus)
+        row -= target.position_start
+        if not 0 <= row < len(versions) or (only_stale and not is_stale[row]):
+            continue
+        source = simd.get_address(weights) + 4 * (index * source_width + source_column)
+        copy_words(weight_address + 4 * row * target_width, source, count)
+        if target.is_state_row_wise:
+            target_state[row, 0] = state[index, 0]
+        for slot in range(slot_count):
+            source_offset = (index * slot_count + slot) * source_width + source_column
+            target_offset = (row * slot_count + slot) * target_width + target_column
+            copy_words(
+                simd.get_address(target_state) + 4 * target_offset,
+                simd.get_address(state) + 4 * source_offset,
+                count,
+            )
+        versions[row], is_stale[row] = version, True

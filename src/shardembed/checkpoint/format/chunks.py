@@ -1,0 +1,113 @@
+"""The chunks of a segment and their index. See docs/commit-format.md."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.files import compute_checksum
+from shardembed.checkpoint.format.chunk_kernels import ChunkRows, decode_rows
+from shardembed.config.tables import TableLayout
+from shardembed.jit.simd import LANE_COUNT
+from shardembed.storage.plan import Shard
+
+# The unpacked size of a chunk's rows, and the number of positions that it spans, are at most this.
+MAX_CHUNK_BYTES = 2**21
+MAX_CHUNK_SPAN = 2**20
+# With 4 bytes of position and 2 of header for each row of at least 4 bytes.
+MAX_ENCODED_BYTES = 3 * MAX_CHUNK_BYTES
+
+
+class ChunkEntry(NamedTuple):
+    """An entry of the index. It is stored as the fields of `region`, followed by the others."""
+
+    region: Shard
+    row_count: int
+    offset: int
+    byte_count: int
+    checksum: int
+
+
+REGION_FIELD_COUNT = len(Shard.__struct_fields__)
+ENTRY_FIELD_COUNT = REGION_FIELD_COUNT + len(ChunkEntry._fields) - 1
+
+
+def get_row_bytes(layout: TableLayout, column_count: int) -> int:
+    return 4 * (column_count + layout.get_state_width(column_count))
+
+
+def is_packed(layout: TableLayout, column_count: int) -> bool:
+    return layout.weight_grid > 0 and column_count >= LANE_COUNT
+
+
+def build_entry(
+    shard: Shard, local_rows: NDArray[np.int64], offset: int, content: memoryview
+) -> ChunkEntry:
+    """Describe the chunk that has `local_rows` of `shard` and begins at `offset` of a segment."""
+    region = structs.replace(
+        shard,
+        position_start=shard.position_start + int(local_rows[0]),
+        position_stop=shard.position_start + int(local_rows[-1]) + 1,
+    )
+    return ChunkEntry(region, len(local_rows), offset, len(content), compute_checksum(content))
+
+
+def decode_chunk(
+    layout: TableLayout, entry: ChunkEntry, content: memoryview, file_name: str
+) -> ChunkRows:
+    """Decode the chunk of an `entry` that `decode_index` returned."""
+    encoded = np.require(np.frombuffer(content, np.uint8), requirements=["W"])
+    span, width = entry.region.row_count, entry.region.column_count
+    rows = ChunkRows(
+        np.empty(entry.row_count, np.int64),
+        np.empty((entry.row_count, width), np.float32),
+        np.empty((entry.row_count, layout.get_state_width(width)), np.float32),
+    )
+    scratch = np.empty(width + LANE_COUNT, np.float64)
+    if not decode_rows(
+        encoded, entry.region.position_start, span, is_packed(layout, width), scratch, rows
+    ):
+        raise CorruptFileError(f"the chunk at byte {entry.offset} of {file_name} is invalid")
+    return rows
+
+
+def encode_index(entries: Sequence[ChunkEntry]) -> bytes:
+    return np.array(
+        [(*structs.astuple(region), *rest) for region, *rest in entries], "<u8"
+    ).tobytes()
+
+
+def is_entry_valid(entry: ChunkEntry, layouts: Sequence[TableLayout], data_bytes: int) -> bool:
+    region = entry.region
+    if region.table_index >= len(layouts):
+        return False
+    layout = layouts[region.table_index]
+    return (
+        region.position_start < region.position_stop <= layout.row_count
+        and region.column_start < region.column_stop <= layout.width
+        and 0 < region.row_multiplier <= layout.row_count
+        and math.gcd(region.row_multiplier, layout.row_count) == 1
+        and 0 < entry.row_count <= region.row_count <= MAX_CHUNK_SPAN
+        and entry.row_count * get_row_bytes(layout, region.column_count) <= MAX_CHUNK_BYTES
+        and 0 < entry.byte_count <= min(MAX_ENCODED_BYTES, data_bytes - entry.offset)
+    )
+
+
+def decode_index(
+    content: memoryview, file_name: str, data_bytes: int, layouts: Sequence[TableLayout]
+) -> list[ChunkEntry]:
+    if len(content) % (8 * ENTRY_FIELD_COUNT):
+        raise CorruptFileError(f"the index of {file_name} has {len(content)} bytes")
+    fields = np.frombuffer(content, "<u8").reshape(-1, ENTRY_FIELD_COUNT)
+    entries = [
+        ChunkEntry(Shard(*values[:REGION_FIELD_COUNT]), *values[REGION_FIELD_COUNT:])
+        for values in fields.tolist()
+    ]
+    for entry in entries:
+        if not is_entry_valid(entry, layouts, data_bytes):
+            raise CorruptFileError(f"the index of {file_name} has an invalid entry: {entry}")
+    return entries

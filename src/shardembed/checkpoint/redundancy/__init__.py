@@ -1,0 +1,1 @@
+"""Copies and parity stripes of commit files, and their repair and deletion."""

@@ -1,0 +1,92 @@
+"""The stores that one agent can reach, and the placement of a file's pieces on them."""
+
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from shardembed.checkpoint.directory import CommitDirectory
+from shardembed.checkpoint.files import FileStore, ManagedFileStore
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
+from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS, RemoteDirectory
+from shardembed.transport.rpc import RpcClient
+
+# With this many hosts that have a piece, any two can be lost.
+REDUNDANT_HOST_COUNT = 3
+# A file has at most MAX_DATA_STRIPE_COUNT + 2 pieces. The other hosts replace failed disks.
+MAX_CANDIDATE_COUNT = 16
+# A disk on which a write has failed gets no piece for this long, unless it is indispensable.
+EXCLUSION_SECONDS = 600
+
+
+class Placement(NamedTuple):
+    addresses: tuple[str, ...]  # In the order of `StoredFile.pieces`.
+    data_stripe_count: int
+
+
+def list_candidates(member_addresses: Sequence[str], host_index: int) -> tuple[str, ...]:
+    """Return a host and its successors on the ring, so that every host stores as much."""
+    count = len(member_addresses)
+    return tuple(
+        member_addresses[(host_index + distance) % count]
+        for distance in range(min(count, MAX_CANDIDATE_COUNT))
+    )
+
+
+def has_full_redundancy(
+    file: StoredFile, intact_pieces: Sequence[bool], member_addresses: set[str], is_shared: bool
+) -> bool:
+    """Return whether `file` is as durable as one that these members would write now."""
+    addresses = {
+        piece.address
+        for piece, is_intact in zip(file.pieces, intact_pieces, strict=True)
+        if is_intact
+    }
+    if is_shared:
+        return SHARED_ADDRESS in addresses
+    required_count = min(REDUNDANT_HOST_COUNT, len(member_addresses))
+    return len(addresses & member_addresses) == len(file.pieces) >= required_count
+
+
+class Locations:
+    def __init__(
+        self,
+        address: str,
+        directory: CommitDirectory,
+        shared_store: ManagedFileStore | None,
+        client: RpcClient,
+    ) -> None:
+        self.address = address
+        self.directory = directory
+        self.shared_store = shared_store
+        self.client = client
+        self._failure_times: dict[str, float] = {}
+
+    def get_store(self, address: str, read_timeout: float = READ_TIMEOUT_SECONDS) -> FileStore:
+        if address == SHARED_ADDRESS and self.shared_store:
+            return self.shared_store
+        if address == self.address:
+            return self.directory
+        return RemoteDirectory(self.client, address, read_timeout)
+
+    def exclude_disk(self, address: str) -> None:
+        self._failure_times[address] = time.monotonic()
+
+    def choose_placement(
+        self, candidates: Sequence[str], max_stripe_count: int, copy_address: str | None = None
+    ) -> Placement:
+        """Place the full copy, at `copy_address` if it is already written, and the stripes."""
+        required_count = 1 if self.shared_store else min(REDUNDANT_HOST_COUNT, len(candidates))
+        oldest_time = time.monotonic() - EXCLUSION_SECONDS
+        failure_times = {
+            address: max(oldest_time, self._failure_times.get(address, oldest_time))
+            for address in candidates
+        }
+        ordered = sorted(candidates, key=lambda item: (item != copy_address, failure_times[item]))
+        usable_count = sum(
+            address == copy_address or failure_times[address] == oldest_time for address in ordered
+        )
+        addresses = tuple(ordered[: max(required_count, min(usable_count, max_stripe_count + 2))])
+        if self.shared_store:
+            return Placement((addresses[0], SHARED_ADDRESS), 1)
+        has_parity = len(addresses) >= REDUNDANT_HOST_COUNT
+        return Placement(addresses, len(addresses) - 1 - has_parity)

@@ -1,0 +1,118 @@
+"""Background verification and deletion of one agent's files."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Collection
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from shardembed.checkpoint.files import STORE_ERRORS, ManagedFileStore, verify_file
+from shardembed.checkpoint.format.records import CommitHead
+from shardembed.checkpoint.redundancy.retention import delete_obsolete_files
+from shardembed.errors import AbortedError
+
+VERIFICATION_INTERVAL_SECONDS = 600
+VERIFICATION_BYTES_PER_SECOND = 2**26
+POLL_SECONDS = 1
+
+
+class FileMaintainer:
+    """Finds the referenced files that are missing or corrupt, and deletes obsolete ones."""
+
+    def __init__(self, directory: ManagedFileStore) -> None:
+        self._directory = directory
+        self._lock = threading.Lock()
+        self._referenced_sizes: dict[str, int] = {}
+        self._verification_times: dict[str, float] = {}
+        self._damaged_files: frozenset[str] = frozenset()
+        self._reported_files: frozenset[str] = frozenset()
+        self._is_closed = threading.Event()
+        self._deleter = ThreadPoolExecutor(1, "commit-delete")
+        self._deletions: dict[str, Future[None]] = {}
+        self._thread = threading.Thread(target=self._run, name="commit-verify", daemon=True)
+        self._thread.start()
+
+    @property
+    def damaged_files(self) -> frozenset[str]:
+        return self._damaged_files
+
+    @property
+    def has_unreported_damage(self) -> bool:
+        return not self._damaged_files <= self._reported_files
+
+    def report_damage(self, name: str) -> None:
+        """Record a damaged piece of this or of another host."""
+        with self._lock:
+            self._damaged_files |= {name}
+
+    def collect_damage(self) -> frozenset[str]:
+        """Return the damaged files, for the coordinator."""
+        self._reported_files = self._damaged_files
+        return self._reported_files
+
+    def set_referenced_files(self, sizes: dict[str, int], are_new_files_verified: bool) -> None:
+        """A file that has just been written need not be verified before the next interval."""
+        default_time = (
+            time.monotonic() if are_new_files_verified else -VERIFICATION_INTERVAL_SECONDS
+        )
+        with self._lock:
+            times = self._verification_times
+            self._verification_times = {name: times.get(name, default_time) for name in sizes}
+            self._referenced_sizes = sizes
+            self._damaged_files -= self._reported_files - sizes.keys()
+
+    def check_sizes(self) -> None:
+        """Find deleted and truncated files."""
+        expected_sizes, sizes = self._referenced_sizes, {}
+        with contextlib.suppress(OSError):
+            sizes = self._directory.list_files()
+        for name, size in expected_sizes.items():
+            if sizes.get(name) != size:
+                self._report_own_damage(name)
+
+    def verify_files(self, max_age_seconds: float = 0) -> None:
+        """Read each referenced file that was last verified at least `max_age_seconds` ago."""
+        self.check_sizes()
+        for name, size in self._referenced_sizes.items():
+            now = time.monotonic()
+            age = now - self._verification_times.get(name, now)
+            if age >= max_age_seconds and name not in self._damaged_files:
+                try:
+                    verify_file(self._directory, name, size, self._limit_rate)
+                except STORE_ERRORS:
+                    self._report_own_damage(name)
+                with self._lock:
+                    self._verification_times[name] = time.monotonic()
+
+    def schedule_deletion(
+        self, store: ManagedFileStore, head: CommitHead, referenced_files: Collection[str]
+    ) -> None:
+        """A deletion that fails is repeated after the next commit."""
+        with self._lock:
+            if not self._is_closed.is_set():
+                if previous := self._deletions.get(store.location):
+                    previous.cancel()
+                self._deletions[store.location] = self._deleter.submit(
+                    delete_obsolete_files, store, head, referenced_files
+                )
+
+    def wait_for_deletions(self) -> None:
+        self._deleter.submit(lambda: None).result()
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed.set()
+        self._deleter.shutdown()
+
+    def _report_own_damage(self, name: str) -> None:
+        if name in self._referenced_sizes:  # Otherwise a later commit has made it obsolete.
+            self.report_damage(name)
+
+    def _limit_rate(self, block: memoryview) -> None:
+        if self._is_closed.wait(len(block) / VERIFICATION_BYTES_PER_SECOND):
+            raise AbortedError("the checkpointer was closed")
+
+    def _run(self) -> None:
+        with contextlib.suppress(AbortedError):
+            while not self._is_closed.wait(POLL_SECONDS):
+                self.verify_files(VERIFICATION_INTERVAL_SECONDS)

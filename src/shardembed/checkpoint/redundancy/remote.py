@@ -1,0 +1,164 @@
+"""Commit files on other hosts: the RPC methods of a holder, and their client."""
+
+import contextlib
+import threading
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Literal
+
+from msgspec import Struct
+
+from shardembed.checkpoint.directory import CommitDirectory, DurableFile
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.files import STORE_ERRORS, Bytes
+from shardembed.checkpoint.format.names import parse_file_name
+from shardembed.checkpoint.format.records import Count, decode_record, encode_record
+from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
+from shardembed.errors import PeerError
+from shardembed.transport.rpc import RpcClient
+
+FILE_METHOD = "checkpoint.file"
+# The cluster detects a hung member sooner, and aborts the generation. A slow disk is no failure.
+WRITE_TIMEOUT_SECONDS = 120
+READ_TIMEOUT_SECONDS = 20
+# For the first attempt of a restore, which can use other pieces instead.
+FAST_READ_TIMEOUT_SECONDS = 2
+
+
+class FileRequest(Struct, frozen=True, array_like=True):
+    """The reply's header is empty, or the message of the holder's OSError."""
+
+    operation: Literal["append", "finish", "discard", "read"]
+    name: str
+    offset: Count = 0
+    byte_count: Count = 0
+
+
+@dataclass
+class IncomingFile:
+    file: DurableFile
+    byte_count: int = 0
+    lock: threading.Lock = field(default_factory=threading.Lock)
+
+
+class FileService:
+    """Serves this host's files, and stores the pieces of other hosts."""
+
+    def __init__(
+        self, directory: CommitDirectory, job_tag: str, report_activity: Callable[[], object]
+    ) -> None:
+        self._directory = directory
+        self._job_tag = job_tag
+        self._report_activity = report_activity
+        self._lock = threading.Lock()
+        self._generation = -1
+        self._incoming: dict[str, IncomingFile] = {}
+
+    def set_generation(self, generation: int) -> None:
+        """Accept writes of `generation` only, and discard the unfinished files of others."""
+        with self._lock:
+            self._generation = generation
+            names = list(self._incoming)
+        for name in names:
+            self._discard_file(name)
+
+    def handle_request(self, header: bytes, payload: memoryview) -> tuple[bytes, Bytes]:
+        request = decode_record(header, FileRequest, "a file request")
+        name = parse_file_name(request.name)
+        if name is None or name.job_tag != self._job_tag or request.byte_count > MAX_TRANSFER_BYTES:
+            raise PeerError(f"invalid file request: {request}")
+        content: Bytes = b""
+        try:
+            if request.operation == "read":
+                content = self._directory.read_range(
+                    request.name, request.offset, request.byte_count
+                )
+            elif request.operation == "discard":
+                self._discard_file(request.name)
+            else:
+                self._write_file(request, name.generation, payload)
+        except (OSError, CorruptFileError) as error:
+            return (str(error) or repr(error)).encode(errors="replace"), b""
+        self._report_activity()
+        return b"", content
+
+    def _write_file(self, request: FileRequest, generation: int, payload: memoryview) -> None:
+        with self._lock:
+            if generation != self._generation:
+                raise PeerError(f"{request.name} is not of the generation {self._generation}")
+            incoming = self._incoming.get(request.name)
+        if incoming is None and request.offset == 0:
+            incoming = IncomingFile(self._directory.create_file(request.name))
+            with self._lock:
+                self._incoming[request.name] = incoming
+        if incoming is None:
+            raise PeerError(f"{request.name} is not open")
+        try:
+            with incoming.lock:
+                if self._incoming.get(request.name) is not incoming:
+                    raise PeerError(f"{request.name} was discarded")
+                if request.offset != incoming.byte_count:
+                    raise PeerError(f"{request.name} has {incoming.byte_count} bytes: {request}")
+                incoming.file.append(payload)
+                incoming.byte_count += len(payload)
+                if request.operation == "finish":
+                    incoming.file.finish()
+                    with self._lock:
+                        self._incoming.pop(request.name, None)
+        except OSError:
+            self._discard_file(request.name)
+            raise
+
+    def _discard_file(self, name: str) -> None:
+        with self._lock:
+            incoming = self._incoming.pop(name, None)
+        if incoming:
+            with incoming.lock:
+                incoming.file.discard()
+
+
+class RemoteDirectory:
+    """A `FileStore`. It raises OSError for the holder's disk, and PeerError for the network."""
+
+    def __init__(self, client: RpcClient, address: str, read_timeout: float) -> None:
+        self._client = client
+        self._read_timeout = read_timeout
+        self._address = address
+
+    def create_file(self, name: str) -> "RemoteFile":
+        return RemoteFile(self, name)
+
+    def read_range(self, name: str, offset: int, byte_count: int) -> memoryview:
+        content = self.send_request(FileRequest("read", name, offset, byte_count))
+        if len(content) != byte_count:
+            raise PeerError(f"{self._address} sent {len(content)} of {byte_count} bytes of {name}")
+        return content
+
+    def send_request(self, request: FileRequest, payload: Bytes = b"") -> memoryview:
+        timeout = self._read_timeout if request.operation == "read" else WRITE_TIMEOUT_SECONDS
+        message, content = self._client.call(
+            self._address, FILE_METHOD, encode_record(request), payload, timeout=timeout
+        )
+        if message:
+            raise OSError(f"{self._address}: {bytes(message).decode(errors='replace')}")
+        return content
+
+
+class RemoteFile:
+    def __init__(self, directory: RemoteDirectory, name: str) -> None:
+        self._directory = directory
+        self._name = name
+        self._byte_count = 0
+
+    def append(self, content: Bytes) -> None:
+        for start in range(0, len(content), MAX_TRANSFER_BYTES):
+            block = memoryview(content)[start : start + MAX_TRANSFER_BYTES]
+            self._directory.send_request(FileRequest("append", self._name, self._byte_count), block)
+            self._byte_count += len(block)
+
+    def finish(self) -> None:
+        self._directory.send_request(FileRequest("finish", self._name, self._byte_count))
+
+    def discard(self) -> None:
+        with contextlib.suppress(*STORE_ERRORS):
+            self._directory.send_request(FileRequest("discard", self._name))

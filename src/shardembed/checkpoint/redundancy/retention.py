@@ -1,0 +1,105 @@
+"""Head files, reader pins and the deletion of obsolete files."""
+
+import contextlib
+import re
+import secrets
+import time
+from collections.abc import Collection, Iterable
+
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.files import (
+    ManagedFileStore,
+    publish_payload,
+    verify_file,
+)
+from shardembed.checkpoint.format.names import HEAD_LABEL, FileName, get_job_tag, parse_file_name
+from shardembed.checkpoint.format.records import CommitHead, decode_record, encode_record
+
+# A pin keeps the files of all commits up to a sequence until a Unix time.
+PIN_PATTERN = re.compile(r"pin-c([0-9]+)-t([0-9]+)-[0-9a-f]+")
+PIN_SECONDS = 1800
+
+
+def get_head_name(head: CommitHead) -> str:
+    return str(FileName(get_job_tag(head.job_id), head.sequence, head.generation, HEAD_LABEL))
+
+
+def select_job_files(names: Iterable[str], job_tag: str | None) -> dict[str, FileName]:
+    """Parse the names of one job's files, or of all commit files if `job_tag` is None."""
+    return {
+        name: parsed
+        for name in names
+        if (parsed := parse_file_name(name)) and job_tag in (None, parsed.job_tag)
+    }
+
+
+def write_head(store: ManagedFileStore, head: CommitHead) -> None:
+    publish_payload(store, get_head_name(head), encode_record(head))
+
+
+def read_heads(
+    store: ManagedFileStore, sizes: dict[str, int], job_tag: str | None
+) -> list[CommitHead]:
+    """Return the intact heads among the files in `sizes`. Raise OSError if one is unreadable."""
+    heads = []
+    for name, parsed in select_job_files(sizes, job_tag).items():
+        if parsed.label == HEAD_LABEL:
+            with contextlib.suppress(FileNotFoundError, CorruptFileError):
+                blocks: list[memoryview] = []
+                verify_file(store, name, sizes[name], blocks.append)
+                heads.append(decode_record(b"".join(blocks), CommitHead, name))
+    return heads
+
+
+def get_proven_sequence(names: Iterable[FileName]) -> int:
+    """Return the highest sequence that these files show to have been committed, or -1.
+
+    A head is written after its commit point, and any other file after that of the previous commit.
+    """
+    return max((name.sequence - (name.label != HEAD_LABEL) for name in names), default=-1)
+
+
+def create_pin(store: ManagedFileStore, sequence: int) -> str:
+    name = f"pin-c{sequence}-t{int(time.time()) + PIN_SECONDS}-{secrets.token_hex(4)}"
+    store.publish_file(name, b"")
+    return name
+
+
+def delete_obsolete_files(
+    store: ManagedFileStore, head: CommitHead, referenced_files: Collection[str]
+) -> None:
+    """Delete the files of commits up to the confirmed `head` that it does not reference.
+
+    A later head references only files that `head` references or that have a higher sequence, so
+    this is safe however late it runs. The store must already have `head`: a reader that pins after
+    this function's listing then finds a head that needs none of the deleted files.
+    """
+    names = store.list_files()
+    pinned_sequence = -1
+    for match in filter(None, map(PIN_PATTERN.fullmatch, names)):
+        if int(match[2]) < time.time():
+            store.delete_file(match[0])
+        else:
+            pinned_sequence = max(pinned_sequence, int(match[1]))
+    for name, parsed in select_job_files(names, get_job_tag(head.job_id)).items():
+        is_referenced = name in referenced_files or name == get_head_name(head)
+        if pinned_sequence < parsed.sequence <= head.sequence and not is_referenced:
+            store.delete_file(name)
+
+
+def delete_abandoned_files(
+    store: ManagedFileStore,
+    job_tag: str,
+    sequence: int,
+    generation: int,
+    kept_generations: Collection[int] = (),
+) -> None:
+    """Delete the attempts of earlier generations at `sequence`, which follows the current head."""
+    for name, parsed in select_job_files(store.list_files(), job_tag).items():
+        is_abandoned = parsed.sequence == sequence and parsed.generation < generation
+        if (
+            is_abandoned
+            and parsed.label != HEAD_LABEL
+            and parsed.generation not in kept_generations
+        ):
+            store.delete_file(name)

@@ -1,0 +1,204 @@
+"""The layout of a file's stripes, and reading from whichever of its pieces are intact.
+
+A file is cut into groups of `data_stripe_count` units of BLOCK_BYTES. Data stripe i has unit i of
+each group, and the parity stripe has their XOR. The last group has smaller, zero-padded units.
+"""
+
+import functools
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.files import (
+    BLOCK_BYTES,
+    STORE_ERRORS,
+    TRAILER,
+    ByteArray,
+    FileStore,
+    compute_checksum,
+)
+from shardembed.checkpoint.format.records import Piece, StoredFile
+from shardembed.checkpoint.redundancy.parity import write_stripes
+from shardembed.errors import PeerError
+from shardembed.system.buffers import acquire_buffer
+
+# Larger than a chunk, so that only manifests and indices are read in several calls.
+MAX_TRANSFER_BYTES = 4 * BLOCK_BYTES
+
+
+def get_unit_bytes(remaining_bytes: int, data_stripe_count: int) -> int:
+    """Return the unit size of the group that begins `remaining_bytes` before the file's end."""
+    return min(BLOCK_BYTES, -(-remaining_bytes // data_stripe_count))
+
+
+def get_piece_size(file: StoredFile, piece_index: int) -> int:
+    divisor = max(1, file.data_stripe_count) if piece_index else 1
+    return -(-file.byte_count // divisor) + TRAILER.size
+
+
+def encode_groups(groups: ByteArray, data_stripe_count: int, has_parity: bool) -> list[ByteArray]:
+    """Return each stripe's part of consecutive groups. Only a file's last group may be short."""
+    if data_stripe_count == 1:
+        return [groups] * (1 + has_parity)
+    stripe_bytes = -(-len(groups) // data_stripe_count)
+    stripes = acquire_buffer((data_stripe_count + 1) * stripe_bytes).reshape(-1, stripe_bytes)
+    full_bytes = len(groups) - len(groups) % (data_stripe_count * BLOCK_BYTES)
+    write_stripes(groups[:full_bytes], BLOCK_BYTES, stripes, 0)
+    if unit_bytes := get_unit_bytes(len(groups) - full_bytes, data_stripe_count):
+        last_group = np.pad(groups[full_bytes:], (0, -len(groups) % data_stripe_count))
+        write_stripes(last_group, unit_bytes, stripes, stripe_bytes - unit_bytes)
+    return list(stripes[: data_stripe_count + has_parity])
+
+
+def iterate_extents(
+    file: StoredFile, offset: int, byte_count: int
+) -> Iterator[tuple[int, int, int]]:
+    """Yield the piece index, the offset in that stripe and the size of each part of a range."""
+    group_bytes = file.data_stripe_count * BLOCK_BYTES
+    stop = offset + byte_count
+    while offset < stop:
+        group, group_offset = divmod(offset, group_bytes)
+        unit_bytes = get_unit_bytes(file.byte_count - group * group_bytes, file.data_stripe_count)
+        stripe, unit_offset = divmod(group_offset, unit_bytes)
+        count = min(stop - offset, unit_bytes - unit_offset)
+        yield 1 + stripe, group * BLOCK_BYTES + unit_offset, count
+        offset += count
+
+
+def is_readable(file: StoredFile) -> bool:
+    stripe_count = sum(not piece.is_missing for piece in file.pieces[1:])
+    return not file.pieces[0].is_missing or stripe_count >= max(1, file.data_stripe_count)
+
+
+def describe_missing_pieces(file: StoredFile) -> str:
+    missing = [
+        f"{piece.name} (last at {piece.address})" for piece in file.pieces if piece.is_missing
+    ]
+    return f"{len(missing)} of its {len(file.pieces)} pieces are missing: {', '.join(missing)}"
+
+
+class FastReadError(PeerError):
+    """A host did not reply within the short timeout."""
+
+
+class FileReader:
+    """Reads checksummed ranges of stored files. Thread-safe.
+
+    A host is read through `get_fast_store`, which has a short timeout, until a read from it fails.
+    From then on it is used only where no other piece can replace it, through `get_store`.
+    """
+
+    def __init__(
+        self,
+        get_store: Callable[[str], FileStore],
+        local_address: str = "",
+        report_damage: Callable[[str], object] = lambda name: None,
+        get_fast_store: Callable[[str], FileStore] | None = None,
+    ) -> None:
+        self._get_store = get_store
+        self._get_fast_store = get_fast_store or get_store
+        self._local_address = local_address
+        self._report_damage = report_damage
+        self._unreachable_addresses: set[str] = set()
+
+    def read_verified(
+        self, file: StoredFile, offset: int, byte_count: int, checksum: int
+    ) -> memoryview:
+        """Return a range that has `checksum`, or raise CommitUnavailableError."""
+        failures: dict[str, None] = {}
+        suspects: set[str] = set()
+        tried_sources: set[int] = set()
+        while sources := [
+            source
+            for source in self._order_sources(file, offset, byte_count)
+            if source not in tried_sources
+        ]:
+            source = sources[0]
+            tried_sources.add(source)
+            used_pieces: set[str] = set()
+            try:
+                content = self._read_source(file, source, offset, byte_count, used_pieces)
+            except FastReadError:
+                tried_sources.remove(source)  # It is now ordered last, with the long timeout.
+                continue
+            except STORE_ERRORS as error:
+                failures[str(error)] = None
+                continue
+            if compute_checksum(content) == checksum:
+                for name in suspects - used_pieces:
+                    self._report_damage(name)
+                return content
+            failures[f"wrong checksum in {' or '.join(sorted(used_pieces))}"] = None
+            suspects |= used_pieces
+        if any(piece.is_missing for piece in file.pieces):
+            failures[describe_missing_pieces(file)] = None
+        raise CommitUnavailableError(
+            f"cannot read bytes {offset} to {offset + byte_count} of the commit file {file.name}: "
+            + "; ".join(failures)
+        )
+
+    def _order_sources(self, file: StoredFile, offset: int, byte_count: int) -> list[int]:
+        """Return the usable sources, cheapest first.
+
+        Source 0 is the full copy. Source i is the stripes except piece i, whose units are computed
+        from the others. Remote stripes precede a remote copy, since they use several links.
+        """
+        stripe_count = file.data_stripe_count
+        extents = list(iterate_extents(file, offset, byte_count)) if stripe_count else []
+        costs = {0: self._get_cost(file.pieces[0]) * byte_count * 1.01}
+        has_parity = len(file.pieces) > 1 + stripe_count
+        for source in range(1 if has_parity else 1 + stripe_count, 2 + stripe_count):
+            reads = [
+                (index, count)
+                for piece_index, _, count in extents
+                for index in self._get_operands(file, source, piece_index)
+            ]
+            if reads:
+                costs[source] = sum(self._get_cost(file.pieces[i]) * count for i, count in reads)
+        return sorted((source for source in costs if costs[source] < np.inf), key=costs.__getitem__)
+
+    def _get_cost(self, piece: Piece) -> float:
+        if piece.is_missing:
+            return np.inf
+        if piece.address in self._unreachable_addresses:
+            return 1e6
+        return 0.1 if piece.address == self._local_address else 1.0
+
+    def _get_operands(self, file: StoredFile, source: int, piece_index: int) -> list[int]:
+        if piece_index != source:
+            return [piece_index]
+        return [index for index in range(1, len(file.pieces)) if index != source]
+
+    def _read_source(
+        self, file: StoredFile, source: int, offset: int, byte_count: int, used_pieces: set[str]
+    ) -> memoryview:
+        extents = [(0, offset, byte_count)]
+        if source:
+            extents = list(iterate_extents(file, offset, byte_count))
+        parts = []
+        for piece_index, start, count in extents:
+            indices = self._get_operands(file, source, piece_index) if source else [0]
+            used_pieces.update(file.pieces[index].name for index in indices)
+            for part_start in range(start, start + count, MAX_TRANSFER_BYTES):
+                part_count = min(MAX_TRANSFER_BYTES, start + count - part_start)
+                operands = [
+                    self._read_piece(file.pieces[i], part_start, part_count) for i in indices
+                ]
+                parts.append(functools.reduce(np.bitwise_xor, operands))
+        return (parts[0] if len(parts) == 1 else np.concatenate(parts)).data
+
+    def _read_piece(self, piece: Piece, offset: int, byte_count: int) -> ByteArray:
+        has_failed = piece.address in self._unreachable_addresses
+        store = (self._get_store if has_failed else self._get_fast_store)(piece.address)
+        try:
+            content = store.read_range(piece.name, offset, byte_count)
+        except PeerError as error:
+            if has_failed:
+                raise
+            self._unreachable_addresses.add(piece.address)
+            raise FastReadError(str(error)) from error
+        except STORE_ERRORS:
+            self._report_damage(piece.name)
+            raise
+        return np.frombuffer(content, np.uint8)

@@ -1,0 +1,262 @@
+"""Writing a file with its redundancy.
+
+One thread writes the full copy at the speed of the disk, which ends the snapshot early. Another
+reads that copy back and sends its stripes at a pace that leaves the links to training. While
+training is not running, the bytes pass between the two in memory instead.
+"""
+
+import contextlib
+import time
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+import xxhash
+
+from shardembed.checkpoint.cancellation import Cancellation, start_thread
+from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
+from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore, PieceWriter
+from shardembed.checkpoint.format.names import FileName
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
+from shardembed.checkpoint.redundancy.blocks import BlockStream
+from shardembed.checkpoint.redundancy.byte_queue import Handoff
+from shardembed.checkpoint.redundancy.locations import Locations, Placement
+from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_groups
+
+# Below this rate, pacing would delay the commit without any effect on the step time.
+MIN_BYTES_PER_SECOND = 2**24
+# After a delay, sending is at most this much faster, since a burst would slow a few steps a lot.
+MAX_CATCH_UP_FACTOR = 1.25
+# Per piece, so that producing, sending and writing overlap.
+MAX_PENDING_BLOCK_COUNT = 2
+# Each call costs thread switches and competes with the step driver for the GIL, so calls are large.
+TARGET_BLOCK_BYTES = 2**23
+MIN_BLOCK_GROUP_COUNT = 2
+
+Producer = Callable[[BlockStream], None]
+
+
+def get_block_bytes(data_stripe_count: int) -> int:
+    """Return the size of the blocks in which a file is written and read: whole stripe groups."""
+    group_bytes = max(1, data_stripe_count) * BLOCK_BYTES
+    return group_bytes * max(MIN_BLOCK_GROUP_COUNT, TARGET_BLOCK_BYTES // group_bytes)
+
+
+@dataclass
+class Pace:
+    """Spreads the sending of a file over `duration_seconds`, which another thread may set to 0."""
+
+    duration_seconds: float = 0.0
+    expected_bytes: int = 0  # Used until the file's size is known.
+
+
+class DiskError(CommitWriteError):
+    def __init__(self, address: str, name: str, error: Exception) -> None:
+        super().__init__(f"cannot write the commit file {name} at {address}: {error}")
+        self.address: str = address
+
+
+@contextlib.contextmanager
+def attribute_disk_errors(piece: Piece) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, CorruptFileError) as error:
+        raise DiskError(piece.address, piece.name, error) from error
+
+
+class PieceSender:
+    """Writes one piece in its own thread. As a context manager, it discards the piece on error."""
+
+    def __init__(self, store: FileStore, piece: Piece, cancellation: Cancellation) -> None:
+        self._piece = piece
+        self._cancellation = cancellation
+        self._executor = ThreadPoolExecutor(1, "commit-send")
+        self._pending: deque[Future[None]] = deque()
+        self._has_stopped = False
+        with attribute_disk_errors(piece):
+            self.writer = PieceWriter(store, piece.name)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, error_type: type | None, *details: object) -> None:
+        if error_type:
+            self._has_stopped = True
+            self._executor.submit(self.writer.discard)
+        self._executor.shutdown(wait=False)
+
+    def append(self, content: Bytes) -> None:
+        self._submit(self.writer.append, content)
+        self.wait(MAX_PENDING_BLOCK_COUNT)
+
+    def begin_finish(self) -> None:
+        self._submit(self.writer.finish)
+
+    def wait(self, max_pending_count: int = 0) -> None:
+        while len(self._pending) > max_pending_count:
+            self._cancellation.get_result(self._pending.popleft())
+
+    def _submit(self, function: Callable[..., None], *arguments: Bytes) -> None:
+        def run() -> None:
+            if not self._has_stopped:
+                try:
+                    with attribute_disk_errors(self._piece):
+                        function(*arguments)
+                except BaseException:
+                    self._has_stopped = True
+                    raise
+                self._cancellation.notify()
+
+        self._pending.append(self._executor.submit(run))
+
+
+class RedundantWriter:
+    """Writes one file. A stripe that fails is placed elsewhere; a failed full copy is an error."""
+
+    def __init__(
+        self,
+        locations: Locations,
+        candidates: Sequence[str],
+        max_stripe_count: int,
+        name: FileName,
+        cancellation: Cancellation,
+        report_sent_bytes: Callable[[int], object],
+    ) -> None:
+        self._locations = locations
+        self._candidates = candidates
+        self._max_stripe_count = max_stripe_count
+        self._name = name
+        self._cancellation = cancellation
+        self._report_sent_bytes = report_sent_bytes
+        placement = locations.choose_placement(candidates, max_stripe_count)
+        self._block_bytes = get_block_bytes(placement.data_stripe_count)
+        self._copy = Piece(name.extend_uniquely("full"), placement.addresses[0])
+        self._copy_writer: PieceWriter | None = None
+        self.handoff = Handoff(cancellation)
+        self._scheduled_time = self._previous_send_time = time.monotonic()
+
+    @property
+    def _byte_count(self) -> int:
+        return self._copy_writer.byte_count if self._copy_writer else 0
+
+    def write_file(self, produce: Producer, pace: Pace) -> StoredFile:
+        """Store what `produce` appends. Return when every piece is durable."""
+        self._checksum = start_thread(lambda: self._write_copy(produce), "commit-write")
+        self._checksum.add_done_callback(lambda _: self._cancellation.notify())
+        failed_addresses: set[str] = set()
+        failure: DiskError | None = None
+        while True:
+            placement = self._locations.choose_placement(
+                self._candidates, self._max_stripe_count, self._copy.address
+            )
+            if failure and failed_addresses.intersection(placement.addresses):
+                raise CommitWriteError(
+                    f"{failure}; no other disk can hold this piece", failure.address
+                )
+            try:
+                stripes = self._write_stripes(placement, pace)
+            except DiskError as error:
+                self.handoff.close()
+                self._locations.exclude_disk(error.address)
+                if error.address == self._copy.address:
+                    raise CommitWriteError(str(error), error.address) from error
+                failed_addresses.add(error.address)
+                failure = error
+            else:
+                checksum, pieces = self._checksum.result(), (self._copy, *stripes)
+                return StoredFile(self._byte_count, checksum, placement.data_stripe_count, pieces)
+
+    def _write_copy(self, produce: Producer) -> int:
+        def append(content: Bytes) -> None:
+            self.handoff.put(content)
+            sender.append(content)
+            self._count_bytes(self._copy.address, len(content))
+
+        with self._create_sender(self._copy) as sender:
+            self._copy_writer = sender.writer
+            stream = BlockStream(self._block_bytes, append)
+            produce(stream)
+            stream.finish()
+            sender.begin_finish()
+            sender.wait()
+        return sender.writer.hasher.intdigest()
+
+    def _create_sender(self, piece: Piece) -> PieceSender:
+        return PieceSender(self._locations.get_store(piece.address), piece, self._cancellation)
+
+    def _write_stripes(self, placement: Placement, pace: Pace) -> list[Piece]:
+        stripe_count = placement.data_stripe_count
+        labels = [f"{index + 1}of{stripe_count}" for index in range(stripe_count)] + ["parity"]
+        pieces = [
+            Piece(self._name.extend_uniquely(label), address)
+            for label, address in zip(labels, placement.addresses[1:], strict=False)
+        ]
+        if not pieces:
+            self.handoff.close()
+            self._cancellation.get_result(self._checksum)
+            return []
+        with contextlib.ExitStack() as stack:
+            senders = [stack.enter_context(self._create_sender(piece)) for piece in pieces]
+            for block in self._read_blocks(get_block_bytes(stripe_count)):
+                parts = encode_groups(block, stripe_count, len(pieces) > stripe_count)
+                for sender, piece, part in zip(senders, pieces, parts, strict=True):
+                    self._wait_until_due(len(block) // len(pieces), pace)
+                    sender.append(part.data)
+                    self._count_bytes(piece.address, len(part))
+            for sender in senders:
+                sender.begin_finish()
+            for sender in senders:
+                sender.wait()
+        return pieces
+
+    def _read_blocks(self, block_bytes: int) -> Iterator[ByteArray]:
+        """Yield the full copy as it is written, and finally check that it was read intact."""
+        hasher = xxhash.xxh3_64()
+        offset = 0
+        while (stop := self._wait_until_written(offset + block_bytes)) > offset:
+            arrays = self.handoff.take(stop - offset) or self._read_copy(offset, stop)
+            block = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
+            hasher.update(block.data)
+            yield block
+            offset = stop
+        with attribute_disk_errors(self._copy):
+            if hasher.intdigest() != self._checksum.result():
+                raise CorruptFileError("its contents differ from those that were written")
+
+    def _read_copy(self, start: int, stop: int) -> list[ByteArray]:
+        store = self._locations.get_store(self._copy.address)
+        stride = stop - start if store is self._locations.directory else MAX_TRANSFER_BYTES
+        try:
+            parts = [
+                store.read_range(self._copy.name, offset, min(stride, stop - offset))
+                for offset in range(start, stop, stride)
+            ]
+        except (OSError, CorruptFileError) as error:
+            self._cancellation.get_result(self._checksum)  # A failed writer deletes the copy.
+            raise DiskError(self._copy.address, self._copy.name, error) from error
+        return [np.frombuffer(part, np.uint8) for part in parts]
+
+    def _wait_until_written(self, stop: int) -> int:
+        """Return `stop` when the full copy has that many bytes, or its final size if lower."""
+        checksum = self._checksum
+        self._cancellation.wait_until(lambda: checksum.done() or self._byte_count >= stop)
+        if checksum.done():
+            checksum.result()
+        return min(stop, self._byte_count)
+
+    def _wait_until_due(self, byte_count: int, pace: Pace) -> None:
+        """Wait until `byte_count` more bytes of the file may be sent."""
+        total_bytes = max(self._byte_count, 0 if self._checksum.done() else pace.expected_bytes)
+        seconds = byte_count * min(pace.duration_seconds / total_bytes, 1 / MIN_BYTES_PER_SECOND)
+        self._scheduled_time += seconds
+        earliest_time = self._previous_send_time + seconds / MAX_CATCH_UP_FACTOR
+        timeout = max(self._scheduled_time, earliest_time) - time.monotonic()
+        self._cancellation.wait_until(lambda: not pace.duration_seconds, max(0.0, timeout))
+        self._previous_send_time = time.monotonic()
+
+    def _count_bytes(self, address: str, byte_count: int) -> None:
+        is_local = address in (self._locations.address, SHARED_ADDRESS)
+        self._report_sent_bytes(0 if is_local else byte_count)

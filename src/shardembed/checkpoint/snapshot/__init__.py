@@ -1,0 +1,1 @@
+"""Dirty rows and copy-on-write snapshots."""

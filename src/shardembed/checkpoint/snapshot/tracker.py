@@ -1,0 +1,266 @@
+"""Which rows of a host have changed, and the copy-on-write snapshot of those rows."""
+
+import mmap
+import threading
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.checkpoint.cancellation import Cancellation
+from shardembed.checkpoint.errors import DigestMismatchError
+from shardembed.checkpoint.files import ByteArray
+from shardembed.checkpoint.format.chunks import (
+    MAX_CHUNK_BYTES,
+    MAX_CHUNK_SPAN,
+    ChunkEntry,
+    build_entry,
+    get_row_bytes,
+    is_packed,
+)
+from shardembed.checkpoint.redundancy.blocks import BlockStream
+from shardembed.checkpoint.snapshot.dirty_rows import (
+    POOL_DTYPE,
+    SHARD_DTYPE,
+    SnapshotArrays,
+    mark_rows,
+)
+from shardembed.checkpoint.snapshot.sweep import ShardSweep, sweep_chunk
+from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.numerics.digest import DIGEST_MODULUS, RowHasher, create_row_hasher, hash_rows
+from shardembed.planner.cost.memory import SNAPSHOT_STEP_BYTES
+from shardembed.storage.shards import LocalShard
+from shardembed.system.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, libc
+
+SEEDED_VERSION = 0
+NO_SNAPSHOT = -1
+# The lowest slots are used first, and the others only while the disk is slow. Besides the rows of
+# one step, this part of the buffer is populated in advance. See journal/commit-pipeline.md.
+RESIDENT_BUFFER_FRACTION = 1 / 3
+LOW_BUFFER_USAGE = 0.75
+
+
+def get_shard_row_bytes(local: LocalShard) -> int:
+    return get_row_bytes(local.layout, local.shard.column_count)
+
+
+def hash_local_rows(
+    local: LocalShard,
+    rows: NDArray[np.int64],
+    weights: NDArray[np.float32],
+    state: NDArray[np.float32],
+) -> NDArray[np.uint64]:
+    shard, row_ids = local.shard, local.get_row_ids(rows)
+    return hash_rows(local.layout, shard.table_index, row_ids, shard.column_start, weights, state)
+
+
+def get_resident_bytes(buffer_bytes: int) -> int:
+    step_bytes = min(buffer_bytes, SNAPSHOT_STEP_BYTES)
+    return step_bytes + int(RESIDENT_BUFFER_FRACTION * (buffer_bytes - step_bytes))
+
+
+def count_rows_by_size(shards: Sequence[LocalShard]) -> Counter[int]:
+    row_counts: Counter[int] = Counter()
+    for local in shards:
+        row_counts[get_shard_row_bytes(local)] += local.shard.row_count
+    return row_counts
+
+
+def divide_buffer(shards: Sequence[LocalShard], buffer_bytes: int) -> dict[int, int]:
+    """Return the number of slots for each row size.
+
+    An eighth of the buffer is divided equally, since small tables change fastest.
+    """
+    row_counts = count_rows_by_size(shards)
+    total_bytes = sum(row_bytes * count for row_bytes, count in row_counts.items())
+    slot_counts = {}
+    for row_bytes, count in row_counts.items():
+        share = 7 / 8 * row_bytes * count / total_bytes + 1 / 8 / len(row_counts)
+        slot_counts[row_bytes] = max(1, min(count, int(share * buffer_bytes / row_bytes), 2**30))
+    return slot_counts
+
+
+class RowTracker:
+    """The bookkeeping of one generation: 24 bytes per row. See `checkpoint.snapshot.dirty_rows`.
+
+    Versions 1 and up are the restored segments, and each snapshot adds one. A row's version stops
+    meaning "changed" only when `confirm_snapshot` lists it in `segment_versions`.
+    """
+
+    def __init__(
+        self, shards: Sequence[LocalShard], segment_names: Sequence[str], cancellation: Cancellation
+    ) -> None:
+        self.shards = list(shards)
+        self.segment_versions = {name: 1 + index for index, name in enumerate(segment_names)}
+        self.dirty_version = 1 + len(segment_names)
+        # The sum of `hashes`, which describe the rows as of the last sweep or restore.
+        self.digest = 0
+        row_counts = [local.shard.row_count for local in shards]
+        row_offsets = np.cumsum([0, *row_counts])
+        table = np.zeros(len(shards), SHARD_DTYPE)
+        table["row_offset"] = row_offsets[:-1]
+        table["weight_address"] = [local.weights.ctypes.data for local in shards]
+        table["weight_width"] = [local.weights.shape[1] for local in shards]
+        table["state_address"] = [local.state.ctypes.data for local in shards]
+        table["state_width"] = [local.state.shape[1] for local in shards]
+        self.arrays = SnapshotArrays(
+            shards=table,
+            pools=np.zeros(0, POOL_DTYPE),
+            free_slots=np.zeros(0, np.int32),
+            versions=np.zeros(row_offsets[-1], np.int32),
+            slots=np.zeros(row_offsets[-1], np.int32),
+            is_pending=np.zeros(self.dirty_version + 1, np.bool_),
+            live_bytes=np.zeros(self.dirty_version + 1, np.int64),
+        )
+        self.versions = np.split(self.arrays.versions, row_offsets[1:-1])
+        hashes = np.zeros((2, row_offsets[-1]), np.uint64)
+        self.hashes, self._seeded_hashes = (np.split(item, row_offsets[1:-1]) for item in hashes)
+        self.buffer: ByteArray = np.empty(0, np.uint8)
+        self.buffer_storage = self.buffer
+        self._cancellation = cancellation
+        self._lock = threading.Lock()
+        self._snapshot_version = NO_SNAPSHOT
+        self._sweep_count = 0
+        self._resident_arrays: list[NDArray] = [self.arrays.versions, self.arrays.slots, hashes]
+        # The free count of each pool below which `is_buffer_low` is true.
+        self._low_free_counts = np.zeros(0, np.int64)
+
+    def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
+        """Create the pools of copied rows, in `reusable` if that is large enough."""
+        slot_counts = divide_buffer(self.shards, buffer_bytes)
+        counts = list(slot_counts.values())
+        offsets = np.cumsum([0, *(size * count for size, count in slot_counts.items())])
+        if reusable is None or len(reusable) < offsets[-1]:
+            # The second half is never touched unless this host takes over the shards of another.
+            reusable = np.empty(2 * offsets[-1], np.uint8)
+        self.buffer_storage, self.buffer = reusable, reusable[: offsets[-1]]
+        pools = np.zeros(len(counts), POOL_DTYPE)
+        pools["address"] = self.buffer.ctypes.data + offsets[:-1]
+        pools["stack_offset"] = np.cumsum([0, *counts])[:-1]
+        pools["free_count"] = counts
+        row_counts = count_rows_by_size(self.shards)
+        resident_counts = divide_buffer(self.shards, get_resident_bytes(buffer_bytes))
+        self._low_free_counts = np.zeros(len(counts), np.int64)
+        for index, (row_bytes, count) in enumerate(resident_counts.items()):
+            self._resident_arrays.append(self.buffer[offsets[index] :][: count * row_bytes])
+            if count < row_counts[row_bytes]:
+                self._low_free_counts[index] = counts[index] - int(LOW_BUFFER_USAGE * count)
+        pool_indices = {row_bytes: index for index, row_bytes in enumerate(slot_counts)}
+        self.arrays.shards["pool_index"] = [
+            pool_indices[get_shard_row_bytes(local)] for local in self.shards
+        ]
+        stacks = [np.arange(count, dtype=np.int32)[::-1] for count in (0, *counts)]
+        self.arrays = self.arrays._replace(pools=pools, free_slots=np.concatenate(stacks))
+
+    def populate_pages(self) -> None:
+        """Take the page faults of the first snapshot ahead of it. The contents are unchanged."""
+        for array in self._resident_arrays:
+            start, stop = array.ctypes.data, array.ctypes.data + array.nbytes
+            for address in range(start - start % HUGE_PAGE_BYTES, stop, HUGE_PAGE_BYTES):
+                page = max(address, start - start % mmap.PAGESIZE)
+                libc.madvise(page, min(address + HUGE_PAGE_BYTES, stop) - page, MADV_POPULATE_WRITE)
+
+    def mark_rows(self, keys: NDArray[np.int64]) -> None:
+        """Mark rows dirty. Wait for the sweep while the buffer has no slot for a needed copy."""
+        while True:
+            with self._cancellation.access_rows(), self._lock:
+                count = mark_rows(
+                    self.arrays, keys, ROW_KEY_BITS, self.dirty_version, self._snapshot_version
+                )
+                sweep_count = self._sweep_count
+            if self._snapshot_version != NO_SNAPSHOT:
+                self._cancellation.notify()  # A paused sweep resumes when the buffer fills.
+            if count == len(keys):
+                return
+            keys = keys[count:]
+            self._cancellation.wait_until(lambda: self._sweep_count != sweep_count)  # noqa: B023
+
+    def is_buffer_low(self) -> bool:
+        """Return whether a pool has used most of its resident slots."""
+        return bool((self.arrays.pools["free_count"] < self._low_free_counts).any())
+
+    def get_live_bytes(self) -> tuple[int, dict[str, int]]:
+        """Return the size of the dirty rows, and of the current rows of each segment with any."""
+        live_bytes = self.arrays.live_bytes
+        return int(live_bytes[self.dirty_version]), {
+            name: int(live_bytes[version])
+            for name, version in self.segment_versions.items()
+            if live_bytes[version]
+        }
+
+    def begin_snapshot(self, retired_segments: Collection[str]) -> None:
+        """Freeze the dirty rows and the current rows of `retired_segments`, without reading any."""
+        with self._lock:
+            self._snapshot_version = self.dirty_version
+            self.dirty_version += 1
+            is_pending = np.zeros(self.dirty_version + 1, np.bool_)
+            is_pending[self._snapshot_version] = True
+            is_pending[[self.segment_versions[name] for name in retired_segments]] = True
+            live_bytes = np.append(self.arrays.live_bytes, 0)
+            self.arrays = self.arrays._replace(is_pending=is_pending, live_bytes=live_bytes)
+            self.arrays.shards["cursor"] = 0
+
+    def sweep_snapshot(self, stream: BlockStream) -> Iterator[ChunkEntry]:
+        """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`."""
+        scratch = np.empty((2, MAX_CHUNK_BYTES // 4), np.int64)
+        cursors = self.arrays.shards["cursor"]
+        # A row of a small shard is the likeliest to be updated, and then to need a copy.
+        for index in np.argsort([local.shard.row_count for local in self.shards]).tolist():
+            local = self.shards[index]
+            shard, layout = local.shard, local.layout
+            rows, row_ids = scratch[:, : MAX_CHUNK_BYTES // get_shard_row_bytes(local)]
+            sweep = ShardSweep(
+                shard_index=index,
+                snapshot_version=self._snapshot_version,
+                is_packed=is_packed(layout, shard.column_count),
+                position_start=shard.position_start,
+                inverse_multiplier=pow(shard.row_multiplier, -1, layout.row_count),
+                table_row_count=layout.row_count,
+                hashes=self.hashes[index],
+                seeded_hashes=self._seeded_hashes[index],
+                rows=rows,
+                row_ids=row_ids,
+            )
+            hasher = create_row_hasher(
+                layout, shard.table_index, shard.column_start, shard.column_count
+            )
+            while (cursor := int(cursors[index])) < shard.row_count:
+                stop, output = (
+                    min(cursor + MAX_CHUNK_SPAN, shard.row_count),
+                    stream.get_free_space(),
+                )
+                row_count, byte_count = self._sweep_chunk(sweep, hasher, stop, output)
+                if row_count:
+                    content = output[:byte_count].data
+                    entry = build_entry(shard, rows[:row_count], stream.byte_count, content)
+                    stream.advance(byte_count)
+                    yield entry
+
+    def end_snapshot(self) -> None:
+        with self._lock:
+            self._snapshot_version = NO_SNAPSHOT
+
+    def confirm_snapshot(self, segment_name: str | None, kept_segments: Collection[str]) -> None:
+        versions = {name: self.segment_versions[name] for name in kept_segments}
+        if segment_name:
+            versions[segment_name] = self.dirty_version - 1
+        self.segment_versions = versions
+
+    def _sweep_chunk(
+        self, sweep: ShardSweep, hasher: RowHasher, row_stop: int, output: ByteArray
+    ) -> tuple[int, int]:
+        """Return the row count and the byte count of the chunk."""
+        with self._cancellation.access_rows(), self._lock:
+            row_count, byte_count, change, corrupt_row_id = sweep_chunk(
+                self.arrays, sweep, hasher, row_stop, output
+            )
+            self.digest = (self.digest + int(change)) % DIGEST_MODULUS
+            self._sweep_count += 1
+        self._cancellation.notify()
+        if corrupt_row_id >= 0:
+            name = self.shards[sweep.shard_index].layout.name
+            raise DigestMismatchError(
+                f"row {corrupt_row_id} of table {name} has changed in memory without an update"
+            )
+        return row_count, byte_count

@@ -1,0 +1,162 @@
+"""Connects the step pipeline of one generation to the commit protocol."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.checkpoint.format.records import HostCommit
+from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.cluster.agent.step_recorder import StepRecorder
+from shardembed.cluster.common.commit_interval import (
+    MIN_INTERVAL_SECONDS,
+    DurationStatistics,
+    estimate_commit_cost,
+)
+from shardembed.cluster.common.messages import CommitPart
+from shardembed.config.job import CommitConfig
+from shardembed.config.progress import TrainingProgress
+from shardembed.faults import reach_fault_point
+from shardembed.planner.drift import TrafficCounters
+from shardembed.telemetry.events import EventLog
+from shardembed.training.hooks import StepReport, Vote
+
+# A commit is sent over this part of the interval, so that no single step pays for it.
+PACED_INTERVAL_FRACTION = 2 / 3
+# No commit is requested within this part of the interval before the last step.
+AUTOMATIC_FINAL_FRACTION = 1 / 2
+FIXED_FINAL_FRACTION = 1 / 10
+
+# Receives the index of the commit in this generation and a function that waits for its part.
+CommitSubmitter = Callable[[int, Callable[[], CommitPart]], None]
+
+
+class CommitHooks:
+    """The `StepHooks` of one host."""
+
+    def __init__(
+        self,
+        config: CommitConfig,
+        checkpointer: HostCheckpointer,
+        recorder: StepRecorder,
+        events: EventLog,
+        host_index: int,
+        step_count: int,
+        submit_commit: CommitSubmitter,
+    ) -> None:
+        self._config = config
+        self._checkpointer = checkpointer
+        self._recorder = recorder
+        self._events = events
+        self._host_index = host_index
+        self._step_count = step_count
+        self._submit_commit = submit_commit
+        self._snapshot_time = time.monotonic()
+        self._is_paced = False
+        # A snapshot may follow its request by several steps, so the next request is made earlier.
+        self._request_time: float | None = None
+        self._request_delay_seconds = 0.0
+        self._reset_measurements()
+        self.automatic_interval_seconds = MIN_INTERVAL_SECONDS
+        self.requires_stop = False
+        self.commit_count = 0
+
+    def get_interval_seconds(self) -> float:
+        if self._config.interval_steps:
+            return self._config.interval_steps * self._recorder.get_recent_times().step_seconds
+        if self._config.interval_seconds == "auto":
+            return self.automatic_interval_seconds
+        return self._config.interval_seconds
+
+    def get_vote(self) -> Vote:
+        # One timer suffices, and the timers of other hosts could only shorten the interval.
+        is_due = self._host_index == 0 and self._is_commit_due()
+        return Vote(
+            requests_commit=is_due or self._checkpointer.needs_commit,
+            is_commit_running=self._checkpointer.is_commit_running,
+            requires_stop=self.requires_stop,
+        )
+
+    def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
+        self._checkpointer.prepare_update(row_keys)
+
+    def take_snapshot(self, progress: TrainingProgress) -> None:
+        is_urgent = self.requires_stop or self._checkpointer.needs_commit
+        self.start_commit(progress, is_paced=progress.step < self._step_count and not is_urgent)
+
+    def start_commit(self, progress: TrainingProgress, is_paced: bool) -> None:
+        reach_fault_point("cluster.snapshot", step=progress.step, host_index=self._host_index)
+        interval_seconds = min(self.get_interval_seconds(), self._estimate_remaining_seconds())
+        duration_seconds = PACED_INTERVAL_FRACTION * interval_seconds if is_paced else 0.0
+        future: Future[HostCommit] = self._checkpointer.take_snapshot(progress, duration_seconds)
+        traffic = self._traffic
+        cost_seconds = None
+        if self._is_paced:
+            cost_seconds = estimate_commit_cost(self._busy, self._idle, self._blocked_seconds)
+            if self._host_index == 0:
+                self._log_cost(cost_seconds)
+        self._snapshot_time = time.monotonic()
+        if self._request_time is not None:
+            self._request_delay_seconds = self._snapshot_time - self._request_time
+        self._request_time = None
+        self._is_paced = is_paced
+        self._reset_measurements()
+        self._submit_commit(
+            self.commit_count, lambda: CommitPart(future.result(), traffic, cost_seconds)
+        )
+        self.commit_count += 1
+
+    def report_step(self, report: StepReport) -> None:
+        self._recorder.record_step(report)
+        # Relocated rows return to their shards between a request and its snapshot.
+        is_busy = self._checkpointer.is_commit_running or self._request_time is not None
+        durations = self._busy if is_busy else self._idle
+        durations.add(report.step_seconds)
+        self._blocked_seconds += report.commit_wait_seconds
+        self._traffic.add(
+            report.sample_count,
+            report.lookup_count,
+            report.request_count,
+            report.served_row_count,
+            report.updated_row_count,
+        )
+        reach_fault_point("cluster.step", step=report.progress.step, host_index=self._host_index)
+
+    def _log_cost(self, cost_seconds: float) -> None:
+        self._events.append(
+            "commit_cost",
+            cost_seconds=cost_seconds,
+            blocked_seconds=self._blocked_seconds,
+            busy_step_count=self._busy.count,
+            busy_seconds=self._busy.total,
+            longest_busy_step_seconds=self._busy.longest,
+            idle_step_count=self._idle.count,
+            idle_seconds=self._idle.total,
+            longest_idle_step_seconds=self._idle.longest,
+        )
+
+    def _is_commit_due(self) -> bool:
+        if self._config.interval_steps:
+            return False
+        interval_seconds = self.get_interval_seconds()
+        advance_seconds = min(self._request_delay_seconds, interval_seconds / 2)
+        # A commit just before the last step would only delay the final one.
+        is_automatic = self._config.interval_seconds == "auto"
+        fraction = AUTOMATIC_FINAL_FRACTION if is_automatic else FIXED_FINAL_FRACTION
+        if self._estimate_remaining_seconds() < fraction * interval_seconds:
+            self._request_time = None
+        elif time.monotonic() - self._snapshot_time >= interval_seconds - advance_seconds:
+            self._request_time = self._request_time or time.monotonic()
+        return self._request_time is not None
+
+    def _estimate_remaining_seconds(self) -> float:
+        remaining_step_count = self._step_count - self._recorder.progress.step
+        return remaining_step_count * self._recorder.get_recent_times().step_seconds
+
+    def _reset_measurements(self) -> None:
+        self._traffic = TrafficCounters()
+        self._busy = DurationStatistics()
+        self._idle = DurationStatistics()
+        self._blocked_seconds = 0.0

@@ -1,0 +1,371 @@
+"""One host's part in one generation: it runs the coordinator's commands in order."""
+
+import contextlib
+import gc
+import queue
+import sys
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+
+import msgspec
+
+from shardembed.calibration.kernels import measure_kernels
+from shardembed.calibration.links import measure_link
+from shardembed.cluster.agent.commit_scheduler import CommitHooks
+from shardembed.cluster.common.failures import classify_error
+from shardembed.cluster.common.host import Host, PreparedJob
+from shardembed.cluster.common.messages import (
+    Begin,
+    Command,
+    CommitPart,
+    Evaluate,
+    EvaluationPart,
+    Export,
+    Failure,
+    MeasureKernels,
+    MeasureLink,
+    ReportTotals,
+    Restore,
+    RestoreResult,
+    ResultHeader,
+    Train,
+    TrainResult,
+    get_commit_key,
+)
+from shardembed.cluster.common.rpc import start_task
+from shardembed.cluster.coordinator.agent_registry import lengthen_switch_interval
+from shardembed.config.job import Route
+from shardembed.data.invalid_rows import SkippedSampleQueue
+from shardembed.errors import AbortedError, WorkerError
+from shardembed.exchange.routing import list_routes
+from shardembed.export.rows import build_array_source
+from shardembed.export.warm_start import WarmStart
+from shardembed.export.writer import write_part
+from shardembed.faults import reach_fault_point
+from shardembed.planner.cluster import LinkDescription
+from shardembed.training.host_trainer import HostTrainer
+from shardembed.transport.mesh import Mesh
+
+# The step driver shares the interpreter with reader, commit and control threads.
+SWITCH_INTERVAL_SECONDS = 0.0005
+
+
+class Session:
+    def __init__(
+        self,
+        host: Host,
+        prepared: PreparedJob,
+        begin: Begin,
+        previous: "Session | None",
+        on_failure: Callable[[], None],
+    ) -> None:
+        self._host = host
+        self._prepared = prepared
+        self._previous = previous
+        self._on_failure = on_failure
+        self._coordinator_address = begin.coordinator_address
+        self._commands: queue.SimpleQueue[Command | None] = queue.SimpleQueue()
+        self._lock = threading.Lock()
+        self._is_aborted = False
+        self._abort_time = 0.0
+        self._abort_signal: Future[None] = Future()
+        self._is_replacing_workers = False
+        self._owns_resources = False
+        self._completed_work_count = 0
+        self._skipped_samples = SkippedSampleQueue(host.job)
+        self.generation = begin.generation
+        self.addresses = begin.addresses
+        self.host_index = begin.addresses.index(host.member.address)
+        self.failure: Failure | None = None
+        self.mesh: Mesh | None = None
+        self.trainer: HostTrainer | None = None
+        self.command_name: str | None = None
+        self.has_started_training = False
+        self.has_unfinished_work = False
+        self.hooks = CommitHooks(
+            host.job.commit,
+            host.checkpointer,
+            host.recorder,
+            host.events,
+            self.host_index,
+            prepared.step_count,
+            self._submit_commit,
+        )
+        self._commands.put(begin)
+        self._thread = threading.Thread(target=self._run_commands, name="session", daemon=True)
+        self._thread.start()
+
+    @property
+    def is_aborted(self) -> bool:
+        return self._is_aborted
+
+    def enqueue_command(self, command: Command) -> None:
+        self._commands.put(command)
+
+    def request_stop(self) -> None:
+        """Vote for a final commit after the current step."""
+        self.hooks.requires_stop = True
+        self._host.checkpointer.expedite()
+
+    def get_activity_counter(self) -> int:
+        trainer = self.trainer
+        counter = self._completed_work_count + (trainer.get_activity().counter if trainer else 0)
+        if self.command_name != "Train":
+            counter += self._host.checkpointer.get_activity_counter()
+        return counter
+
+    @property
+    def is_replacing_workers(self) -> bool:
+        previous = self._previous
+        return previous.is_replacing_workers if previous else self._is_replacing_workers
+
+    def get_stuck_seconds(self) -> float:
+        """Return how long this generation, or the one that it waits for, has ignored its abort."""
+        if previous := self._previous:
+            return previous.get_stuck_seconds()
+        is_stuck = self._is_aborted and self._thread.is_alive()
+        return self._host.clock.get_time() - self._abort_time if is_stuck else 0.0
+
+    def abort(self, reason: str | None, failure: Failure | None = None) -> None:
+        """End the generation on this host, from any thread. Only the first call has an effect."""
+        with self._lock:
+            if self._is_aborted:
+                return
+            self.failure = failure
+            self._abort_time = self._host.clock.get_time()
+            self._is_aborted = True
+            self._abort_signal.set_result(None)
+            if reason is not None and (failure or self.has_unfinished_work):
+                step = self._host.recorder.progress.step
+                self._host.events.append("training_paused", reason=reason, step=step, is_fault=True)
+            if failure:
+                self._on_failure()
+            if self.trainer:
+                self.trainer.abort()
+            if self._owns_resources:
+                self._host.checkpointer.abort()
+            if self.mesh:
+                self.mesh.close()
+            self._commands.put(None)
+
+    def fail(self, error: Exception) -> None:
+        if not self._is_aborted:
+            failure = classify_error(error, self.addresses)
+            self.abort(failure.message, failure)
+
+    def join(self, timeout: float | None = None) -> None:
+        """Return when no worker or thread of this generation can write to shared memory."""
+        self._thread.join(timeout)
+
+    def _run_commands(self) -> None:
+        if self._previous:
+            self._previous.join()
+            self._previous = None
+        try:
+            with self._lock:
+                self._check_aborted()
+                self._owns_resources = True
+            while command := self._commands.get():
+                self._check_aborted()
+                self.command_name = name = type(command).__name__
+                reach_fault_point("cluster.command", command=name, host_index=self.host_index)
+                self._submit_result(name, self._run_command(command))
+                self.command_name = None
+        except Exception as error:
+            self.fail(error)
+        self.command_name = None
+        self._release_resources()
+
+    def _release_resources(self) -> None:
+        with self._lock:  # Wait for an `abort` in another thread.
+            trainer, self.trainer, self.mesh = self.trainer, None, None
+        self._host.checkpointer.fence()
+        if trainer:
+            self._is_replacing_workers = True
+            # The old workers are gone in either case. The next generation starts new ones.
+            with contextlib.suppress(WorkerError):
+                self._prepared.workers.pool.fence()
+            trainer.close()
+
+    def _run_command(self, command: Command) -> object:
+        match command:
+            case Begin():
+                self._prepared.workers.pool.fence()
+            case MeasureLink(host_count, stream_seconds):
+                return self._measure_link(host_count, stream_seconds)
+            case MeasureKernels(vector_rates):
+                pool = self._prepared.workers.pool
+                return measure_kernels(self._host.job, pool, vector_rates, self._check_aborted)
+            case Restore():
+                return self._restore_shards(command)
+            case Train():
+                prepared = self._prepared.sort_files(command.progress.file_order)
+                self._host.prepared = self._prepared = prepared
+                return self._train_steps(command)
+            case Evaluate():
+                self.has_unfinished_work = True
+                assert self.trainer
+                skipped = SkippedSampleQueue(self._host.job)
+                result = self.trainer.evaluate(self._prepared.eval_listing, skipped)
+                return EvaluationPart(None if self.host_index else result, skipped.take_samples())
+            case Export(output):
+                self.has_unfinished_work = True
+                return self._export_shards(output)
+            case ReportTotals():
+                self._end_training()
+                return self._host.recorder.get_totals(self._host.checkpointer.get_sent_bytes())
+        return None
+
+    def _connect_mesh(self, name: str, host_count: int, routes: set[Route]) -> Mesh:
+        with self._lock:
+            self._check_aborted()
+            self.mesh = mesh = Mesh(
+                self._host.server,
+                f"{self.generation.generation_id}/{name}",
+                self.host_index,
+                self.addresses[:host_count],
+                routes,
+                self._host.settings.worker_count,
+                self._prepared.workers.arena,
+            )
+        mesh.connect(self._host.timeouts.progress)
+        return mesh
+
+    def _measure_link(self, host_count: int, stream_seconds: float) -> LinkDescription | None:
+        if self.host_index >= host_count:
+            return None
+        mesh = self._connect_mesh("link", host_count, {"host"})
+        arena = self._prepared.workers.arena
+        return measure_link(mesh, arena, self.host_index, host_count, stream_seconds)
+
+    def _restore_shards(self, command: Restore) -> RestoreResult:
+        host, prepared, plan = self._host, self._prepared, command.plan
+        if self.mesh:  # All hosts have finished the link measurement.
+            self.mesh.close()
+        start_time = time.monotonic()
+        mesh = self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
+        connect_time = time.monotonic()
+        digest = host.checkpointer.restore(
+            self.generation.number, prepared.store, plan, self.host_index, command.is_full
+        )
+        result = RestoreResult(digest) if command.has_head else self._load_initial_values(digest)
+        load_time = time.monotonic()
+        trainer = HostTrainer(
+            host.job,
+            plan,
+            self.host_index,
+            prepared.store,
+            prepared.workers.pool,
+            mesh,
+            prepared.dense_layout,
+            self.hooks,
+        )
+        with self._lock:
+            self.trainer = trainer
+            self._check_aborted()
+        host.events.append(
+            "shards_restored",
+            connect_seconds=connect_time - start_time,
+            load_seconds=load_time - connect_time,
+            setup_seconds=time.monotonic() - load_time,
+        )
+        return result
+
+    def _load_initial_values(self, digest: int) -> RestoreResult:
+        host, prepared = self._host, self._prepared
+        host.checkpointer.load_dense_values(prepared.workers.pool.get_initial_dense_values())
+        if not host.job.warm_start:
+            return RestoreResult(digest)
+        warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout)
+        for local in prepared.store.shards:
+            host.checkpointer.load_rows(local, warm_start.iterate_chunks(local.shard))
+            self._record_work()
+        report = tuple(warm_start.report.format_lines()) if self.host_index == 0 else ()
+        return RestoreResult(digest, warm_start.export_id, report, warm_start.adam_step_offsets)
+
+    def _train_steps(self, command: Train) -> TrainResult:
+        host, trainer, mesh = self._host, self.trainer, self.mesh
+        assert trainer and mesh
+        if not gc.get_freeze_count():
+            gc.freeze()
+        sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
+        if self._coordinator_address == host.member.address:
+            lengthen_switch_interval(len(self.addresses))
+        host.recorder.begin_training(command.progress)
+        self.has_started_training = self.has_unfinished_work = True
+        if command.starts_with_commit:
+            self.hooks.start_commit(command.progress, is_paced=False)
+        host.events.append(
+            "training_started",
+            generation=self.generation.number,
+            step=command.progress.step,
+            host_count=len(self.addresses),
+            host_index=self.host_index,
+        )
+        try:
+            progress = trainer.train(
+                self._prepared.listing, command.progress, self._skipped_samples
+            )
+        finally:
+            counters = mesh.get_counters()
+            host.recorder.totals.exchange_bytes += counters.sent_bytes
+            host.recorder.totals.message_count += counters.sent_message_count
+        host.checkpointer.expedite()
+        return TrainResult(progress, self.hooks.commit_count)
+
+    def _end_training(self) -> None:
+        """The last step that ran is committed."""
+        self.has_unfinished_work = False
+        step = self._host.recorder.progress.step
+        if step < self._prepared.step_count:
+            self._host.events.append(
+                "training_paused", reason="stopped at a commit", step=step, is_fault=False
+            )
+
+    def _export_shards(self, output: str) -> object:
+        prepared = self._prepared
+        sources = [build_array_source(s.shard, s.weights, s.state) for s in prepared.store.shards]
+        return write_part(
+            output,
+            self._host.job,
+            prepared.layouts,
+            self.generation.generation_id,
+            self.host_index,
+            sources,
+            on_progress=lambda _: self._record_work(),
+        )
+
+    def _submit_commit(self, index: int, wait_for_part: Callable[[], CommitPart]) -> None:
+        def submit_part() -> None:
+            try:
+                part = wait_for_part()
+                samples = self._skipped_samples.take_samples(part.commit.progress.step)
+                part = msgspec.structs.replace(part, skipped_samples=samples)
+                self._submit_result(get_commit_key(index), part)
+            except Exception as error:
+                self.fail(error)
+
+        start_task("commit part", submit_part)
+
+    def _submit_result(self, key: str, result: object) -> None:
+        self._record_work()
+        header = ResultHeader(self.generation.generation_id, key, self.host_index)
+        request = (header, msgspec.msgpack.encode(result))
+        arguments = (self._coordinator_address, "result", request, None)
+        # A hung coordinator never replies, and the next generation waits for this one to end.
+        call = start_task(
+            "result", self._host.messenger.call, *arguments, self._host.timeouts.progress
+        )
+        wait([call, self._abort_signal], return_when=FIRST_COMPLETED)
+        self._check_aborted()
+        call.result()
+
+    def _record_work(self) -> None:
+        self._check_aborted()
+        self._completed_work_count += 1
+
+    def _check_aborted(self) -> None:
+        if self._is_aborted:
+            raise AbortedError(f"generation {self.generation.number} has ended")

@@ -1,0 +1,69 @@
+"""Runs one host of a job. This module is light, so that the workers start first."""
+
+import contextlib
+import os
+import resource
+from collections.abc import Callable
+from pathlib import Path
+
+from shardembed.cluster.agent.signals import catch_stop_signals
+from shardembed.cluster.agent.state_directory import load_disk_id, lock_directory
+from shardembed.cluster.common.settings import AgentSettings
+from shardembed.cluster.common.size_limits import check_min_host_count, check_process_memory
+from shardembed.cluster.common.workers import Workers
+from shardembed.config.job import Job
+from shardembed.errors import ShardembedError
+from shardembed.metadata.store import MetadataStore
+from shardembed.telemetry.events import EventLog
+from shardembed.telemetry.outcome import Outcome, build_error_outcome
+from shardembed.telemetry.status import JobStatus
+
+
+def run_agent(
+    job: Job,
+    settings: AgentSettings,
+    open_store: Callable[[], MetadataStore],
+    on_status: Callable[[JobStatus], None] = lambda _: None,
+) -> Outcome:
+    """Take part in `job` until it ends, or until this host leaves or is refused."""
+    check_min_host_count(settings.min_host_count)
+    check_process_memory(1, settings.worker_count)
+    directory = Path(settings.state_directory)
+    # An agent has a few sockets for each other host.
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with contextlib.ExitStack() as stack:
+        leave_requested = stack.enter_context(catch_stop_signals())
+        stack.enter_context(lock_directory(directory))
+        disk_id = load_disk_id(directory, settings.job_id)
+        events = EventLog(directory)
+        events.append("agent_started", pid=os.getpid())
+        try:
+            workers = None
+            if settings.worker_count:
+                workers = Workers(job, settings.worker_count, events)
+                stack.callback(workers.pool.close)
+
+            from shardembed.cluster.agent.supervisor import Supervisor
+            from shardembed.cluster.common.host import Host
+            from shardembed.cluster.common.job_metadata import JobMetadata
+
+            store = stack.enter_context(contextlib.closing(open_store()))
+            metadata = JobMetadata(store, settings.job_id)
+            host = stack.enter_context(contextlib.closing(Host(job, settings, disk_id, events)))
+            supervisor = Supervisor(host, workers, metadata, leave_requested, on_status)
+            if settings.metrics_address:
+                from shardembed.telemetry.monitoring import MonitoringServer
+
+                address = settings.metrics_address
+                stack.callback(
+                    MonitoringServer(address, supervisor.get_status, supervisor.is_healthy).close
+                )
+            outcome = supervisor.run()
+        except ShardembedError as error:
+            outcome = build_error_outcome(error, is_job_ended=False)
+        if outcome.exit_status == 0:
+            events.append("job_finished", summary=outcome.summary)
+        else:
+            events.append("agent_stopped", exit_status=outcome.exit_status, message=outcome.message)
+        return outcome

@@ -1,0 +1,76 @@
+"""One agent's measurements of its steps, across generations."""
+
+import time
+from array import array
+from collections import deque
+
+import msgspec
+import numpy as np
+
+from shardembed.checkpoint.format.records import CommitHead
+from shardembed.config.progress import TrainingProgress
+from shardembed.telemetry.events import EventLog
+from shardembed.telemetry.status import StepTimes
+from shardembed.telemetry.summary import HostTotals
+from shardembed.training.hooks import StepReport
+
+RECENT_STEP_COUNT = 32
+
+
+class StepRecorder:
+    def __init__(self, events: EventLog) -> None:
+        self._events = events
+        self.totals = HostTotals()
+        self.progress = TrainingProgress()
+        self._recent_reports: deque[StepReport] = deque(maxlen=RECENT_STEP_COUNT)
+        self._step_durations = array("f")
+        self._start: tuple[float, int] | None = None
+
+    def begin_training(self, progress: TrainingProgress) -> None:
+        self.progress = progress
+        self._recent_reports.clear()
+
+    def record_step(self, report: StepReport) -> None:
+        if self._start is None:
+            start_time = time.monotonic() - report.step_seconds
+            self._start = (start_time, report.progress.sample_count - report.sample_count)
+        if not self._recent_reports:
+            self._events.append("first_step_finished", step_seconds=report.step_seconds)
+        self.progress = report.progress
+        self._recent_reports.append(report)
+        self._step_durations.append(report.step_seconds)
+        totals = self.totals
+        totals.step_count += 1
+        totals.sample_count += report.sample_count
+        totals.step_seconds += report.step_seconds
+        totals.exchange_wait_seconds += report.exchange_wait_seconds
+        totals.lookup_count += report.lookup_count
+        totals.updated_row_count += report.updated_row_count
+
+    def record_commit(self, head: CommitHead) -> None:
+        if self._start is not None:
+            start_time, start_sample_count = self._start
+            self.totals.committed_seconds = time.monotonic() - start_time
+            self.totals.committed_sample_count = max(0, head.sample_count - start_sample_count)
+
+    def get_recent_times(self) -> StepTimes:
+        reports = tuple(self._recent_reports)
+        count = len(reports) or 1
+        return StepTimes(
+            step_seconds=sum(report.step_seconds for report in reports) / count,
+            read_seconds=sum(report.read_wait_seconds for report in reports) / count,
+            compute_seconds=sum(report.compute_seconds for report in reports) / count,
+            exchange_seconds=sum(report.exchange_wait_seconds for report in reports) / count,
+            commit_seconds=sum(report.commit_wait_seconds for report in reports) / count,
+        )
+
+    def get_samples_per_second(self) -> float:
+        reports = tuple(self._recent_reports)
+        seconds = sum(report.step_seconds for report in reports)
+        return sum(report.sample_count for report in reports) / seconds if seconds else 0.0
+
+    def get_totals(self, commit_bytes: int) -> HostTotals:
+        median, tail = np.percentile(self._step_durations or [0.0], (50, 99)).tolist()
+        return msgspec.structs.replace(
+            self.totals, commit_bytes=commit_bytes, step_seconds_p50=median, step_seconds_p99=tail
+        )

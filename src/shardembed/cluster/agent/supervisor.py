@@ -1,0 +1,294 @@
+"""The main loop of an agent. It connects the host, its membership and its coordinator."""
+
+import contextlib
+import functools
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any
+
+import msgspec
+
+from shardembed.cluster.agent.heartbeat_client import Participant
+from shardembed.cluster.agent.watchdog import Watchdog
+from shardembed.cluster.common.host import Host
+from shardembed.cluster.common.job_metadata import (
+    RETRY_SECONDS,
+    JobMetadata,
+    JobState,
+    MemberRecord,
+)
+from shardembed.cluster.common.membership import Membership
+from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
+from shardembed.cluster.common.rpc import start_task
+from shardembed.cluster.common.workers import Workers
+from shardembed.cluster.coordinator.control_loop import Coordinator
+from shardembed.cluster.coordinator.planning import Planning
+from shardembed.errors import JobStoppedError, PeerError, RecoverableError
+from shardembed.export.inspection import has_model
+from shardembed.metadata.store import MetadataUnavailableError
+from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome, build_error_outcome
+from shardembed.telemetry.status import JobStatus, write_status
+from shardembed.telemetry.summary import build_summary
+
+PASS_SECONDS = 0.25
+PROGRESS_EVENT_SECONDS = 2.0
+
+
+class Supervisor:
+    def __init__(
+        self,
+        host: Host,
+        workers: Workers | None,
+        metadata: JobMetadata,
+        leave_requested: threading.Event,
+        on_status: Callable[[JobStatus], None],
+    ) -> None:
+        self._host = host
+        self._workers = workers
+        self._metadata = metadata
+        self._leave_requested = leave_requested
+        self._on_status = on_status
+        self._outcome: Outcome | None = None
+        self._ended = threading.Event()
+        self._planning = Planning(host)
+        self._coordinator: Coordinator | None = None
+        self._membership = Membership(
+            metadata,
+            host.member,
+            host.timeouts.host,
+            host.timeouts.get_watch_interval(host.settings.min_host_count),
+            lambda: workers is not None and not leave_requested.is_set(),
+            lambda: host.prepared is not None,
+            self._set_coordinator,
+            self._set_outcome,
+        )
+        self._participant = Participant(host, self._membership, self._set_outcome)
+        self._watchdog = Watchdog(host, workers) if workers else None
+        self._check: Future[None] | None = None
+        self._leave_time: float | None = None
+        self._progress_event_time = 0.0
+        self._store_error = ""
+        messenger = host.messenger
+        messenger.register_method(
+            "heartbeat", Heartbeat, lambda beat: self._get_coordinator().handle_heartbeat(beat)
+        )
+        messenger.register_method(
+            "result",
+            tuple[ResultHeader, bytes],
+            lambda request: self._get_coordinator().handle_result(*request),
+        )
+        messenger.register_method("status", type(None), lambda _: self.get_status())
+
+    def run(self) -> Outcome:
+        start_task("join", self._join_job).add_done_callback(self._check_task)
+        try:
+            while not self._ended.wait(PASS_SECONDS):
+                self._run_pass()
+        finally:
+            self._ended.set()
+            if self._coordinator:
+                self._coordinator.close()
+            self._participant.close(self._host.timeouts.host)
+            self._membership.close()
+        assert self._outcome
+        self._publish_status(self._build_final_status(self._outcome))
+        return self._outcome
+
+    def get_status(self) -> JobStatus:
+        host, coordinator, directive = self._host, self._coordinator, self._participant.directive
+        failure = self._metadata.get_write_failure()
+        if coordinator and not coordinator.is_closed:
+            if failure is None:
+                return coordinator.status
+            waiting_for = f"the metadata store: {failure.message}"
+            return msgspec.structs.replace(
+                coordinator.status, phase="waiting", waiting_for=waiting_for
+            )
+        if directive and self.is_healthy():
+            return directive.status
+        status = directive.status if directive else JobStatus(job_id=host.settings.job_id, time=0)
+        error = failure.message if failure else self._store_error or self._membership.last_error
+        waiting_for = f"the metadata store: {error}" if error else "a coordinator"
+        # The old time lets a reader prefer the status of an agent that has a coordinator.
+        return msgspec.structs.replace(status, phase="waiting", waiting_for=waiting_for)
+
+    def is_healthy(self) -> bool:
+        silent_seconds = self._host.clock.get_time() - self._participant.contact_time
+        return self._participant.directive is not None and silent_seconds < self._host.timeouts.host
+
+    def _check_task(self, task: Future[Any]) -> None:
+        if error := task.exception():
+            self._set_outcome(build_error_outcome(error, is_job_ended=False))
+
+    def _read_initial_state(self) -> JobState:
+        while True:
+            try:
+                state = self._metadata.read_state()
+                self._store_error = ""
+                return state
+            except MetadataUnavailableError as error:
+                self._store_error = str(error)
+                if self._ended.wait(RETRY_SECONDS):
+                    raise
+
+    def _join_job(self) -> None:
+        host = self._host
+        preparation = (
+            start_task("prepare", host.prepare_job, self._workers) if self._workers else None
+        )
+        if preparation:
+            preparation.add_done_callback(self._check_task)
+        state = self._read_initial_state()
+        if state.is_stop_requested and not host.settings.local_agent_count:
+            raise JobStoppedError(f"The job {host.settings.job_id!r} is stopped. {RESUME_ADVICE}")
+        previous = state.outcome
+        self._membership.start(previous)
+        if preparation is None:
+            return
+        prepared, output = preparation.result(), host.settings.output
+        if (
+            previous
+            and previous.summary
+            and previous.completed_fingerprint == prepared.completed_fingerprint
+            and (
+                output is None
+                or host.retry_storage(
+                    functools.partial(has_model, output, previous.summary["model_digest"])
+                )
+            )
+        ):
+            self._set_outcome(previous)
+        else:
+            host.prepared = prepared
+            self._participant.request_heartbeat()
+
+    def _set_outcome(self, outcome: Outcome) -> None:
+        coordinator = self._coordinator
+        # A coordinator ends last, after it has informed the other agents.
+        is_announcing = coordinator and coordinator.is_announcing
+        if self._outcome is None and not (outcome.is_job_ended and is_announcing):
+            self._outcome = outcome
+            self._ended.set()
+
+    def _set_coordinator(self, member: MemberRecord | None) -> None:
+        if self._ended.is_set():
+            return
+        if member != self._host.member:
+            if self._coordinator:
+                self._coordinator.close()
+        elif self._coordinator is None or self._coordinator.is_closed:
+            self._coordinator = Coordinator(
+                self._host, self._metadata, self._membership, self._planning, self._set_outcome
+            )
+        self._participant.follow_coordinator(member)
+
+    def _get_coordinator(self) -> Coordinator:
+        coordinator = self._coordinator
+        if coordinator is None or coordinator.is_closed:
+            raise PeerError(f"{self._host.member.name} is not the coordinator")
+        return coordinator
+
+    def _run_pass(self) -> None:
+        now, timeouts = self._host.clock.get_time(), self._host.timeouts
+        status = self.get_status()
+        self._publish_status(status)
+        self._log_progress(now)
+        if self._leave_requested.is_set():
+            self._continue_leaving(now)
+        failure = self._metadata.get_write_failure()
+        blocked_seconds = failure.last_time - failure.first_time if failure else 0.0
+        if max(now - self._participant.contact_time, blocked_seconds) > timeouts.wait:
+            message = f"Gave up after {timeouts.wait:g} s of waiting for {status.waiting_for}."
+            self._set_outcome(Outcome(exit_status=75, message=message, is_job_ended=False))
+        if self._check is None or self._check.done():
+            self._check = start_task("watchdog", self._check_progress, now)
+            self._check.add_done_callback(self._check_task)
+
+    def _check_progress(self, now: float) -> None:
+        session, coordinator = self._participant.session, self._coordinator
+        timeouts = self._host.timeouts
+        stuck_seconds = session.get_stuck_seconds() if session else 0.0
+        message = f"An aborted generation has not ended on this host after {stuck_seconds:.0f} s."
+        # New workers may have to import PyTorch, which is slow on a loaded machine.
+        is_starting = session is not None and session.is_replacing_workers
+        if stuck_seconds > (timeouts.wait if is_starting else timeouts.progress):
+            self._set_outcome(Outcome(exit_status=75, message=message, is_job_ended=False))
+        elif session and stuck_seconds > timeouts.abort:
+            session.abort(message, Failure(kind="peer", message=message))
+        elif self._watchdog and session and not session.is_aborted:
+            self._watchdog.check_session(session)
+        is_in_office = coordinator and not coordinator.is_closed
+        if (
+            coordinator
+            and is_in_office
+            and now - coordinator.tick_time > self._host.timeouts.progress
+        ):
+            with contextlib.suppress(RecoverableError):
+                coordinator.resign()
+
+    def _continue_leaving(self, now: float) -> None:
+        participant, timeouts = self._participant, self._host.timeouts
+        if self._leave_time is None:
+            self._leave_time = now
+            participant.is_leaving = True
+            participant.request_heartbeat()
+        directive = participant.directive
+        if (
+            participant.session is None
+            or (directive and directive.may_leave)
+            or now - participant.contact_time > 2 * timeouts.host
+            or now - self._leave_time > timeouts.wait
+        ):
+            head = self._host.checkpointer.confirmed_head
+            summary = build_summary(head, "signal", self.get_status().recovery_count)
+            message = "This host received a signal."
+            self._set_outcome(
+                Outcome(exit_status=75, message=message, summary=summary, is_job_ended=False)
+            )
+
+    def _publish_status(self, status: JobStatus) -> None:
+        self._on_status(status)
+        with contextlib.suppress(OSError):  # A full disk must not end the agent.
+            write_status(self._host.directory, status)
+
+    def _build_final_status(self, outcome: Outcome) -> JobStatus:
+        status = self._coordinator.status if self._coordinator else self.get_status()
+        if not outcome.is_job_ended:
+            return status
+        summary = outcome.summary or {}
+        step = summary.get("committed_step", status.committed_step)
+        return msgspec.structs.replace(
+            status,
+            time=time.time(),
+            phase="finished" if outcome.exit_status == 0 else "waiting",
+            waiting_for=f"a restart. {outcome.message}" if outcome.exit_status else "",
+            step=step or 0,
+            committed_step=step,
+            sample_count=summary.get("committed_samples", status.sample_count),
+            model_digest=summary.get("model_digest", status.model_digest),
+            train_loss=summary.get("train_loss", status.train_loss),
+            remaining_seconds=None,
+        )
+
+    def _log_progress(self, now: float) -> None:
+        session, recorder = self._participant.session, self._host.recorder
+        if session is None or session.command_name != "Train":
+            return
+        times = recorder.get_recent_times()
+        if times.step_seconds and now - self._progress_event_time >= PROGRESS_EVENT_SECONDS:
+            self._progress_event_time = now
+            self._host.events.append(
+                "progress",
+                step=recorder.progress.step,
+                sample_count=recorder.progress.sample_count,
+                train_loss=recorder.progress.train_loss,
+                samples_per_second=recorder.get_samples_per_second(),
+                host_index=session.host_index,
+                step_seconds=times.step_seconds,
+                read_wait_seconds=times.read_seconds,
+                compute_seconds=times.compute_seconds,
+                exchange_wait_seconds=times.exchange_seconds,
+                commit_wait_seconds=times.commit_seconds,
+            )

@@ -1,0 +1,80 @@
+"""Finds the cause when a host's generation stops making progress."""
+
+import random
+import time
+
+from shardembed.cluster.agent.generation_executor import Session
+from shardembed.cluster.common.host import Host
+from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.common.workers import Workers
+
+MAX_PINGED_PEER_COUNT = 8
+# Workers that get less than this share of one core are blocked or stopped, not slow.
+MIN_CPU_FRACTION = 0.01
+HUNG_TASK_STEP_MULTIPLE = 4
+
+
+class Watchdog:
+    """Waiting is never a fault by itself: only an unreachable peer or an idle task is."""
+
+    def __init__(self, host: Host, workers: Workers) -> None:
+        self._host = host
+        self._workers = workers
+        self._activity: tuple[Session, int] | None = None
+        self._activity_time = 0.0
+        self._cpu_sample: tuple[float, float] | None = None
+        # Doubles while tasks are declared hung at one step, since they may wait for something.
+        self._hung_task_multiplier = 1
+        self._hung_step: int | None = None
+
+    def check_session(self, session: Session) -> None:
+        """Abort `session` if it cannot continue. This may block for a probe timeout."""
+        now = self._host.clock.get_time()
+        activity = (session, session.get_activity_counter())
+        if activity != self._activity or session.command_name is None:
+            self._activity, self._activity_time, self._cpu_sample = activity, now, None
+        elif now - self._activity_time >= self._host.timeouts.host / 4:
+            self._activity_time = now
+            failure = self._find_hung_worker(session, now) or self._find_unreachable_peer(session)
+            if failure and session.get_activity_counter() == activity[1]:
+                session.abort(failure.message, failure)
+
+    def _find_hung_worker(self, session: Session, now: float) -> Failure | None:
+        trainer = session.trainer
+        task_seconds = trainer.get_activity().task_seconds if trainer else 0.0
+        cpu_seconds = self._workers.get_cpu_seconds()
+        if not task_seconds or self._cpu_sample is None:
+            self._cpu_sample = (now, cpu_seconds)
+            return None
+        recorder = self._host.recorder
+        if self._hung_step != recorder.progress.step:
+            self._hung_task_multiplier = 1
+        timeout = self._hung_task_multiplier * max(
+            0.75 * self._host.timeouts.host,
+            HUNG_TASK_STEP_MULTIPLE * recorder.get_recent_times().step_seconds,
+        )
+        sample_time, sample_cpu_seconds = self._cpu_sample
+        if cpu_seconds - sample_cpu_seconds > MIN_CPU_FRACTION * timeout:
+            self._cpu_sample = (now, cpu_seconds)
+        elif min(now - sample_time, task_seconds) > timeout:
+            self._hung_step = recorder.progress.step
+            self._hung_task_multiplier *= 2
+            message = f"a worker task has run for {task_seconds:.1f} s without using the CPU"
+            return Failure(kind="host", message=message)
+        return None
+
+    def _find_unreachable_peer(self, session: Session) -> Failure | None:
+        mesh = session.mesh
+        # Without a pending exchange, the host may be waiting for a connection or a commit file.
+        peers = (mesh.get_pending_peers() if mesh else []) or list(range(len(session.addresses)))
+        peers = random.sample(peers, min(len(peers), MAX_PINGED_PEER_COUNT))
+        timeout = 0.75 * self._host.timeouts.host
+        addresses = [session.addresses[index] for index in peers]
+        start_time, start_clock_time = time.monotonic(), self._host.clock.get_time()
+        unreachable = self._host.messenger.find_unreachable(addresses, timeout)
+        running_seconds = self._host.clock.get_time() - start_clock_time
+        was_paused = time.monotonic() - start_time > running_seconds + timeout / 2
+        if not unreachable or was_paused:
+            return None
+        message = f"the host at {unreachable[0]} does not answer"
+        return Failure(kind="peer", message=message, peer_address=unreachable[0])

@@ -1,0 +1,1 @@
+"""The state and messages that agents and the coordinator share."""

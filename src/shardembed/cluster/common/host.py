@@ -1,0 +1,169 @@
+"""The resources of one host that outlive generations."""
+
+import datetime
+import secrets
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from shardembed.calibration.links import describe_host
+from shardembed.checkpoint.format.records import CommitHead
+from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
+from shardembed.cluster.agent.step_recorder import StepRecorder
+from shardembed.cluster.common.clock import ProcessClock
+from shardembed.cluster.common.identity import JobIdentity, build_identity, hash_value
+from shardembed.cluster.common.job_metadata import MemberRecord
+from shardembed.cluster.common.listings import ListingProvider
+from shardembed.cluster.common.rpc import Messenger, start_task
+from shardembed.cluster.common.settings import AgentSettings
+from shardembed.cluster.common.workers import Workers
+from shardembed.config.deadline import parse_deadline
+from shardembed.config.job import Job
+from shardembed.config.progress import FileOrder
+from shardembed.config.tables import TableLayout, build_table_layouts
+from shardembed.data.listing import Listing, sort_listing
+from shardembed.data.schedule import StepSchedule
+from shardembed.export.writer import check_output
+from shardembed.models.layout import DenseLayout
+from shardembed.outages import Result, retry_during_outage
+from shardembed.planner.cluster import HostDescription
+from shardembed.storage.shards import ShardStore
+from shardembed.system.arena import Arena
+from shardembed.telemetry.events import EventLog
+from shardembed.training.kernel_loading import load_index_kernels
+from shardembed.transport.io_loop import load_socket_kernels
+from shardembed.transport.rpc import RpcClient
+from shardembed.transport.server import Server
+
+
+@dataclass(frozen=True)
+class PreparedJob:
+    """What a host knows once its workers have started and its input is listed."""
+
+    workers: Workers
+    listing: Listing
+    eval_listing: Listing
+    step_count: int
+    dense_layout: DenseLayout
+    layouts: tuple[TableLayout, ...]
+    store: ShardStore
+    description: HostDescription
+    identity: JobIdentity
+    fingerprint: str
+    # Also covers `warm_start.path`, which may differ between hosts.
+    completed_fingerprint: str
+
+    def sort_files(self, order: FileOrder) -> "PreparedJob":
+        return replace(
+            self,
+            listing=sort_listing(self.listing, order),
+            eval_listing=sort_listing(self.eval_listing, order),
+        )
+
+
+def load_kernels(arena: Arena) -> None:
+    load_index_kernels(arena)
+    load_checkpoint_kernels()
+    load_socket_kernels()
+
+
+class Host:
+    def __init__(self, job: Job, settings: AgentSettings, disk_id: str, events: EventLog) -> None:
+        self.job = job
+        self.settings = settings
+        self.events = events
+        self.directory = Path(settings.state_directory)
+        self.clock = ProcessClock()
+        self.timeouts = settings.timeouts.scale(settings.min_host_count)
+        self.server = Server(settings.address, settings.job_id, settings.token)
+        self.client = RpcClient(settings.job_id, settings.token)
+        self.messenger = Messenger(self.server, self.client)
+        self.member = MemberRecord(
+            settings.name or self.server.address, self.server.address, disk_id, secrets.token_hex(8)
+        )
+        self.recorder = StepRecorder(events)
+        self.listing_provider = ListingProvider(
+            job, self.member, self.messenger, self.directory, events, self._set_wait_reason
+        )
+        self._reported_commit_bytes = 0
+        self.checkpointer = HostCheckpointer(
+            settings.job_id,
+            job.commit,
+            self.directory,
+            self.server,
+            self.client,
+            on_confirmed=self._report_commit,
+        )
+        self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
+        self.prepared: PreparedJob | None = None
+        # What delays `prepare_job`. Heartbeats carry it to the job's status.
+        self.startup_wait_reason = ""
+        self.messenger.register_method(
+            "inventory", type(None), lambda _: self.checkpointer.get_inventory()
+        )
+
+    def prepare_job(self, workers: Workers) -> PreparedJob:
+        """Check the input and the output while the workers start."""
+        job, settings = self.job, self.settings
+        kernels = start_task("kernels", load_kernels, workers.arena)
+        if output := settings.output:
+            self.retry_storage(lambda: check_output(output))
+        local_host_count = settings.min_host_count if settings.local_agent_count else 1
+        description = describe_host(settings.worker_count, self.directory, local_host_count)
+        listings = self.retry_storage(lambda: self.listing_provider.load_listings(self.timeouts))
+        listing = listings.train
+        model = workers.describe_model()
+        kernels.result()
+        layouts = build_table_layouts(job, model.layout.row_count)
+        identity = build_identity(job, listing, listings.eval, model.fingerprint, settings.output)
+        return PreparedJob(
+            workers=workers,
+            listing=listing,
+            eval_listing=listings.eval,
+            step_count=StepSchedule(job, listing, "train").step_count,
+            dense_layout=model.layout,
+            layouts=layouts,
+            store=ShardStore(workers.arena, layouts),
+            description=description,
+            identity=identity,
+            fingerprint=identity.get_fingerprint(),
+            completed_fingerprint=hash_value((identity.get_fingerprint(), job.warm_start)),
+        )
+
+    def retry_storage(self, operation: Callable[[], Result]) -> Result:
+        """Repeat a startup `operation` during a storage outage, for up to the wait timeout."""
+
+        def report_wait(reason: str) -> None:
+            self.startup_wait_reason = reason
+            self.events.append("waiting", reason=reason)
+
+        result = retry_during_outage(operation, self.timeouts.wait, report_wait)
+        self.startup_wait_reason = ""
+        return result
+
+    def get_prepared_job(self) -> PreparedJob:
+        assert self.prepared, "the coordinator selects only hosts that are ready"
+        return self.prepared
+
+    def close(self) -> None:
+        self.checkpointer.close()
+        self.client.close()
+        self.server.close()
+        self.clock.close()
+
+    def _set_wait_reason(self, reason: str) -> None:
+        self.startup_wait_reason = reason
+
+    def _report_commit(self, head: CommitHead) -> None:
+        """Every member has fsynced `head`."""
+        self.recorder.record_commit(head)
+        sent_bytes = self.checkpointer.get_sent_bytes()
+        self.events.append(
+            "step_committed",
+            step=head.step,
+            model_digest=head.model_digest,
+            sample_count=head.sample_count,
+            commit_bytes=sent_bytes - self._reported_commit_bytes,
+        )
+        self._reported_commit_bytes = sent_bytes

@@ -1,0 +1,289 @@
+"""The records of one job in the metadata store, and the transactions on them.
+
+Safety rests only on the comparisons in `raise_generation` and `publish_head`. Leases decide who
+tries, never whose write counts.
+"""
+
+import re
+import secrets
+import threading
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from shardembed.checkpoint.format.records import CommitHead
+from shardembed.errors import AbortedError, InvalidJobError, RecoverableError
+from shardembed.faults import reach_fault_point
+from shardembed.metadata.store import MetadataStore, MetadataUnavailableError
+from shardembed.telemetry.outcome import Outcome
+
+RETRY_SECONDS = 0.2
+# A failed write that is not repeated in this time no longer blocks anything.
+WRITE_FAILURE_EXPIRY_SECONDS = 10.0
+
+Record = TypeVar("Record")
+
+
+class FencedError(RecoverableError):
+    """Another coordinator or generation has replaced the one that attempted a write."""
+
+
+class MemberRecord(Struct, frozen=True):
+    name: str
+    address: str
+    disk_id: str
+    # Random for each agent process.
+    agent_id: str
+
+
+class GenerationRecord(Struct, frozen=True):
+    number: int
+    # Distinguishes generations with the same number after the store was emptied or restored.
+    nonce: str
+    host_count: int
+    recovery_count: int
+
+    @property
+    def generation_id(self) -> str:
+        return f"{self.number}-{self.nonce}"
+
+
+@dataclass(frozen=True)
+class JobState:
+    """All records except the members, at one revision."""
+
+    coordinator: MemberRecord | None
+    generation: GenerationRecord | None
+    head: CommitHead | None
+    outcome: Outcome | None
+    # By record name. 0 for an absent record.
+    revisions: dict[str, int]
+
+    @property
+    def is_stop_requested(self) -> bool:
+        return self.revisions["stop"] > 0
+
+
+@dataclass(frozen=True)
+class WriteFailure:
+    """Consecutive failed transactions. The times are those of `time.monotonic`."""
+
+    message: str
+    first_time: float
+    last_time: float
+
+
+class JobMetadata:
+    def __init__(self, store: MetadataStore, job_id: str) -> None:
+        if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", job_id):
+            raise InvalidJobError(
+                f"--job-id {job_id!r} must have 1 to 64 letters, digits, '_', '.' or '-', and "
+                "begin with a letter or digit."
+            )
+        self.store = store
+        self.job_id = job_id
+        self.prefix = f"/shardembed/{job_id}/"
+        self.state_prefix = f"{self.prefix}state/"
+        self.member_prefix = f"{self.prefix}members/"
+        self._write_failure: WriteFailure | None = None
+
+    def get_write_failure(self) -> WriteFailure | None:
+        """Return the failure of a transaction that is still being retried."""
+        failure = self._write_failure
+        if failure and time.monotonic() - failure.last_time < WRITE_FAILURE_EXPIRY_SECONDS:
+            return failure
+        return None
+
+    def read_state(self) -> JobState:
+        entries = self.store.list_prefix(self.state_prefix)
+
+        def decode_record(name: str, record_type: type[Record]) -> Record | None:
+            entry = entries.get(self.state_prefix + name)
+            return msgspec.json.decode(entry.value, type=record_type) if entry else None
+
+        revisions = dict.fromkeys(("coordinator", "generation", "head", "outcome", "stop"), 0)
+        for key, entry in entries.items():
+            revisions[key.removeprefix(self.state_prefix)] = entry.revision
+        return JobState(
+            decode_record("coordinator", MemberRecord),
+            decode_record("generation", GenerationRecord),
+            decode_record("head", CommitHead),
+            decode_record("outcome", Outcome),
+            revisions,
+        )
+
+    def list_members(self) -> dict[MemberRecord, int]:
+        """Return the agents whose lease is alive, with the revision of their registration."""
+        return {
+            msgspec.json.decode(entry.value, type=MemberRecord): entry.revision
+            for entry in self.store.list_prefix(self.member_prefix).values()
+        }
+
+    def register_member(self, member: MemberRecord, lease: int) -> MemberRecord | None:
+        """Register `member`, or return the agent at another address that has its disk ID."""
+        key = self.member_prefix + member.disk_id
+        while True:
+            entry = self.store.get(key)
+            holder = msgspec.json.decode(entry.value, type=MemberRecord) if entry else member
+            if holder.address != member.address:
+                return holder
+            comparisons = {key: entry.revision if entry else 0}
+            if self.store.transact(comparisons, {key: msgspec.json.encode(member)}, lease=lease):
+                return None
+
+    def remove_member(self, name: str) -> None:
+        """Delete the records of an agent that is known to have exited, before its lease ends."""
+        for member, revision in self.list_members().items():
+            if member.name == name:
+                key = self.member_prefix + member.disk_id
+                self.store.transact({key: revision}, {}, [key])
+        state = self.read_state()
+        if state.coordinator and state.coordinator.name == name:
+            self.resign_coordinator(state)
+
+    def elect_coordinator(self, state: JobState, member: MemberRecord, lease: int) -> bool:
+        puts = {"coordinator": member}
+        return self._transact("election", state, ("coordinator", "outcome"), puts, lease=lease)
+
+    def resign_coordinator(self, state: JobState) -> None:
+        self._transact("resignation", state, ("coordinator",), {}, ("coordinator",))
+
+    def request_stop(self) -> None:
+        self.store.transact({}, {self.state_prefix + "stop": b""})
+
+    def clear_stop_request(self) -> None:
+        self.store.transact({}, {}, [self.state_prefix + "stop"])
+
+    def clear_requests(self) -> None:
+        """Delete the records that concern only a run whose agents have all exited."""
+        for member in self.list_members():
+            self.store.transact({}, {}, [self.member_prefix + member.disk_id])
+        names = ("coordinator", "outcome", "stop")
+        self.store.transact({}, {}, [self.state_prefix + name for name in names])
+
+    def raise_generation(
+        self,
+        coordinator: MemberRecord,
+        min_number: int,
+        host_count: int,
+        is_restart: bool,
+        is_recovery: bool,
+        aborted: threading.Event,
+    ) -> tuple[GenerationRecord, CommitHead | None]:
+        """Fence all earlier generations, and return the new one with the head to restore.
+
+        The transaction compares the head, so a head update of an earlier generation, even one that
+        timed out and is still in flight, is either in the result or is never applied.
+        """
+        nonce = secrets.token_hex(8)
+        while True:
+            state = self._read_settled_state(aborted)
+            previous = state.generation
+            if previous and previous.nonce == nonce:
+                return previous, state.head
+            check_coordinator(state, coordinator)
+            recovery_count = previous.recovery_count if previous and not is_restart else 0
+            generation = GenerationRecord(
+                max(min_number, previous.number + 1 if previous else 1),
+                nonce,
+                host_count,
+                recovery_count + is_recovery,
+            )
+            compared = ("coordinator", "generation", "head")
+            puts = {"generation": generation}
+            if self._attempt("generation", state, compared, puts, ("outcome",)):
+                return generation, state.head
+
+    def publish_head(
+        self,
+        generation: GenerationRecord,
+        previous_head: CommitHead | None,
+        head: CommitHead,
+        aborted: threading.Event,
+    ) -> None:
+        """The commit point. After AbortedError, the next `raise_generation` settles the outcome."""
+        while True:
+            state = self._read_settled_state(aborted)
+            if state.head == head:
+                return
+            if state.generation != generation or state.head != previous_head:
+                raise FencedError(
+                    f"the metadata store no longer has generation {generation.number} and its head"
+                )
+            if self._attempt("head", state, ("generation", "head"), {"head": head}):
+                return
+
+    def check_generation(self, generation: GenerationRecord, aborted: threading.Event) -> None:
+        if self._read_settled_state(aborted).generation != generation:
+            raise FencedError(f"the metadata store no longer has generation {generation.number}")
+
+    def publish_outcome(self, coordinator: MemberRecord, outcome: Outcome) -> bool:
+        """Make one attempt to end the run. Return whether `outcome` is known to be stored."""
+        state = self.read_state()
+        if state.outcome and state.outcome.nonce == outcome.nonce:
+            return True
+        check_coordinator(state, coordinator)
+        # A stop request outlives the run, unless the job has finished.
+        deletes = () if outcome.exit_status else ("stop",)
+        return self._attempt("outcome", state, ("coordinator",), {"outcome": outcome}, deletes)
+
+    def _read_settled_state(self, aborted: threading.Event) -> JobState:
+        while not aborted.is_set():
+            try:
+                return self.read_state()
+            except MetadataUnavailableError:
+                aborted.wait(RETRY_SECONDS)
+        raise AbortedError("the generation ended while it waited for the metadata store")
+
+    def _attempt(
+        self,
+        operation: str,
+        state: JobState,
+        compared: tuple[str, ...],
+        puts: Mapping[str, Struct],
+        deletes: tuple[str, ...] = (),
+    ) -> bool:
+        """Like `_transact`, but return False for an unknown outcome: the caller reads again."""
+        try:
+            return self._transact(operation, state, compared, puts, deletes)
+        except MetadataUnavailableError:
+            time.sleep(RETRY_SECONDS)
+            return False
+
+    def _transact(
+        self,
+        operation: str,
+        state: JobState,
+        compared: tuple[str, ...],
+        puts: Mapping[str, Struct],
+        deletes: tuple[str, ...] = (),
+        lease: int | None = None,
+    ) -> bool:
+        reach_fault_point("metadata.before_write", operation=operation)
+        try:
+            is_applied = self.store.transact(
+                {self.state_prefix + name: state.revisions[name] for name in compared},
+                {
+                    self.state_prefix + name: msgspec.json.encode(value)
+                    for name, value in puts.items()
+                },
+                [self.state_prefix + name for name in deletes],
+                lease,
+            )
+        except MetadataUnavailableError as error:
+            previous, now = self.get_write_failure(), time.monotonic()
+            first_time = previous.first_time if previous else now
+            self._write_failure = WriteFailure(str(error), first_time, now)
+            raise
+        self._write_failure = None
+        reach_fault_point("metadata.after_write", operation=operation)
+        return is_applied
+
+
+def check_coordinator(state: JobState, member: MemberRecord) -> None:
+    if state.coordinator != member:
+        raise FencedError(f"{member.name} is no longer the coordinator")

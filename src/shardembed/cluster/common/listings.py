@@ -1,0 +1,195 @@
+"""The listings of a job. Every host finds the files, and the hosts share the work of opening them.
+
+See journal/listing.md.
+"""
+
+import itertools
+import time
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future, wait
+from importlib.metadata import version
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from shardembed.cluster.common.identity import hash_value
+from shardembed.cluster.common.job_metadata import MemberRecord
+from shardembed.cluster.common.listing_cache import ListingCache
+from shardembed.cluster.common.listing_queue import (
+    MAX_REQUESTED_GROUP_COUNT,
+    MAX_RETURNED_GROUP_COUNT,
+    GroupReply,
+    GroupRequest,
+    ListingQueue,
+)
+from shardembed.cluster.common.rpc import Messenger, start_task
+from shardembed.cluster.common.settings import Timeouts
+from shardembed.config.identity import describe_arithmetic
+from shardembed.config.job import Job
+from shardembed.data.description import FileDescriber, FileEntry, get_file_version, group_entries
+from shardembed.data.files import InputFile
+from shardembed.data.listing import (
+    Listing,
+    Split,
+    build_listing,
+    find_entries,
+    get_patterns,
+    get_source_key,
+)
+from shardembed.errors import InvalidInputError, PeerError
+from shardembed.faults import reach_fault_point
+from shardembed.telemetry.events import EventLog
+
+SPLITS: tuple[Split, ...] = ("train", "eval")
+MIN_POLL_SECONDS = 0.02
+MAX_POLL_SECONDS = 2.0
+PROGRESS_INTERVAL_SECONDS = 2.0
+
+
+class Listings(Struct, frozen=True):
+    train: Listing
+    eval: Listing
+
+
+class ListingProvider:
+    def __init__(
+        self,
+        job: Job,
+        member: MemberRecord,
+        messenger: Messenger,
+        directory: Path,
+        events: EventLog,
+        on_progress: Callable[[str], None],
+    ) -> None:
+        self._job = job
+        self._member = member
+        self._messenger = messenger
+        self._events = events
+        self._on_progress = on_progress
+        self._cache = ListingCache(directory)
+        self._describer = FileDescriber(job, hashes_content=True, on_progress=self._record_activity)
+        self._queue: ListingQueue | None = None
+        self._opened_file_count = 0
+        self.coordinator: MemberRecord | None = None
+        self.listings: Listings | None = None
+        # Increases while this host lists, even within a large file.
+        self.activity_counter = 0
+        messenger.register_method("listing", GroupRequest, self._handle_request)
+
+    def load_listings(self, timeouts: Timeouts) -> Listings:
+        job, start_time = self._job, time.monotonic()
+        self._on_progress("finding input files")
+        source_keys = dict.fromkeys(get_source_key(job, split) for split in SPLITS)
+        groups = {source_key: self._find_groups(source_key) for source_key in source_keys}
+        results = self._collect_results(
+            {key: group for source in groups.values() for key, group in source.items()}, timeouts
+        )
+        decoder = msgspec.msgpack.Decoder(tuple[InputFile, ...])
+        files = {
+            source_key: tuple(file for key in keys for file in decoder.decode(results[key]))
+            for source_key, keys in groups.items()
+        }
+        self.listings = Listings(
+            *(build_listing(job, split, files[get_source_key(job, split)]) for split in SPLITS)
+        )
+        self._on_progress("")
+        self._events.append(
+            "input_listed",
+            file_count=sum(map(len, files.values())),
+            opened_file_count=self._opened_file_count,
+            seconds=time.monotonic() - start_time,
+        )
+        return self.listings
+
+    def _record_activity(self) -> None:
+        self.activity_counter += 1
+
+    def _find_groups(self, source_key: Split) -> dict[str, Sequence[FileEntry]]:
+        """Return the file groups by key. A key is a hash of all that determines the result."""
+        job = self._job
+        entries = find_entries(job, get_patterns(job, source_key), self._record_activity)
+        settings_hash = hash_value(
+            (version("shardembed"), describe_arithmetic(job), job.get_column_names())
+        )
+        return {
+            hash_value((settings_hash, list(map(get_file_version, group)))): group
+            for group in group_entries(entries)
+        }
+
+    def _collect_results(
+        self, groups: Mapping[str, Sequence[FileEntry]], timeouts: Timeouts
+    ) -> dict[str, bytes]:
+        """Describe the groups that the coordinator assigns, and fetch the results of the others."""
+        results = self._cache.load_results(groups)
+        # Every host keeps a queue with all results, so a new coordinator repeats no finished group.
+        self._queue = queue = ListingQueue(groups, results, timeouts.host)
+        missing = {key: group for key, group in groups.items() if key not in results}
+        file_count = sum(map(len, groups.values()))
+        listed_count = sum(len(groups[key]) for key in results)
+        unreported: dict[str, bytes] = {}
+        task: Future[dict[str, bytes]] | None = None
+        start_time = reply_time = report_time = time.monotonic()
+
+        def add_results(new_results: Mapping[str, bytes]) -> None:
+            nonlocal listed_count
+            queue.add_results(new_results)
+            for key in new_results.keys() & missing.keys():
+                results[key] = new_results[key]
+                self._cache.save_result(key, results[key])
+                listed_count += len(missing.pop(key))
+
+        while missing:
+            if time.monotonic() >= report_time:
+                report_time = time.monotonic() + PROGRESS_INTERVAL_SECONDS
+                self._on_progress(f"listed {listed_count:,} of {file_count:,} input files")
+            if task and task.done():
+                add_results(task.result())
+                unreported |= task.result()
+                task = None
+            keys = list(itertools.islice(missing, MAX_REQUESTED_GROUP_COUNT))
+            reply = self._call_coordinator(GroupRequest(keys, task is None, unreported), timeouts)
+            now = time.monotonic()
+            if reply:
+                reply_time, unreported = now, {}
+            else:  # The last group is the least likely to be assigned to another host.
+                works_alone = keys and task is None and now - reply_time > timeouts.restart
+                reply = GroupReply(assigned_key=keys[-1] if works_alone else None)
+            add_results(reply.results)
+            if key := reply.assigned_key:
+                task = start_task("listing", self._describe_group, key, groups[key], timeouts)
+            if missing and len(reply.results) < MAX_RETURNED_GROUP_COUNT:
+                poll_seconds = min(MIN_POLL_SECONDS + (now - start_time) / 20, MAX_POLL_SECONDS)
+                if task:
+                    wait([task], poll_seconds)
+                else:
+                    time.sleep(poll_seconds)
+        return results
+
+    def _describe_group(
+        self, key: str, entries: Sequence[FileEntry], timeouts: Timeouts
+    ) -> dict[str, bytes]:
+        reach_fault_point("cluster.listing", file_name=entries[0].name)
+        try:
+            files = self._describer.describe_files(entries)
+        except InvalidInputError:
+            self._call_coordinator(GroupRequest([], is_idle=False, invalid_key=key), timeouts)
+            raise
+        self._opened_file_count += len(files)
+        return {key: msgspec.msgpack.encode(files)}
+
+    def _call_coordinator(self, request: GroupRequest, timeouts: Timeouts) -> GroupReply | None:
+        """Return None if there is no reachable coordinator, or it is still searching for files."""
+        if (coordinator := self.coordinator) is None:
+            return None
+        if coordinator == self._member:
+            return self._handle_request(request)
+        try:
+            return self._messenger.call(
+                coordinator.address, "listing", request, GroupReply | None, timeouts.host
+            )
+        except PeerError:
+            return None
+
+    def _handle_request(self, request: GroupRequest) -> GroupReply | None:
+        return self._queue.handle_request(request, time.monotonic()) if self._queue else None

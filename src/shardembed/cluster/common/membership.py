@@ -1,0 +1,179 @@
+"""An agent's lease, its registration and the election of the coordinator."""
+
+import contextlib
+import logging
+import threading
+import time
+from collections.abc import Callable
+
+from shardembed.cluster.common.job_metadata import (
+    RETRY_SECONDS,
+    JobMetadata,
+    JobState,
+    MemberRecord,
+)
+from shardembed.errors import InvalidJobError, RecoverableError
+from shardembed.telemetry.outcome import Outcome, build_error_outcome
+
+RENEWALS_PER_LEASE = 4
+VACANCY_POLLS_PER_WATCH = 5
+# A record that outlives this many leases is being renewed by a live agent.
+DUPLICATE_LEASE_COUNT = 3
+
+logger = logging.getLogger(__name__)
+
+
+class Membership:
+    """Keeps the lease alive, and reads the store only while the agent has no usable coordinator.
+
+    So in a healthy cluster each agent sends one renewal per interval and watches nothing.
+    """
+
+    def __init__(
+        self,
+        metadata: JobMetadata,
+        member: MemberRecord,
+        lease_seconds: float,
+        watch_seconds: float,
+        is_candidate: Callable[[], bool],
+        is_ready: Callable[[], bool],
+        on_coordinator: Callable[[MemberRecord | None], None],
+        on_outcome: Callable[[Outcome], None],
+    ) -> None:
+        self._metadata = metadata
+        self._member = member
+        self._lease_seconds = lease_seconds
+        self._watch_seconds = watch_seconds
+        self._is_candidate = is_candidate
+        self._is_ready = is_ready
+        self._on_coordinator = on_coordinator
+        self._on_outcome = on_outcome
+        self._lease: int | None = None
+        self._renewal_time = time.monotonic()
+        self._previous_outcome: Outcome | None = None
+        self._needs_coordinator = threading.Event()
+        self._closed = threading.Event()
+        # After resigning, this agent stands for election only if no other agent has done so.
+        self._election_delay_seconds = 0.0
+        self._vacancy_time: float | None = None
+        self._is_coordinator_alive = False
+        self._coordinator: MemberRecord | None = None
+        self.last_error = ""
+        # Set by the agent when the coordinator cannot find its record.
+        self.needs_registration = False
+
+    @property
+    def has_lease(self) -> bool:
+        age_seconds = time.monotonic() - self._renewal_time
+        return self._lease is not None and age_seconds < self._lease_seconds
+
+    def start(self, previous_outcome: Outcome | None) -> None:
+        """`previous_outcome` belongs to a run that ended before this agent started."""
+        self._previous_outcome = previous_outcome
+        self._needs_coordinator.set()
+        for iteration in (self._maintain_lease, self._follow_coordinator):
+            threading.Thread(
+                target=self._run_loop, args=(iteration,), name="membership", daemon=True
+            ).start()
+
+    def report_heartbeat(self, is_answered: bool, has_lease: bool) -> None:
+        self._is_coordinator_alive = is_answered
+        if has_lease:
+            self._needs_coordinator.clear()
+        else:
+            self._needs_coordinator.set()
+
+    def request_election(self) -> None:
+        self._needs_coordinator.set()
+
+    def delay_candidacy(self) -> None:
+        self._election_delay_seconds = self._lease_seconds
+        self._vacancy_time = None
+        self._needs_coordinator.set()
+
+    def close(self) -> None:
+        self._closed.set()
+        self._needs_coordinator.set()
+        if self._lease is not None and self.has_lease:
+            with contextlib.suppress(RecoverableError):
+                self._metadata.store.revoke_lease(self._lease)
+
+    def _run_loop(self, iteration: Callable[[], None]) -> None:
+        while not self._closed.is_set():
+            try:
+                iteration()
+            except RecoverableError as error:
+                self.last_error = str(error)
+                self._closed.wait(RETRY_SECONDS)
+            except Exception as error:
+                if not self._closed.is_set():
+                    self._on_outcome(build_error_outcome(error, is_job_ended=False))
+                return
+
+    def _maintain_lease(self) -> None:
+        store, request_time = self._metadata.store, time.monotonic()
+        if self._lease is None or not store.renew_lease(self._lease):
+            self._lease = None
+            self._lease = self._register_member(store.grant_lease(self._lease_seconds))
+            self._needs_coordinator.set()
+        elif self.needs_registration:
+            self._register_member(self._lease)
+        self._renewal_time = request_time
+        self.last_error = ""
+        self._closed.wait(self._lease_seconds / RENEWALS_PER_LEASE)
+
+    def _register_member(self, lease: int) -> int:
+        deadline = time.monotonic() + DUPLICATE_LEASE_COUNT * self._lease_seconds
+        while holder := self._metadata.register_member(self._member, lease):
+            if time.monotonic() > deadline:
+                raise InvalidJobError(
+                    f"The state directory has the disk identity {holder.disk_id} of the running "
+                    f"host {holder.name} at {holder.address}, so it is a copy. Use an empty one."
+                )
+            time.sleep(RETRY_SECONDS)
+            self._metadata.store.renew_lease(lease)
+        return lease
+
+    def _follow_coordinator(self) -> None:
+        # Without a coordinator there are no heartbeats whose failure would set the event.
+        if self._coordinator is not None:
+            self._needs_coordinator.wait()
+        lease = self._lease
+        if lease is None or self._closed.is_set():
+            self._closed.wait(RETRY_SECONDS / 10)
+            return
+        revision = self._metadata.store.get_revision()
+        state = self._metadata.read_state()
+        holder = state.coordinator
+        if state.outcome and state.outcome != self._previous_outcome:
+            self._on_outcome(state.outcome)
+            self._closed.wait()
+        elif holder and holder != self._member and holder.address == self._member.address:
+            # This process listens on the holder's address, so the holder has exited.
+            self._metadata.resign_coordinator(state)
+        elif self._should_stand_for_election(state):
+            self._metadata.elect_coordinator(state, self._member, lease)
+        else:
+            timeout = self._watch_seconds
+            if state.coordinator or self._coordinator == self._member:
+                self._coordinator = state.coordinator
+                self._on_coordinator(state.coordinator)
+            if state.coordinator is None:
+                timeout /= VACANCY_POLLS_PER_WATCH
+            self._metadata.store.wait_for_change(self._metadata.state_prefix, revision, timeout)
+
+    def _should_stand_for_election(self, state: JobState) -> bool:
+        if holder := state.coordinator:
+            self._vacancy_time = None
+            if holder != self._member:
+                self._election_delay_seconds = 0.0
+            return False
+        self._vacancy_time = self._vacancy_time or time.monotonic()
+        vacant_seconds = time.monotonic() - self._vacancy_time
+        delay_seconds = self._election_delay_seconds
+        # A live coordinator whose lease expired in a pause may continue without a new generation.
+        if self._is_coordinator_alive and self._coordinator != self._member:
+            delay_seconds = max(delay_seconds, self._lease_seconds / 2)
+        if state.generation and not self._is_ready():
+            delay_seconds = max(delay_seconds, 2 * RETRY_SECONDS)
+        return self._is_candidate() and vacant_seconds >= delay_seconds

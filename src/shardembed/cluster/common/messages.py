@@ -1,0 +1,168 @@
+"""The messages between the coordinator and the agents."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from shardembed.checkpoint.format.records import HostCommit
+from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
+from shardembed.config.progress import TrainingProgress
+from shardembed.data.invalid_rows import SkippedSample
+from shardembed.models.metrics import EvaluationResult
+from shardembed.planner.cluster import HostDescription
+from shardembed.planner.drift import TrafficCounters
+from shardembed.storage.plan import Plan
+from shardembed.telemetry.outcome import Outcome
+from shardembed.telemetry.status import JobStatus, StepTimes
+
+# "host" is a fault of the reporting host. "unavailable" repeats until other hosts join, and "fatal"
+# ends the job.
+FailureKind = Literal["peer", "stall", "host", "storage", "corruption", "unavailable", "fatal"]
+
+
+class Failure(Struct, frozen=True, kw_only=True):
+    kind: FailureKind
+    message: str
+    # Of the job, if the failure ends it.
+    exit_status: int = 1
+    peer_address: str | None = None
+    # The host on whose disk a commit failed.
+    disk_address: str | None = None
+
+
+class Heartbeat(Struct, frozen=True, kw_only=True):
+    member: MemberRecord
+    worker_count: int
+    # Whether the state directory had a commit when the agent started.
+    has_head: bool = False
+    # None while the host cannot train: its workers are starting, or its last generation is stuck.
+    fingerprint: str | None = None
+    description: HostDescription | None = None
+    is_leaving: bool = False
+    # The newest generation that this process took part in. The fields below belong to it.
+    generation: GenerationRecord | None = None
+    failure: Failure | None = None
+    activity_counter: int = 0
+    commit_activity_counter: int = 0
+    is_commit_running: bool = False
+    commit_interval_seconds: float = 0.0
+    waiting_for: str = ""
+    # None until the generation has begun to train.
+    progress: TrainingProgress | None = None
+    # Whether a new generation now would be a recovery.
+    has_unfinished_work: bool = False
+    samples_per_second: float = 0.0
+    times: StepTimes = StepTimes()
+
+
+class Directive(Struct, frozen=True, kw_only=True):
+    """The reply to a heartbeat."""
+
+    status: JobStatus
+    # False if the coordinator cannot reach the metadata store.
+    has_lease: bool = True
+    # Generations up to this number have ended.
+    ended_generation_number: int = 0
+    pause_reason: str = ""
+    is_registered: bool = True
+    # The generation that must commit and stop.
+    stopping_generation_id: str | None = None
+    commit_interval_seconds: float | None = None
+    # The address of a host whose job differs from the recipient's. The recipient must exit.
+    conflicting_address: str | None = None
+    # Whether the job no longer needs a host that is leaving.
+    may_leave: bool = False
+    outcome: Outcome | None = None
+
+
+class Begin(Struct, frozen=True, tag=True):
+    """End the previous generation. The result is sent when nothing writes to shared memory."""
+
+    generation: GenerationRecord
+    coordinator_address: str
+    addresses: tuple[str, ...]
+    # Why the previous generation ended.
+    pause_reason: str
+
+
+class MeasureLink(Struct, frozen=True, tag=True):
+    # Only the first hosts take part.
+    host_count: int
+    stream_seconds: float
+
+
+class MeasureKernels(Struct, frozen=True, tag=True):
+    # Per feature, the vectors per sample that the dense model receives.
+    vector_rates: tuple[float, ...]
+
+
+class Restore(Struct, frozen=True, tag=True):
+    plan: Plan
+    has_head: bool
+    is_full: bool
+
+
+class RestoreResult(Struct, frozen=True):
+    digest: int
+    warm_start_id: str | None = None
+    warm_start_report: tuple[str, ...] = ()
+    adam_step_offsets: tuple[int, ...] = ()
+
+
+class Train(Struct, frozen=True, tag=True):
+    progress: TrainingProgress
+    starts_with_commit: bool
+
+
+class CommitPart(Struct, frozen=True):
+    """A host's files for one snapshot are durable."""
+
+    commit: HostCommit
+    traffic: TrafficCounters
+    # The training time that the previous commit cost.
+    previous_cost_seconds: float | None
+    # Those that this host decoded for the steps since the previous snapshot.
+    skipped_samples: list[SkippedSample] = []
+
+
+class TrainResult(Struct, frozen=True):
+    progress: TrainingProgress
+    commit_count: int
+
+
+class Evaluate(Struct, frozen=True, tag=True):
+    pass
+
+
+class EvaluationPart(Struct, frozen=True):
+    result: EvaluationResult | None  # Only host 0 sends it.
+    skipped_samples: list[SkippedSample]
+
+
+class Export(Struct, frozen=True, tag=True):
+    output: str
+
+
+class ReportTotals(Struct, frozen=True, tag=True):
+    pass
+
+
+Command = Begin | MeasureLink | MeasureKernels | Restore | Train | Evaluate | Export | ReportTotals
+
+
+class Envelope(Struct, frozen=True):
+    """The header of a command. The recipient forwards the command to `addresses`."""
+
+    generation_id: str
+    addresses: tuple[str, ...]
+
+
+class ResultHeader(Struct, frozen=True):
+    generation_id: str
+    # The name of the command, or `get_commit_key(index)`.
+    key: str
+    host_index: int
+
+
+def get_commit_key(index: int) -> str:
+    return f"Commit{index}"

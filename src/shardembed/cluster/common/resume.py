@@ -1,0 +1,94 @@
+"""Decides whether a job can continue from a commit."""
+
+import os
+
+from msgspec.structs import replace
+
+from shardembed.checkpoint.format.records import Manifest
+from shardembed.cluster.common.host import PreparedJob
+from shardembed.cluster.common.identity import JobIdentity, check_resumable
+from shardembed.cluster.coordinator.planning import Attachment
+from shardembed.config.job import Job
+from shardembed.config.redaction import redact_text
+from shardembed.errors import InvalidJobError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.index import InvalidExportError
+from shardembed.models.layout import DenseLayout
+
+
+def get_warm_start_paths(job: Job) -> tuple[str, str]:
+    """Return `warm_start.path`, both absolute and relative to the job file."""
+    path = redact_text(job.warm_start.path) if job.warm_start else "unset"
+    return path, os.path.relpath(path, job.base_directory) if os.path.isabs(path) else path
+
+
+def check_same_warm_start(stored_job: Job, export_id: str | None, job: Job) -> None:
+    """Another `warm_start.path` is accepted only if it has the loaded export, `export_id`."""
+    if stored_job.warm_start and job.warm_start:
+        stored_mode, mode = stored_job.warm_start.dense_tensors, job.warm_start.dense_tensors
+        if (stored_mode == "initialize") != (mode == "initialize"):
+            raise InvalidJobError(
+                f'warm_start.dense_tensors is "{mode}", but the job was started with '
+                f'"{stored_mode}". Restore the setting, or use a new state directory.'
+            )
+    stored_path, stored_relative_path = get_warm_start_paths(stored_job)
+    path, relative_path = get_warm_start_paths(job)
+    if path == stored_path or relative_path == stored_relative_path:
+        return
+    refusal = InvalidJobError(
+        f"warm_start.path is {path}, but in the last commit it is {stored_path}. A warm start is "
+        "read only at step 0. Restore the setting, or use a new state directory."
+    )
+    if job.warm_start is None or export_id is None:
+        raise refusal
+    try:
+        if ExportDirectory(job.warm_start.path).read_index().export_id != export_id:
+            raise refusal
+    except InvalidExportError as error:
+        raise refusal from error
+
+
+def check_step_count(manifest: Manifest, job: Job, step_count: int) -> None:
+    """Raise InvalidJobError if the commit is past `step_count`, the last step of `job`."""
+    if (step := manifest.progress.step) > step_count:
+        name = "max_steps" if job.training.max_steps == step_count else "epochs"
+        raise InvalidJobError(
+            f"training.{name} = {getattr(job.training, name)} ends the job at step {step_count}, "
+            f"but step {step} is already committed. Raise it, or use a new state directory."
+        )
+
+
+def get_resumed_arithmetic(stored: JobIdentity, job: Job) -> dict[str, str]:
+    """`training.portable_arithmetic` may be enabled, so that other CPU types can take over."""
+    enabled = {"training.portable_arithmetic": "true"} if job.training.portable_arithmetic else {}
+    return stored.arithmetic | enabled
+
+
+def check_same_definition(stored: DenseLayout, current: DenseLayout) -> None:
+    """Compare what the model fingerprint covers, except for the bits of the model's results."""
+    stored_sources = stored.code.sources if stored.code else {}
+    sources = current.code.sources if current.code else {}
+    if stored.tensors != current.tensors or not all(
+        name in sources and fingerprint.is_equivalent(sources[name])
+        for name, fingerprint in stored_sources.items()
+    ):
+        raise InvalidJobError(
+            "The model code differs from the code that the job was started with. Restore it, or "
+            "use a new state directory."
+        )
+
+
+def check_commit(
+    manifest: Manifest, attachment: Attachment, job: Job, prepared: PreparedJob
+) -> None:
+    """Raise InvalidJobError unless `job` can continue from the commit of `manifest`."""
+    stored = attachment.identity
+    stored = replace(stored, arithmetic=get_resumed_arithmetic(stored, job))
+    enables_portable = job.training.portable_arithmetic > manifest.job.training.portable_arithmetic
+    if enables_portable:
+        stored = replace(stored, model_fingerprint=prepared.identity.model_fingerprint)
+    check_resumable(stored, prepared.identity)
+    if enables_portable:
+        check_same_definition(manifest.dense_layout, prepared.dense_layout)
+    check_same_warm_start(manifest.job, attachment.warm_start_id, job)
+    check_step_count(manifest, job, prepared.step_count)

@@ -1,0 +1,106 @@
+"""Typed calls between agents."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from threading import Thread
+from typing import Any, TypeVar
+
+import msgspec
+
+from shardembed.cluster.common.messages import Command, Envelope
+from shardembed.errors import PeerError
+from shardembed.transport.rpc import RpcClient
+from shardembed.transport.server import Server
+
+# A command reaches 1,000 hosts in three hops, and no host sends it more than this many times.
+BROADCAST_FANOUT = 16
+MAX_CONCURRENT_CALLS = 128
+
+Item = TypeVar("Item")
+Value = TypeVar("Value")
+
+
+def start_task(name: str, function: Callable[..., Value], *arguments: object) -> Future[Value]:
+    """Call `function` in a thread that does not delay the exit of the process."""
+    future: Future[Value] = Future()
+
+    def run_task() -> None:
+        try:
+            future.set_result(function(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    Thread(target=run_task, name=name, daemon=True).start()
+    return future
+
+
+def map_concurrently(function: Callable[[Item], Value], items: Sequence[Item]) -> list[Value]:
+    if len(items) <= 1:
+        return [function(item) for item in items]
+    with ThreadPoolExecutor(min(len(items), MAX_CONCURRENT_CALLS)) as executor:
+        return list(executor.map(function, items))
+
+
+def call_method(
+    client: RpcClient, address: str, name: str, request: object, reply_type: Any, timeout: float
+) -> Any:
+    payload = msgspec.msgpack.encode(request)
+    _, reply = client.call(address, f"cluster.{name}", b"", payload, timeout=timeout)
+    return msgspec.msgpack.decode(reply, type=reply_type)
+
+
+class Messenger:
+    def __init__(self, server: Server, client: RpcClient) -> None:
+        self._server = server
+        self._client = client
+        self.register_method("ping", type(None), lambda _: None)
+        self.register_method("probe", tuple[list[str], float], self._handle_probe)
+
+    def register_method(self, name: str, request_type: Any, handler: Callable[[Any], Any]) -> None:
+        decoder = msgspec.msgpack.Decoder(request_type)
+
+        def handle_request(_: bytes, payload: memoryview) -> tuple[bytes, bytes]:
+            return b"", msgspec.msgpack.encode(handler(decoder.decode(payload)))
+
+        self._server.register_method(f"cluster.{name}", handle_request)
+
+    def call(
+        self, address: str, name: str, request: object, reply_type: Any, timeout: float
+    ) -> Any:
+        return call_method(self._client, address, name, request, reply_type, timeout)
+
+    def register_command_handler(
+        self, handler: Callable[[str, Command], None], timeout: float
+    ) -> None:
+        def handle_command(request: tuple[Envelope, msgspec.Raw]) -> None:
+            envelope, encoded_command = request
+            handler(envelope.generation_id, msgspec.msgpack.decode(encoded_command, type=Command))
+            self._forward_command(envelope, encoded_command, timeout)
+
+        self.register_method("command", tuple[Envelope, msgspec.Raw], handle_command)
+
+    def broadcast_command(self, envelope: Envelope, command: Command, timeout: float) -> None:
+        """Return when every address of `envelope` has queued `command`."""
+        self._forward_command(envelope, msgspec.Raw(msgspec.msgpack.encode(command)), timeout)
+
+    def find_unreachable(self, addresses: Sequence[str], timeout: float) -> list[str]:
+        def is_reachable(address: str) -> bool:
+            try:
+                self.call(address, "ping", None, None, timeout)
+            except PeerError:
+                return False
+            return True
+
+        results = map_concurrently(is_reachable, addresses)
+        return [address for address, result in zip(addresses, results, strict=True) if not result]
+
+    def _handle_probe(self, request: tuple[list[str], float]) -> list[str]:
+        return self.find_unreachable(*request)
+
+    def _forward_command(self, envelope: Envelope, command: msgspec.Raw, timeout: float) -> None:
+        def send_to_subtree(index: int) -> None:
+            root, *others = envelope.addresses[index::BROADCAST_FANOUT]
+            request = (Envelope(envelope.generation_id, tuple(others)), command)
+            self.call(root, "command", request, None, timeout)
+
+        map_concurrently(send_to_subtree, range(min(len(envelope.addresses), BROADCAST_FANOUT)))

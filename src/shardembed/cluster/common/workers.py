@@ -1,0 +1,40 @@
+"""The worker processes of one host. They start before the agent imports its heavy libraries."""
+
+import contextlib
+
+import psutil
+
+from shardembed.config.job import Job
+from shardembed.errors import WorkerError
+from shardembed.models.layout import ModelDescription
+from shardembed.system.arena import Arena
+from shardembed.telemetry.events import EventLog
+from shardembed.workers.pool import WorkerPool
+
+START_ATTEMPT_COUNT = 3
+
+
+class Workers:
+    def __init__(self, job: Job, worker_count: int, events: EventLog) -> None:
+        self.arena = Arena()
+        self.pool = WorkerPool(
+            job, self.arena, worker_count, lambda pid: events.append("worker_started", pid=pid)
+        )
+
+    def describe_model(self) -> ModelDescription:
+        """Wait until all workers have started. Replace those that exit meanwhile."""
+        for _ in range(START_ATTEMPT_COUNT - 1):
+            try:
+                return self.pool.describe_model()
+            except WorkerError:
+                self.pool.fence()
+        return self.pool.describe_model()
+
+    def get_cpu_seconds(self) -> float:
+        """Return the CPU time of the workers that are alive."""
+        total_seconds = 0.0
+        for pid in self.pool.get_worker_pids():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                times = psutil.Process(pid).cpu_times()
+                total_seconds += times.user + times.system
+        return total_seconds

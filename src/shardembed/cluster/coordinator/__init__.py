@@ -1,0 +1,1 @@
+"""The elected agent's decisions on membership, plans and commits."""

@@ -1,0 +1,385 @@
+"""What the coordinator does next, as a pure function of what it observes.
+
+No decision is needed for safety, which rests on `job_metadata`. A wrong one only costs time.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+
+from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.common.settings import Timeouts
+from shardembed.telemetry.outcome import StopReason
+from shardembed.telemetry.status import Phase
+
+MAX_LISTED_NAME_COUNT = 5
+# On a cluster that no other host can join, an attempt that failed this often cannot succeed.
+MAX_BLOCKED_ATTEMPT_COUNT = 3
+# A host fault that recurs this often at one step is caused by the job.
+MAX_REPEATED_FAULT_COUNT = 10
+
+
+@dataclass(frozen=True)
+class AgentView:
+    """An agent that has sent a heartbeat to this coordinator."""
+
+    agent_id: str
+    name: str
+    worker_count: int = 1
+    # None while the agent is starting.
+    fingerprint: str | None = ""
+    silent_seconds: float = 0.0
+    # Since the first heartbeat.
+    age_seconds: float = 0.0
+    is_registered: bool = True
+    is_leaving: bool = False
+    has_trained: bool = False
+    is_backing_off: bool = False
+    has_failed_disk: bool = False
+    waiting_for: str = ""
+
+
+@dataclass(frozen=True)
+class GenerationView:
+    agent_ids: tuple[str, ...]
+    phase: Phase = "training"
+    # With the ID of the agent that reported it, or None if the coordinator found it.
+    failures: tuple[tuple[str | None, Failure], ...] = ()
+    stalled_seconds: float = 0.0
+    is_stopping: bool = False
+    is_deadline_due: bool = False
+    # Whether the commit that restores redundancy after a change of members is running.
+    is_repairing: bool = False
+
+
+@dataclass(frozen=True)
+class ProbeResult:
+    agent_ids: frozenset[str]
+    # The agents that did not answer the coordinator.
+    failed_ids: frozenset[str] = frozenset()
+    broken_pairs: frozenset[tuple[str, str]] = frozenset()
+
+
+@dataclass(frozen=True)
+class Blocker:
+    """Why the last generation could not run on the agents that were connected."""
+
+    message: str
+    # None if the cause may be temporary.
+    exit_status: int | None
+    agent_ids: frozenset[str]
+    attempt_count: int
+    is_retry_due: bool
+
+
+@dataclass(frozen=True)
+class Policy:
+    min_host_count: int = 1
+    max_host_count: int | None = None
+    # The hosts that the redundancy of commits needs.
+    required_host_count: int = 1
+    # Set if no other agents than this many exist.
+    fixed_agent_count: int | None = None
+    timeouts: Timeouts = field(default_factory=Timeouts)
+
+
+@dataclass(frozen=True)
+class Observation:
+    coordinator_id: str
+    # In the order of their host indices.
+    agents: tuple[AgentView, ...]
+    # Agents that hold a lease but have sent no heartbeat to this coordinator.
+    unheard_count: int = 0
+    generation: GenerationView | None = None
+    has_head: bool = False
+    previous_host_count: int = 0
+    probe: ProbeResult | None = None
+    blocker: Blocker | None = None
+    is_stop_requested: bool = False
+    # Since the election.
+    term_seconds: float = 0.0
+    # Since the first agent was ready to train.
+    ready_seconds: float = 0.0
+    # Since the election or the last step, whichever is later.
+    idle_seconds: float = 0.0
+    # The number of consecutive generations that stalled, which doubles the progress timeout.
+    stall_count: int = 0
+    # The number of consecutive host faults at the same step.
+    repeated_fault_count: int = 0
+
+
+@dataclass(frozen=True)
+class Continue:
+    pass
+
+
+@dataclass(frozen=True)
+class Wait:
+    reason: str
+
+
+@dataclass(frozen=True)
+class Probe:
+    agent_ids: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Exclude:
+    """These agents failed a probe. They back off."""
+
+    agent_ids: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Start:
+    agent_ids: tuple[str, ...]
+    is_restart: bool
+
+
+@dataclass(frozen=True)
+class Pause:
+    failure: Failure
+    offender_ids: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class Stop:
+    """Commit and end the generation. Without `stop_reason`, another generation follows."""
+
+    description: str
+    stop_reason: StopReason | None = None
+
+
+@dataclass(frozen=True)
+class Refuse:
+    agent_ids: tuple[str, ...]
+    reference_id: str
+
+
+@dataclass(frozen=True)
+class Resign:
+    reason: str
+
+
+@dataclass(frozen=True)
+class End:
+    exit_status: int
+    message: str
+    stop_reason: StopReason | None = None
+
+
+Decision = Continue | Wait | Probe | Exclude | Start | Pause | Stop | Refuse | Resign | End
+
+
+def format_names(agents: Sequence[AgentView]) -> str:
+    names = ", ".join(agent.name for agent in agents[:MAX_LISTED_NAME_COUNT])
+    omitted_count = len(agents) - MAX_LISTED_NAME_COUNT
+    return f"{names} and {omitted_count} more" if omitted_count > 0 else names
+
+
+def select_connected(observation: Observation, policy: Policy) -> list[AgentView]:
+    """Return the agents to build on. Ending a generation takes twice as long a silence."""
+    return [a for a in observation.agents if a.silent_seconds < policy.timeouts.host / 2]
+
+
+def select_ready(agents: Iterable[AgentView]) -> list[AgentView]:
+    return [a for a in agents if a.worker_count and a.fingerprint is not None and not a.is_leaving]
+
+
+def select_starting(agents: Iterable[AgentView]) -> list[AgentView]:
+    return [a for a in agents if a.worker_count and a.fingerprint is None and not a.is_leaving]
+
+
+def describe_startup(agents: Iterable[AgentView]) -> str:
+    reasons = (f"{a.name}: {a.waiting_for}" for a in select_starting(agents) if a.waiting_for)
+    return next(reasons, "workers are starting")
+
+
+def find_refusal(ready: Sequence[AgentView]) -> Refuse | None:
+    """Hosts that have trained define the job, and otherwise the largest and oldest group does."""
+    counts = Counter(agent.fingerprint for agent in ready)
+    if len(counts) <= 1:
+        return None
+    reference = max(ready, key=lambda a: (a.has_trained, counts[a.fingerprint], a.age_seconds))
+    refused = tuple(a.agent_id for a in ready if a.fingerprint != reference.fingerprint)
+    return Refuse(refused, reference.agent_id)
+
+
+def find_excluded(probe: ProbeResult, preferred_ids: Iterable[str]) -> tuple[str, ...]:
+    """Return few agents without which all probed pairs can connect in both directions."""
+    preferred = set(preferred_ids)
+    excluded = set(probe.failed_ids)
+    pairs = {frozenset(pair) for pair in probe.broken_pairs}
+    while pairs := {pair for pair in pairs if not pair & excluded}:
+        degrees = Counter(agent_id for pair in pairs for agent_id in pair)
+        excluded.add(max(degrees, key=lambda key: (degrees[key], key not in preferred, key)))
+    return tuple(sorted(excluded))
+
+
+def verify_connectivity(
+    observation: Observation, agent_ids: tuple[str, ...], preferred_ids: Iterable[str]
+) -> Probe | Exclude | None:
+    probe = observation.probe
+    if probe is None or not probe.agent_ids.issuperset(agent_ids):
+        return Probe(agent_ids)
+    excluded = find_excluded(probe, preferred_ids)
+    return Exclude(excluded) if excluded else None
+
+
+def decide_action(observation: Observation, policy: Policy) -> Decision:
+    if observation.generation:
+        return decide_during_generation(observation, observation.generation, policy)
+    decision = decide_between_generations(observation, policy)
+    if isinstance(decision, Wait) and observation.idle_seconds > policy.timeouts.wait:
+        return End(75, f"Gave up after {policy.timeouts.wait:g} s of waiting: {decision.reason}")
+    return decision
+
+
+def find_fault(
+    observation: Observation, generation: GenerationView, policy: Policy
+) -> Pause | End | None:
+    for _, failure in generation.failures:
+        if failure.kind == "fatal":
+            return End(failure.exit_status, failure.message)
+    if generation.failures:
+        # The other hosts report a lost connection when one host has failed.
+        agent_id, failure = min(generation.failures, key=lambda item: item[1].kind == "peer")
+        return Pause(failure, (agent_id,) if agent_id and failure.kind == "host" else ())
+    member_ids = set(generation.agent_ids)
+    timeout = policy.timeouts.host
+    silent = [
+        agent
+        for agent in observation.agents
+        if agent.agent_id in member_ids
+        and agent.silent_seconds >= (timeout if agent.is_registered else timeout / 2)
+    ]
+    if silent:
+        message = f"no heartbeat from {format_names(silent)} for {silent[0].silent_seconds:.1f} s"
+        return Pause(Failure(kind="peer", message=message))
+    if generation.stalled_seconds > policy.timeouts.progress * 2**observation.stall_count:
+        message = f"no progress in {generation.phase} for {generation.stalled_seconds:.0f} s"
+        return Pause(Failure(kind="stall", message=message))
+    return None
+
+
+def decide_during_generation(
+    observation: Observation, generation: GenerationView, policy: Policy
+) -> Decision:
+    if fault := find_fault(observation, generation, policy):
+        return fault
+    connected = select_connected(observation, policy)
+    ready = select_ready(connected)
+    if refusal := find_refusal(ready):
+        return refusal
+    if generation.is_stopping or generation.phase not in ("planning", "restoring", "training"):
+        return Continue()
+    member_ids = set(generation.agent_ids)
+    if observation.is_stop_requested:
+        return Stop("a stop was requested", "stopped")
+    if generation.is_deadline_due:
+        return Stop("training.deadline is near", "deadline")
+    if leaving := [a for a in connected if a.is_leaving and a.agent_id in member_ids]:
+        return Stop(f"{format_names(leaving)} received a signal")
+
+    vacancy_count = (policy.max_host_count or len(connected)) - len(member_ids)
+    joining = [a for a in ready if a.agent_id not in member_ids and not a.is_backing_off]
+    if generation.phase != "training" or vacancy_count <= 0 or not joining:
+        return Continue()
+    if generation.is_repairing:  # A stop now would leave all hosts idle until it has finished.
+        return Continue()
+    # Hosts that start together join together.
+    if any(agent.age_seconds < policy.timeouts.restart for agent in select_starting(connected)):
+        return Continue()
+    joining = joining[:vacancy_count]
+    agent_ids = (*generation.agent_ids, *(agent.agent_id for agent in joining))
+    check = verify_connectivity(observation, agent_ids, member_ids)
+    return check or Stop(f"{format_names(joining)} can join")
+
+
+def find_restart_delay(
+    observation: Observation, connected: Sequence[AgentView], policy: Policy
+) -> Wait | None:
+    ready, starting = select_ready(connected), select_starting(connected)
+    if policy.fixed_agent_count:
+        expected_count, timeout = policy.fixed_agent_count, policy.timeouts.progress
+    else:
+        # Hosts that were lost before the previous generation are not expected back.
+        expected_count = observation.previous_host_count or policy.min_host_count
+        timeout = policy.timeouts.restart
+    if not observation.has_head and len(ready) + len(starting) < policy.min_host_count:
+        host_count = len(ready) + len(starting)
+        return Wait(f"{host_count} of the {policy.min_host_count} hosts of --min-hosts have joined")
+    is_gated = not observation.has_head and len(ready) < policy.min_host_count
+    is_time_left = observation.ready_seconds < timeout
+    if starting and (is_time_left or is_gated):
+        return Wait(describe_startup(connected))
+    if len(connected) < expected_count and is_time_left:
+        return Wait(f"{len(connected)} of {expected_count} expected hosts have joined")
+    return None
+
+
+def decide_between_generations(observation: Observation, policy: Policy) -> Decision:
+    connected = select_connected(observation, policy)
+    if observation.is_stop_requested:
+        return End(75, "A stop was requested.", "stopped")
+    if observation.blocker and observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT:
+        count, message = observation.repeated_fault_count, observation.blocker.message
+        return End(1, f"Training failed {count} times at the same step: {message}")
+    # A coordinator that agents still connect to is overloaded, and so would its successor be.
+    quiet_seconds = min([observation.term_seconds, *(a.age_seconds for a in observation.agents)])
+    if observation.unheard_count and quiet_seconds < policy.timeouts.probe:
+        return Wait("hosts are connecting to the coordinator")
+    alive = [
+        a
+        for a in observation.agents
+        if a.is_registered or a.silent_seconds < policy.timeouts.host / 2
+    ]
+    leaving_flags = {agent.is_leaving for agent in alive if agent.worker_count}
+    if leaving_flags == {True} and not observation.unheard_count:
+        return End(75, "All hosts received a signal.", "signal")
+    registered_count = observation.unheard_count + sum(a.is_registered for a in observation.agents)
+    if 2 * len(connected) < registered_count:
+        reason = f"only {len(connected)} of {registered_count} hosts reach the coordinator"
+        return Resign(reason) if quiet_seconds > policy.timeouts.host else Wait(reason)
+    if any(a.is_leaving and a.agent_id == observation.coordinator_id for a in connected):
+        return Resign("the coordinator received a signal")
+
+    is_restart = not any(agent.has_trained for agent in observation.agents)
+    if is_restart and (delay := find_restart_delay(observation, connected, policy)):
+        return delay
+    ready = select_ready(connected)
+    # The coordinator plans with the model description that its own workers report.
+    if any(agent.agent_id == observation.coordinator_id for agent in select_starting(connected)):
+        return (
+            Resign("its workers are still starting") if ready else Wait(describe_startup(connected))
+        )
+    if observation.coordinator_id not in {agent.agent_id for agent in ready}:
+        return Wait("the coordinator's own heartbeat")
+    if refusal := find_refusal(ready):
+        return refusal
+    candidates = [agent for agent in ready if not agent.is_backing_off]
+    if len(candidates) < policy.required_host_count:
+        reason = (
+            f"{len(candidates)} hosts can train, but the job needs {policy.required_host_count}"
+        )
+        if policy.required_host_count > 1:
+            reason += " for the redundancy of its commits. Add hosts, or lower --min-hosts"
+        if backing_off := [agent for agent in ready if agent.is_backing_off]:
+            reason += f" ({format_names(backing_off)} failed recently and will be tried again)"
+        return Wait(reason)
+    blocker = observation.blocker
+    if blocker and blocker.agent_ids.issuperset(agent.agent_id for agent in connected):
+        is_complete = len(connected) == policy.fixed_agent_count and not select_starting(connected)
+        is_final = is_complete and blocker.attempt_count >= MAX_BLOCKED_ATTEMPT_COUNT
+        if is_final and blocker.exit_status:
+            return End(blocker.exit_status, blocker.message)
+        if not blocker.is_retry_due:
+            return Wait(blocker.message)
+
+    # Hosts that have trained hold shards in memory, so spares only fill vacancies
+    # and replace failed disks.
+    ranked = sorted(candidates, key=lambda agent: (agent.has_failed_disk, not agent.has_trained))
+    selected_ids = {agent.agent_id for agent in ranked[: policy.max_host_count]}
+    agent_ids = tuple(a.agent_id for a in candidates if a.agent_id in selected_ids)
+    check = verify_connectivity(observation, agent_ids, [observation.coordinator_id])
+    return check or Start(agent_ids, is_restart)

@@ -1,0 +1,89 @@
+"""What the coordinator remembers about failed generations, to space out further attempts."""
+
+from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.coordinator.decisions import Blocker
+from shardembed.errors import RecoverableError
+
+# Faults often come in pairs, such as a crash during a recovery, so these retries are immediate.
+IMMEDIATE_RETRY_COUNT = 2
+MIN_RETRY_SECONDS = 0.5
+MAX_RETRY_SECONDS = 10.0
+
+
+class FailureHistory:
+    def __init__(self) -> None:
+        self.last_failure: Failure | None = None
+        self.stall_count = 0
+        self.repeated_fault_count = 0
+        self.needs_full_restore = False
+        self._fault_step: int | None = None
+        self._failure_count = 0
+        self._same_cause_count = 0
+        self._storage_failure_count = 0
+        self._agent_ids: frozenset[str] = frozenset()
+        self._retry_time = 0.0
+
+    @property
+    def is_storage_blocked(self) -> bool:
+        """Whether storage has failed twice since the last commit, so steps are no progress."""
+        return self._storage_failure_count > 1
+
+    def record_failure(
+        self, failure: Failure, step: int | None, agent_ids: frozenset[str], now: float
+    ) -> None:
+        """`agent_ids` are the agents that the generation could use, spares included."""
+        previous = self.last_failure
+        is_same_cause = previous and previous.kind == failure.kind and agent_ids == self._agent_ids
+        self._same_cause_count = self._same_cause_count + 1 if is_same_cause else 1
+        self._failure_count += 1
+        self._agent_ids = agent_ids
+        self.last_failure = failure
+        self.stall_count += failure.kind == "stall"
+        self._storage_failure_count += failure.kind == "storage"
+        self.needs_full_restore |= failure.kind == "corruption"
+        if failure.kind == "host":
+            is_repeated = step == self._fault_step
+            self.repeated_fault_count = self.repeated_fault_count + 1 if is_repeated else 1
+            self._fault_step = step
+        is_transient = failure.kind in ("peer", "host") and self._same_cause_count < 3
+        delay_count = self._failure_count - IMMEDIATE_RETRY_COUNT
+        self._retry_time = now
+        if delay_count > 0 and not is_transient:
+            self._retry_time += min(
+                MIN_RETRY_SECONDS * 2 ** min(delay_count - 1, 16), MAX_RETRY_SECONDS
+            )
+
+    def record_training(self) -> None:
+        """A generation has restored its commit, verified the digest and run a step."""
+        self.needs_full_restore = False
+        if self.last_failure and self.last_failure.kind in ("peer", "host", "unavailable"):
+            self._failure_count = self._same_cause_count = 0
+
+    def record_commit(self) -> None:
+        """A generation has committed a step that no earlier one had."""
+        self.last_failure = self._fault_step = None
+        self.stall_count = self.repeated_fault_count = self._storage_failure_count = 0
+        self._failure_count = self._same_cause_count = 0
+
+    def describe_failure(self) -> str:
+        failure = self.last_failure
+        if failure and failure.disk_address and self.is_storage_blocked:
+            return (
+                f"a working disk on {failure.disk_address}, without which commits lack their "
+                f"redundancy. Free or repair it, or add a host: {failure.message}"
+            )
+        return failure.message if failure else ""
+
+    def get_blocker(self, now: float) -> Blocker | None:
+        failure = self.last_failure
+        if failure is None:
+            return None
+        is_outage = failure.exit_status == RecoverableError.exit_status
+        is_persistent = failure.kind in ("unavailable", "corruption") and not is_outage
+        return Blocker(
+            message=self.describe_failure(),
+            exit_status=failure.exit_status if is_persistent else None,
+            agent_ids=self._agent_ids,
+            attempt_count=self._same_cause_count,
+            is_retry_due=now >= self._retry_time,
+        )

@@ -1,0 +1,364 @@
+"""The coordinator's script for one generation: fence, plan, restore, train, evaluate, export."""
+
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from shardembed.checkpoint.coordinator import CommitCoordinator
+from shardembed.checkpoint.fencing import RunFence, RunToken
+from shardembed.checkpoint.format.records import CommitHead, Inventory, select_latest_head
+from shardembed.cluster.common.commit_interval import MIN_INTERVAL_SECONDS, adapt_interval
+from shardembed.cluster.common.host import Host
+from shardembed.cluster.common.identity import describe_plan_settings
+from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata
+from shardembed.cluster.common.messages import (
+    Begin,
+    Command,
+    CommitPart,
+    Envelope,
+    Evaluate,
+    EvaluationPart,
+    Export,
+    Heartbeat,
+    ReportTotals,
+    Restore,
+    RestoreResult,
+    Train,
+    TrainResult,
+    get_commit_key,
+)
+from shardembed.cluster.common.resume import check_commit
+from shardembed.cluster.common.rpc import map_concurrently
+from shardembed.cluster.coordinator.planning import (
+    Attachment,
+    Planning,
+    decode_attachment,
+    release_heap_memory,
+)
+from shardembed.cluster.coordinator.result_collector import Mailbox
+from shardembed.config.progress import TrainingProgress
+from shardembed.data.invalid_rows import SkippedRows
+from shardembed.errors import InvalidJobError, PeerError
+from shardembed.export.index import PartInfo
+from shardembed.export.writer import publish_export
+from shardembed.faults import reach_fault_point
+from shardembed.models.metrics import EvaluationResult
+from shardembed.telemetry.outcome import Outcome, StopReason
+from shardembed.telemetry.status import Phase
+from shardembed.telemetry.summary import HostTotals, build_summary
+
+SLOW_STORE_SECONDS = 1.0
+
+
+@dataclass(frozen=True)
+class GenerationRequest:
+    members: tuple[Heartbeat, ...]
+    # The other connected agents. They only serve commit files.
+    spares: tuple[Heartbeat, ...]
+    min_number: int
+    is_restart: bool
+    is_recovery: bool
+    is_full_restore: bool
+    # Begin with a commit, which shows at once whether the disks work again.
+    requires_commit: bool
+    pause_reason: str
+    commit_interval_seconds: float = MIN_INTERVAL_SECONDS
+
+
+class GenerationDriver:
+    """`run` blocks in its own thread. The control loop reads the attributes and may `abort` it."""
+
+    def __init__(
+        self,
+        host: Host,
+        metadata: JobMetadata,
+        planning: Planning,
+        request: GenerationRequest,
+        on_change: Callable[[], None],
+    ) -> None:
+        self._host = host
+        self._metadata = metadata
+        self._planning = planning
+        self._on_change = on_change
+        self.request = request
+        self.agent_ids = tuple(heartbeat.member.agent_id for heartbeat in request.members)
+        self.addresses = tuple(heartbeat.member.address for heartbeat in request.members)
+        self.mailbox = Mailbox(len(request.members))
+        self.phase: Phase = "planning"
+        self.generation: GenerationRecord | None = None
+        self.head: CommitHead | None = None
+        self.confirmed_head: CommitHead | None = None
+        self.start_step = 0
+        self.starts_with_commit = True
+        self._warm_start_report: tuple[str, ...] = ()
+        self._fence: RunFence | None = None
+        if (token := host.settings.run_token) and (
+            store := host.checkpointer.locations.shared_store
+        ):
+            self._fence = RunFence(store, host.settings.job_id, RunToken(*token))
+        self._skipped_rows: SkippedRows | None = None  # None until the manifest has been read.
+        self.commit_count = 0
+        self.commit_interval_seconds = request.commit_interval_seconds
+        self._store_call_time: float | None = None
+        self.is_stopping = False
+        self.stop_reason: StopReason | None = None
+        self.totals: Sequence[HostTotals] = ()
+        self.progress: TrainingProgress | None = None
+
+    @property
+    def has_unfinished_work(self) -> bool:
+        is_stopped = self.phase == "training" and self.progress is not None
+        return self.phase not in ("planning", "restoring") and not is_stopped
+
+    @property
+    def is_waiting_for_store(self) -> bool:
+        call_time = self._store_call_time
+        return call_time is not None and time.monotonic() - call_time > SLOW_STORE_SECONDS
+
+    def request_stop(self, stop_reason: StopReason | None) -> None:
+        self.stop_reason = stop_reason
+        self.is_stopping = True
+
+    def abort(self) -> None:
+        self.mailbox.abort()
+
+    def run(self) -> Outcome | None:
+        """Return the outcome of the job, or None if another generation must follow."""
+        prepared = self._host.get_prepared_job()
+        self._enter_phase("planning")
+        commits = self._begin_generation()
+        manifest = commits.manifest
+        attachment = None
+        if manifest:
+            attachment = decode_attachment(manifest)
+            check_commit(manifest, attachment, self._host.job, prepared)
+        self._skipped_rows = attachment.skipped_rows if attachment else SkippedRows()
+        self._skipped_rows.check_limit(self._host.job)
+        members = self.request.members
+        disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
+        if attachment and attachment.disk_ids != disk_ids:
+            # The search needs up to 200 MB on a host that the last plan may have filled.
+            prepared.store.arena.release_free_memory(keeps_growing_buffers=True)
+            release_heap_memory()
+        hardware = self._planning.measure_hardware(
+            members, attachment, self.request.is_restart, self._run_command
+        )
+        placement = self._planning.choose_placement(members, hardware, manifest, attachment)
+        plan = placement.result.plan
+        self._host.events.append("plan_chosen", **placement.describe_prediction())
+        if manifest is None or manifest.plan != plan:
+            release_heap_memory()
+
+        self._enter_phase("restoring")
+        commits.begin_generation(self._get_generation().number, plan, self.addresses)
+        self.confirmed_head = self.head
+        restore = Restore(plan, manifest is not None, self.request.is_full_restore)
+        results: list[RestoreResult] = self._run_command(restore, RestoreResult)
+        if manifest:
+            commits.check_digests([result.digest for result in results])
+        progress = manifest.progress if manifest else build_initial_progress(results)
+        self.start_step = progress.step
+
+        self._enter_phase("training")
+        # The next recovery keeps the shards of the latest manifest's plan where they are.
+        is_unchanged = (
+            manifest and attachment and (manifest.plan, attachment.disk_ids) == (plan, disk_ids)
+        )
+        self.starts_with_commit = self.request.requires_commit or not is_unchanged
+        self._broadcast_command(Train(progress, self.starts_with_commit))
+        attachment = Attachment(
+            identity=prepared.identity,
+            statistics=placement.statistics,
+            link=hardware.link,
+            plan_settings=describe_plan_settings(self._host.job),
+            disk_ids=disk_ids,
+            warm_start_report=(attachment or results[0]).warm_start_report,
+            kernel_times=hardware.kernel_times,
+            warm_start_id=(attachment or results[0]).warm_start_id,
+        )
+        self._warm_start_report = attachment.warm_start_report
+        progress = self._commit_snapshots(commits, attachment)
+        self.progress = progress
+        self.totals = self._run_command(ReportTotals(), HostTotals)
+
+        if progress.step >= prepared.step_count:
+            total_count = prepared.listing.sample_count * self._host.job.training.epochs
+            is_complete = progress.sample_count >= total_count
+            return self._finish_job(progress, "completed" if is_complete else "max_steps")
+        if self.stop_reason == "deadline":
+            return self._finish_job(progress, "deadline")
+        return None
+
+    def build_summary(
+        self, stop_reason: StopReason, evaluation: EvaluationResult | None = None
+    ) -> dict[str, Any]:
+        train_loss = self.progress.train_loss if self.progress else None
+        recovery_count = self.generation.recovery_count if self.generation else 0
+        summary = build_summary(
+            self.head, stop_reason, recovery_count, train_loss, self.totals, evaluation
+        )
+        if self._skipped_rows:
+            summary |= self._skipped_rows.build_summary()
+        report = list(self._warm_start_report)
+        return summary | {"warm_start_report": report} if report else summary
+
+    def _get_generation(self) -> GenerationRecord:
+        assert self.generation
+        return self.generation
+
+    def _enter_phase(self, phase: Phase) -> None:
+        self.mailbox.wait_until(lambda: True)
+        reach_fault_point("cluster.phase", phase=phase)
+        self.phase = phase
+        self._host.events.append("phase_started", phase=phase)
+        self._on_change()
+
+    def _broadcast_command(self, command: Command) -> None:
+        self.mailbox.wait_until(lambda: True)
+        envelope = Envelope(self._get_generation().generation_id, self.addresses)
+        self._host.messenger.broadcast_command(envelope, command, self._host.timeouts.progress)
+
+    def _run_command(self, command: Command, result_type: Any) -> list[Any]:
+        self._broadcast_command(command)
+        return self.mailbox.gather_results(type(command).__name__, result_type)
+
+    def _begin_generation(self) -> CommitCoordinator:
+        """Fence the earlier generations in the store and on the hosts, and find the head."""
+        request, host = self.request, self._host
+        min_number, is_recovery = request.min_number, request.is_recovery
+        while True:
+            self._store_call_time = time.monotonic()
+            self.generation, self.head = self._metadata.raise_generation(
+                host.member,
+                min_number,
+                len(request.members),
+                request.is_restart,
+                is_recovery,
+                self.mailbox.aborted,
+            )
+            self._store_call_time = None
+            begin = Begin(
+                self.generation, host.member.address, self.addresses, request.pause_reason
+            )
+            self._run_command(begin, None)
+            inventories = self._collect_inventories()
+            if self._fence:
+                self._fence.register_generation(self.generation.number)
+            # Hosts know only heads and generations that were stored, so a newer one means that
+            # the store was emptied or restored from a backup.
+            head = select_latest_head([self.head, host.checkpointer.find_latest_head(inventories)])
+            used_numbers = [head.generation if head else 0, *(i.generation for i in inventories)]
+            used_numbers += self._fence.other_generations if self._fence else ()
+            min_number, is_recovery = max(used_numbers) + 1, False
+            if self.generation.number >= min_number:
+                break
+        if head and head != self.head:
+            self._publish_head(head)
+        return CommitCoordinator(host.checkpointer, head, inventories, self._fence)
+
+    def _collect_inventories(self) -> list[Inventory]:
+        member_addresses = set(self.addresses)
+
+        def fetch_inventory(address: str) -> Inventory | None:
+            is_member = address in member_addresses
+            timeout = self._host.timeouts.progress if is_member else self._host.timeouts.host
+            try:
+                return self._host.messenger.call(address, "inventory", None, Inventory, timeout)
+            except PeerError:
+                if is_member:
+                    raise
+                return None
+
+        addresses = (*self.addresses, *(spare.member.address for spare in self.request.spares))
+        return [
+            inventory for inventory in map_concurrently(fetch_inventory, addresses) if inventory
+        ]
+
+    def _publish_head(self, head: CommitHead) -> None:
+        self._store_call_time = time.monotonic()
+        self._metadata.publish_head(self._get_generation(), self.head, head, self.mailbox.aborted)
+        self._store_call_time = None
+        self.head = head
+
+    def _commit_snapshots(
+        self, commits: CommitCoordinator, attachment: Attachment
+    ) -> TrainingProgress:
+        """Commit each snapshot of the hosts until they have stopped, and return their progress."""
+        mailbox = self.mailbox
+        result: TrainResult | None = None
+        while result is None or self.commit_count < result.commit_count:
+            key = get_commit_key(self.commit_count)
+            mailbox.wait_until(lambda: mailbox.is_complete(key) or mailbox.is_complete("Train"))  # noqa: B023
+            if mailbox.is_complete(key):
+                self._commit_snapshot(commits, mailbox.gather_results(key, CommitPart), attachment)
+            else:
+                result = mailbox.gather_results("Train", TrainResult)[0]
+        return result.progress
+
+    def _commit_snapshot(
+        self, commits: CommitCoordinator, parts: list[CommitPart], attachment: Attachment
+    ) -> None:
+        dense_layout = self._host.get_prepared_job().dense_layout
+        host_commits = [part.commit for part in parts]
+        skipped_rows = self._add_skipped_samples(parts)
+        content = msgspec.msgpack.encode(
+            msgspec.structs.replace(attachment, skipped_rows=skipped_rows)
+        )
+        head = commits.write_manifest(host_commits, self._host.job, dense_layout, content)
+        self._publish_head(head)
+        self._skipped_rows = skipped_rows
+        commits.confirm_commit(head)
+        self.confirmed_head = head
+        self.commit_count += 1
+        if (cost_seconds := parts[0].previous_cost_seconds) is not None:
+            interval_seconds = self.commit_interval_seconds
+            self.commit_interval_seconds = adapt_interval(interval_seconds, cost_seconds)
+        self._planning.review_traffic([part.traffic for part in parts], head.step)
+        self._on_change()
+
+    def _add_skipped_samples(self, parts: Sequence[CommitPart | EvaluationPart]) -> SkippedRows:
+        """Log the rows that `parts` skipped, and return the job's totals including them."""
+        assert self._skipped_rows
+        samples = sorted(sample for part in parts for sample in part.skipped_samples)
+        skipped_rows = self._skipped_rows.add_samples(samples, self._host.job)
+        for sample in samples:
+            if sample.message:
+                self._host.events.append("row_skipped", reason=sample.message)
+        return skipped_rows
+
+    def _finish_job(self, progress: TrainingProgress, stop_reason: StopReason) -> Outcome:
+        host, prepared = self._host, self._host.get_prepared_job()
+        evaluation = None
+        if prepared.eval_listing.sample_count:
+            self._enter_phase("evaluating")
+            results = self._run_command(Evaluate(), EvaluationPart)
+            self._skipped_rows = self._add_skipped_samples(results)
+            skipped_count = sum(len(part.skipped_samples) for part in results)
+            sample_count = results[0].result.sample_count - skipped_count
+            evaluation = msgspec.structs.replace(results[0].result, sample_count=sample_count)
+        summary = self.build_summary(stop_reason, evaluation)
+        if output := host.settings.output:
+            self._enter_phase("exporting")
+            host_parts = self._run_command(Export(output), list[PartInfo])
+            parts = [part for parts in host_parts for part in parts]
+            self._metadata.check_generation(self._get_generation(), self.mailbox.aborted)
+            if self._fence:
+                self._fence.check_token()
+            publish_export(
+                output, host.job, prepared.layouts, prepared.dense_layout, parts, summary, progress
+            )
+        self._enter_phase("finished")
+        fingerprint = prepared.completed_fingerprint if stop_reason != "deadline" else ""
+        return Outcome(exit_status=0, summary=summary, completed_fingerprint=fingerprint)
+
+
+def build_initial_progress(results: Sequence[RestoreResult]) -> TrainingProgress:
+    warm_start_ids = {result.warm_start_id for result in results}
+    if len(warm_start_ids) > 1:
+        raise InvalidJobError(
+            f"warm_start.path has {len(warm_start_ids)} different exports on the hosts of this job."
+        )
+    return TrainingProgress(adam_step_offsets=results[0].adam_step_offsets)

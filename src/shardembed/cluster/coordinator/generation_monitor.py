@@ -1,0 +1,111 @@
+"""Observes a running generation for the coordinator's control loop."""
+
+import time
+from concurrent.futures import Future
+
+import msgspec
+
+from shardembed.cluster.common.failures import classify_error
+from shardembed.cluster.common.host import Host
+from shardembed.cluster.common.messages import Failure, Heartbeat
+from shardembed.cluster.common.rpc import start_task
+from shardembed.cluster.coordinator.agent_registry import Roster
+from shardembed.cluster.coordinator.deadline import estimate_finish_seconds
+from shardembed.cluster.coordinator.decisions import GenerationView
+from shardembed.cluster.coordinator.generation_driver import GenerationDriver
+from shardembed.planner.search import InfeasiblePlanError
+from shardembed.telemetry.outcome import Outcome
+
+
+class GenerationMonitor:
+    def __init__(self, host: Host, roster: Roster, driver: GenerationDriver) -> None:
+        self._host = host
+        self._roster = roster
+        self._activity: object = None
+        self._commit_activity: object = None
+        self._activity_time = self._commit_activity_time = host.clock.get_time()
+        self.driver = driver
+        self.result: Future[Outcome | None] = start_task("generation", driver.run)
+
+    def get_heartbeats(self) -> list[Heartbeat]:
+        """Return the latest heartbeat of each member that has begun this generation."""
+        generation = self.driver.generation
+        heartbeats = [self._roster.get_heartbeat(agent_id) for agent_id in self.driver.agent_ids]
+        return [beat for beat in heartbeats if generation and beat.generation == generation]
+
+    def get_step(self) -> int | None:
+        steps = [beat.progress.step for beat in self.get_heartbeats() if beat.progress]
+        return max(steps, default=None)
+
+    def build_view(self) -> GenerationView:
+        heartbeats = self.get_heartbeats()
+        failures: list[tuple[str | None, Failure]] = [
+            (beat.member.agent_id, add_host_name(beat.failure, beat.member.name))
+            for beat in heartbeats
+            if beat.failure
+        ]
+        if self.result.done() and isinstance(error := self.result.exception(), Exception):
+            failures.append((None, self._classify_driver_error(error)))
+        return GenerationView(
+            agent_ids=self.driver.agent_ids,
+            phase=self.driver.phase,
+            failures=tuple(failures),
+            stalled_seconds=self._measure_stall(heartbeats),
+            is_stopping=self.driver.is_stopping,
+            is_repairing=self.driver.starts_with_commit and not self.driver.commit_count,
+            is_deadline_due=self._is_deadline_due(heartbeats),
+        )
+
+    def _classify_driver_error(self, error: Exception) -> Failure:
+        is_first_start = self.driver.request.is_restart and self.driver.head is None
+        if isinstance(error, InfeasiblePlanError) and not is_first_start:
+            return Failure(kind="unavailable", message=str(error), exit_status=error.exit_status)
+        return classify_error(error, self.driver.addresses)
+
+    def _measure_stall(self, heartbeats: list[Heartbeat]) -> float:
+        """Return the seconds without progress of the generation, or of its running commit."""
+        now, driver = self._host.clock.get_time(), self.driver
+        commit_activity = (driver.commit_count, sum(b.commit_activity_counter for b in heartbeats))
+        activity = (driver.phase, sum(beat.activity_counter for beat in heartbeats))
+        is_commit_running = any(beat.is_commit_running for beat in heartbeats)
+        if commit_activity != self._commit_activity or not is_commit_running:
+            self._commit_activity_time = now
+        # Steps may wait for a commit, and a paced commit may be idle for part of its interval.
+        if activity != self._activity or commit_activity != self._commit_activity:
+            self._activity_time = now
+        self._activity, self._commit_activity = activity, commit_activity
+        interval_seconds = max((beat.commit_interval_seconds for beat in heartbeats), default=0.0)
+        return max(now - self._activity_time, now - self._commit_activity_time - interval_seconds)
+
+    def _is_deadline_due(self, heartbeats: list[Heartbeat]) -> bool:
+        host = self._host
+        if host.deadline_time is None or not host.job.training.stop_at_deadline:
+            return False
+        prepared = host.get_prepared_job()
+        model_bytes = sum(
+            4 * layout.row_count * (layout.width + layout.get_state_width(layout.width))
+            for layout in prepared.layouts
+        )
+        finish_seconds = estimate_finish_seconds(
+            model_bytes / len(self.driver.agent_ids),
+            prepared.eval_listing.sample_count,
+            max((beat.samples_per_second for beat in heartbeats), default=0.0),
+        )
+        return time.time() + finish_seconds >= host.deadline_time
+
+
+def add_host_name(failure: Failure, name: str) -> Failure:
+    if failure.kind == "fatal":
+        return failure
+    return msgspec.structs.replace(failure, message=f"{name}: {failure.message}")
+
+
+def is_recovery(previous: GenerationDriver | None, connected: list[Heartbeat]) -> bool:
+    """Return whether a fault ended the last generation after it had begun to train."""
+    if previous:
+        return previous.has_unfinished_work
+    latest_number = max(beat.generation.number if beat.generation else 0 for beat in connected)
+    return any(
+        beat.has_unfinished_work and beat.generation and beat.generation.number == latest_number
+        for beat in connected
+    )

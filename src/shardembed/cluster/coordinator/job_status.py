@@ -1,0 +1,83 @@
+"""Builds the status of a job from the coordinator's state."""
+
+import heapq
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from shardembed.checkpoint.format.records import CommitHead
+from shardembed.cluster.common.host import Host
+from shardembed.cluster.common.messages import Heartbeat
+from shardembed.cluster.coordinator.generation_driver import GenerationDriver
+from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes, find_slow_hosts
+
+MAX_SHARED_HOST_COUNT = 16
+
+
+def build_job_status(
+    host: Host,
+    connected: Sequence[Heartbeat],
+    driver: GenerationDriver | None,
+    last_driver: GenerationDriver | None,
+    head: CommitHead | None,
+    waiting_for: str,
+) -> JobStatus:
+    """`driver` is the running generation, and `last_driver` the latest one, running or not."""
+    indices = {agent_id: index for index, agent_id in enumerate(driver.agent_ids if driver else ())}
+    hosts = [
+        HostStatus(
+            name=heartbeat.member.name,
+            address=heartbeat.member.address,
+            host_index=indices.get(heartbeat.member.agent_id),
+            worker_count=heartbeat.worker_count,
+            times=heartbeat.times if heartbeat.member.agent_id in indices else StepTimes(),
+            waiting_for=heartbeat.waiting_for,
+        )
+        for heartbeat in connected
+    ]
+    generation = last_driver.generation if last_driver else None
+    training = [
+        heartbeat
+        for heartbeat in connected
+        if driver and heartbeat.progress and heartbeat.generation == driver.generation
+    ]
+    latest = max(training, key=lambda h: h.progress.step if h.progress else 0, default=None)
+    progress = latest.progress if latest else None
+    step = progress.step if progress else head.step if head else 0
+    step_count = host.prepared.step_count if host.prepared else 0
+    step_seconds = latest.times.step_seconds if latest else 0.0
+    if driver and driver.is_waiting_for_store and not waiting_for:
+        waiting_for = "the metadata store"
+    return JobStatus(
+        job_id=host.settings.job_id,
+        time=time.time(),
+        phase=driver.phase if driver else "waiting",
+        waiting_for=waiting_for,
+        coordinator=host.member.name,
+        generation=generation.number if generation else 0,
+        host_count=len(indices),
+        spare_count=sum(status.host_index is None for status in hosts),
+        step=step,
+        step_count=step_count,
+        sample_count=progress.sample_count if progress else head.sample_count if head else 0,
+        train_loss=progress.train_loss if progress else None,
+        samples_per_second=latest.samples_per_second if latest else 0.0,
+        remaining_seconds=max(0, step_count - step) * step_seconds if step_seconds else None,
+        deadline_time=host.deadline_time,
+        committed_step=head.step if head else None,
+        commit_time=head.time if head else None,
+        model_digest=head.model_digest if head else None,
+        recovery_count=generation.recovery_count if generation else 0,
+        slow_hosts=find_slow_hosts(hosts),
+        hosts=tuple(hosts),
+    )
+
+
+def shorten_status(status: JobStatus) -> JobStatus:
+    """Keep only the busiest hosts, so that a heartbeat reply has a bounded size."""
+    if len(status.hosts) <= MAX_SHARED_HOST_COUNT:
+        return status
+    hosts = heapq.nlargest(MAX_SHARED_HOST_COUNT, status.hosts, lambda h: h.times.own_seconds)
+    slow_hosts = status.slow_hosts[:MAX_SHARED_HOST_COUNT]
+    return msgspec.structs.replace(status, hosts=tuple(hosts), slow_hosts=slow_hosts)

@@ -1,0 +1,229 @@
+"""Chooses the plan of each generation, and proposes a new one when the traffic has changed."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import msgspec
+import pyarrow
+from msgspec import Struct
+from msgspec.structs import replace
+
+from shardembed.checkpoint.format.records import Manifest, decode_record
+from shardembed.cluster.common.host import Host
+from shardembed.cluster.common.identity import JobIdentity, describe_plan_settings
+from shardembed.cluster.common.messages import Command, Heartbeat, MeasureKernels, MeasureLink
+from shardembed.cluster.common.rpc import start_task
+from shardembed.config.identity import describe_arithmetic
+from shardembed.data.invalid_rows import SkippedRows
+from shardembed.planner.cluster import ClusterDescription, KernelTimes, LinkDescription
+from shardembed.planner.drift import (
+    TrafficCounters,
+    describe_imbalance,
+    has_traffic_drifted,
+    propose_plan,
+)
+from shardembed.planner.search import PlanResult, create_plan
+from shardembed.planner.statistics import (
+    SAMPLE_COUNT,
+    Statistics,
+    collect_statistics,
+    list_vector_rates,
+)
+from shardembed.system.arena import libc
+
+# The hosts of a larger cluster do not all connect to each other only for the measurement.
+LINK_MEASUREMENT_HOST_COUNT = 64
+LINK_STREAM_SECONDS = 0.25
+# A job with fewer lookups takes seconds, so a better plan would not repay the measurements.
+MIN_MEASURED_LOOKUP_COUNT = 10**7
+
+
+class Attachment(Struct, frozen=True):
+    """Stored in every manifest, so that a new coordinator needs no state of its own."""
+
+    identity: JobIdentity
+    statistics: Statistics
+    link: LinkDescription | None
+    plan_settings: str
+    # In the order of the host indices of the manifest's plan.
+    disk_ids: tuple[str, ...]
+    warm_start_report: tuple[str, ...]
+    kernel_times: dict[str, KernelTimes] = {}  # By disk ID.
+    warm_start_id: str | None = None  # The `export_id` of the export that step 0 loaded.
+    skipped_rows: SkippedRows = SkippedRows()
+
+
+def decode_attachment(manifest: Manifest) -> Attachment:
+    """Decode the attachment, and rebuild `identity.arithmetic` from the migrated job."""
+    attachment = decode_record(manifest.attachment, Attachment, "the manifest's attachment")
+    identity = replace(attachment.identity, arithmetic=describe_arithmetic(manifest.job))
+    return replace(attachment, identity=identity)
+
+
+class Hardware(NamedTuple):
+    link: LinkDescription | None
+    kernel_times: dict[str, KernelTimes]  # By disk ID. Hosts that joined later have none.
+
+
+@dataclass(frozen=True)
+class Placement:
+    agent_ids: tuple[str, ...]
+    cluster: ClusterDescription
+    statistics: Statistics
+    result: PlanResult
+
+    def describe_prediction(self) -> dict[str, object]:
+        plan, estimate = self.result
+        fields = msgspec.structs.asdict(estimate)
+        del fields["hosts"], fields["phase_bytes_per_sample"]
+        return fields | {
+            "link": self.cluster.link,
+            "kernel_times": self.cluster.hosts[0].kernel_times,
+            "core_count": self.cluster.hosts[0].core_count,
+            "control_route": plan.control_route,
+            "table_routes": sorted({table.route for table in plan.tables[:-1]}),
+            "round_count": plan.round_count,
+            "hot_row_count": sum(len(table.hot_rows) for table in plan.tables),
+            "guest_row_count": plan.guest_row_count,
+        }
+
+
+def release_heap_memory() -> None:
+    """Sampling and planning leave up to 500 MB in the allocators, which no plan accounts for."""
+    pyarrow.default_memory_pool().release_unused()
+    if malloc_trim := getattr(libc, "malloc_trim", None):  # Only glibc has it.
+        malloc_trim(0)
+
+
+class Planning:
+    """A cache for one coordinator. Everything in it can be computed again from the manifest."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._initial_statistics: Future[Statistics] | None = None
+        self._review: Future[Placement] | None = None
+        self._placement: Placement | None = None
+        # By host, since the last review.
+        self._traffic: list[TrafficCounters] = []
+
+    def start_statistics(self) -> None:
+        """Begin to sample the input, which overlaps with the start of the workers."""
+        listings = self._host.listing_provider.listings
+        if self._initial_statistics is None and listings:
+            job = self._host.job
+            self._initial_statistics = start_task(
+                "statistics", collect_statistics, job, listings.train
+            )
+
+    def measure_hardware(
+        self,
+        members: Sequence[Heartbeat],
+        attachment: Attachment | None,
+        is_restart: bool,
+        run_command: Callable[[Command, Any], list[Any]],
+    ) -> Hardware:
+        """Measure the hosts at a start or restart. A recovery uses the earlier results."""
+        job, prepared = self._host.job, self._host.get_prepared_job()
+        link, kernel_times = None, {}
+        if attachment and not is_restart:
+            link, kernel_times = attachment.link, attachment.kernel_times
+        # This also waits for the sampling, which would disturb the measurements.
+        statistics = self._get_statistics(attachment)
+        lookup_count = sum(table.lookup_rate for table in statistics.tables)
+        lookup_count *= prepared.step_count * job.training.batch_size
+        is_long = lookup_count >= MIN_MEASURED_LOOKUP_COUNT
+        if is_long and (is_restart or not attachment):
+            results = run_command(MeasureKernels(list_vector_rates(job, statistics)), KernelTimes)
+            disk_ids = (heartbeat.member.disk_id for heartbeat in members)
+            kernel_times = dict(zip(disk_ids, results, strict=True))
+        if link is None and len(members) > 1:
+            host_count = min(len(members), LINK_MEASUREMENT_HOST_COUNT)
+            command = MeasureLink(host_count, LINK_STREAM_SECONDS * is_long)
+            link = run_command(command, LinkDescription | None)[0]
+        if link and (bytes_per_second := self._host.settings.link_bytes_per_second):
+            link = replace(link, bytes_per_second=bytes_per_second)
+        return Hardware(link, kernel_times)
+
+    def choose_placement(
+        self,
+        members: Sequence[Heartbeat],
+        hardware: Hardware,
+        manifest: Manifest | None,
+        attachment: Attachment | None,
+    ) -> Placement:
+        job, prepared = self._host.job, self._host.get_prepared_job()
+        agent_ids = tuple(heartbeat.member.agent_id for heartbeat in members)
+        cached, self._review, self._traffic = self._placement, None, []
+        if cached and cached.agent_ids == agent_ids:
+            return cached
+        statistics = self._get_statistics(attachment)
+        descriptions = tuple(
+            replace(beat.description, kernel_times=hardware.kernel_times.get(beat.member.disk_id))
+            for beat in members
+            if beat.description
+        )
+        cluster = ClusterDescription(descriptions, hardware.link or LinkDescription())
+        previous_plan, previous_indices = None, []
+        # With other plan settings, no shard needs to stay in place.
+        if manifest and attachment and attachment.plan_settings == describe_plan_settings(job):
+            indices = {disk_id: index for index, disk_id in enumerate(attachment.disk_ids)}
+            previous_plan = manifest.plan
+            previous_indices = [indices.get(heartbeat.member.disk_id) for heartbeat in members]
+        result = create_plan(
+            job, prepared.layouts, statistics, cluster, previous_plan, previous_indices
+        )
+        self._placement = Placement(agent_ids, cluster, statistics, result)
+        return self._placement
+
+    def review_traffic(self, traffic: Sequence[TrafficCounters], step: int) -> None:
+        """Search for a better plan in the background if `traffic` differs from the estimate."""
+        totals = self._traffic or [TrafficCounters() for _ in traffic]
+        for total, counters in zip(totals, traffic, strict=False):
+            total.add(*msgspec.structs.astuple(counters))
+        # Frequent commits each have too few samples for a comparison.
+        self._traffic = totals if totals[0].sample_count < SAMPLE_COUNT else []
+        placement = self._placement
+        if self._traffic or placement is None:
+            return
+        has_drifted = has_traffic_drifted(placement.result.estimate, totals)
+        imbalances = describe_imbalance(totals)
+        self._host.events.append("load_measured", step=step, has_drifted=has_drifted, **imbalances)
+        if has_drifted and not self._review and step < self._host.get_prepared_job().step_count:
+            self._review = start_task("plan review", self._propose_placement, placement, step)
+
+    def adopt_proposal(self) -> bool:
+        """Return whether a finished review has changed the plan of the next generation."""
+        review, placement = self._review, self._placement
+        if review is None or placement is None or not review.done():
+            return False
+        self._review = None
+        if review.exception():  # The steps report invalid input when they reach it.
+            return False
+        self._placement = review.result()
+        return self._placement.result.plan != placement.result.plan
+
+    def _get_statistics(self, attachment: Attachment | None) -> Statistics:
+        if self._placement:
+            return self._placement.statistics
+        # Other plan settings may need other statistics.
+        if attachment and attachment.plan_settings == describe_plan_settings(self._host.job):
+            return attachment.statistics
+        self.start_statistics()
+        assert self._initial_statistics
+        return self._initial_statistics.result()
+
+    def _propose_placement(self, placement: Placement, step: int) -> Placement:
+        job, prepared = self._host.job, self._host.get_prepared_job()
+        statistics = collect_statistics(job, prepared.listing, start_step=step)
+        result = propose_plan(
+            job,
+            prepared.layouts,
+            statistics,
+            placement.cluster,
+            placement.result.plan,
+            prepared.step_count - step,
+        )
+        release_heap_memory()
+        return Placement(placement.agent_ids, placement.cluster, statistics, result)

@@ -1,0 +1,45 @@
+"""The coordinator's copy of the job's records. No other agent watches the members' leases."""
+
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from shardembed.cluster.common.job_metadata import RETRY_SECONDS, JobMetadata, JobState
+from shardembed.errors import ShardembedError
+
+WATCH_SECONDS = 1.0
+# Listing takes time in proportion to the members, so a large cluster does it less often.
+PAUSE_SECONDS_PER_MEMBER = 0.001
+
+
+@dataclass(frozen=True)
+class StoreSnapshot:
+    state: JobState
+    registered_ids: frozenset[str]
+
+
+class StoreWatcher:
+    def __init__(self, metadata: JobMetadata, on_change: Callable[[], None]) -> None:
+        self._metadata = metadata
+        self._on_change = on_change
+        self._closed = threading.Event()
+        self.snapshot: StoreSnapshot | None = None
+        threading.Thread(target=self._watch_store, name="store watcher", daemon=True).start()
+
+    def close(self) -> None:
+        self._closed.set()
+
+    def _watch_store(self) -> None:
+        metadata = self._metadata
+        while not self._closed.is_set():
+            try:
+                revision = metadata.store.get_revision()
+                members, state = metadata.list_members(), metadata.read_state()
+                registered_ids = frozenset(member.agent_id for member in members)
+                self.snapshot = StoreSnapshot(state, registered_ids)
+                self._on_change()
+                time.sleep(PAUSE_SECONDS_PER_MEMBER * len(members))
+                metadata.store.wait_for_change(metadata.prefix, revision, WATCH_SECONDS)
+            except ShardembedError:
+                self._closed.wait(RETRY_SECONDS)

@@ -1,0 +1,1 @@
+"""The kernels that decode, rearrange and pack samples."""

@@ -1,0 +1,106 @@
+"""The owning side of a step: the replies to all hosts' requests, and the rows to update."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.errors import PeerError
+from shardembed.exchange import owner_kernels
+from shardembed.exchange.early_replies import split_replies
+from shardembed.exchange.request_messages import Incoming, Outgoing
+from shardembed.exchange.requester import create_incoming, create_outgoing
+from shardembed.exchange.routing import Routing
+from shardembed.system.arena import Scope
+
+# At most 3% of the rows are false positives.
+FILTER_BYTES_PER_ROW = 4
+
+
+@dataclass(frozen=True)
+class OwnerIndex:
+    replies: Outgoing
+    gradients: Incoming
+    # One group per round, one for the dense table, and one for rows that need block sums.
+    updates: Outgoing
+    shard_row_counts: NDArray[np.int64]  # Updated rows per local shard.
+    served_row_count: int
+
+    @property
+    def row_keys(self) -> NDArray[np.int64]:
+        return self.updates.sums.targets[: self.updates.group_starts[-1]]
+
+
+def check_message(invalid_channel: int, host_count: int, contents: str) -> None:
+    """Raise for the result of a kernel that returns the first invalid channel, or -1."""
+    if invalid_channel >= 0:
+        host = invalid_channel % host_count
+        raise PeerError(f"host {host} sent {contents} that do not match the plan", host)
+
+
+def check_messages(is_invalid: NDArray[np.bool_], contents: str) -> None:
+    """Raise for the first host whose element of `is_invalid` is true."""
+    check_message(int(is_invalid.argmax()) if is_invalid.any() else -1, len(is_invalid), contents)
+
+
+def build_owner_index(
+    routing: Routing,
+    offsets: NDArray[np.int64],
+    lengths: NDArray[np.int64],
+    local_gradients: NDArray[np.int64],
+    scope: Scope,
+) -> OwnerIndex:
+    """Index the request message of every channel. The result's arrays belong to `scope`."""
+    base, shards, round_count = scope.arena.address, routing.owned_shards, routing.round_count
+    invalid_channel, request_count, row_count = owner_kernels.count_requests(base, offsets, lengths)
+    check_message(invalid_channel, routing.host_count, "requests")
+    replies = create_outgoing(scope, round_count * routing.channel_count, request_count, row_count)
+    gradients = create_incoming(scope, (round_count + 1) * routing.channel_count, request_count)
+    updates = create_outgoing(scope, round_count + 2, row_count, row_count)
+    reply_cursors = np.zeros((3, len(replies.group_starts)), np.int64)
+    shard_starts = np.zeros(len(shards) + 1, np.int64)
+    shard_row_counts = np.zeros(len(shards), np.int64)
+    messages = (base, offsets, routing.is_local_channel, shards)
+    invalid_channel = owner_kernels.validate_requests(
+        *messages, round_count, reply_cursors, gradients.group_starts, shard_starts
+    )
+    check_message(invalid_channel, routing.host_count, "requests")
+    with Scope(scope.arena) as temporary:
+        scratch = temporary.create_array(np.int64, int(shard_starts.max()))
+        entries = owner_kernels.RowGradients(
+            temporary.create_array(np.int64, row_count),
+            temporary.create_array(np.int8, row_count),
+            temporary.create_array(np.int64, row_count),
+            shard_starts,
+        )
+        owner_kernels.arrange_requests(
+            *messages, local_gradients, reply_cursors, replies, gradients, entries
+        )
+        row_groups = temporary.create_array(np.uint8, row_count)
+        owner_kernels.arrange_updates(
+            shards, entries, scratch, row_groups, updates, shard_row_counts
+        )
+    return OwnerIndex(replies, gradients, updates, shard_row_counts, row_count)
+
+
+def expect_split_replies(replies: Incoming) -> None:
+    """Allow each of `replies` to be absent from either the early or the late message."""
+    replies.widths[: replies.group_starts[-1]] *= -1
+
+
+def take_early_replies(
+    routing: Routing, owner: OwnerIndex, updated_keys: NDArray[np.int64], scope: Scope
+) -> Outgoing:
+    """Remove from `owner.replies` and return those that read no row in `updated_keys`."""
+    sums, group_starts = owner.replies
+    reply_count = int(group_starts[-1])
+    early = sums._replace(
+        starts=scope.create_array(np.int32, reply_count + 1),
+        sources=scope.create_array(np.int64, sums.starts[reply_count]),
+    )
+    row_filter = scope.create_array(
+        np.uint8, FILTER_BYTES_PER_ROW << len(updated_keys).bit_length()
+    )
+    row_filter.fill(0)
+    split_replies(routing.owned_shards, updated_keys, row_filter, sums, reply_count, early)
+    return Outgoing(early, group_starts)

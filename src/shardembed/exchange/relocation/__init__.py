@@ -1,0 +1,1 @@
+"""Rows that move to the hosts that use them."""

@@ -1,0 +1,110 @@
+"""The home side of row relocation: where rows go, and when they all come home for a commit."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.exchange.owner import check_message, check_messages
+from shardembed.exchange.relocation import location_kernels
+from shardembed.exchange.relocation.location_kernels import (
+    AT_HOME,
+    ORDER_KIND_COUNT,
+    USED_ROW_COLUMN_COUNT,
+)
+from shardembed.exchange.routing import Routing
+from shardembed.system.arena import Scope
+
+# Guests return at this multiple of a step's queries, which adds about a quarter to its traffic.
+RETURN_RATE = 0.35
+# Faster if needed, so that a requested commit is not delayed by more steps than this.
+MAX_DRAIN_STEP_COUNT = 200
+# A stop returns a step's queries or this many guests per step. All at once would need message
+# buffers of three times the size of the guest pool.
+MIN_STOP_RETURN_COUNT = 2**15
+
+
+class RowDirectory:
+    """A commit reads only home shards, so every guest returns before a snapshot.
+
+    Steps are planned in order, several steps before they run.
+    """
+
+    def __init__(self, routing: Routing, scope: Scope) -> None:
+        self._host_count, quota = routing.host_count, routing.guest_quota
+        self._directory = location_kernels.Directory(
+            home=routing.host_index,
+            slot_bits=routing.guest_slot_bits,
+            entries=scope.create_array(np.int32, int(routing.entry_starts[-1]), 2),
+            slot_entries=scope.create_array(np.int32, self._host_count, quota),
+            free_slots=scope.create_array(np.int32, self._host_count, quota),
+            free_counts=np.full(self._host_count, quota),
+            counters=np.array([1, 0, 0]),
+        )
+        self._directory.entries[:] = (AT_HOME, 0)
+        self._directory.slot_entries.fill(-1)
+        self._directory.free_slots[:] = np.arange(quota)[::-1]
+        self._is_draining_for_deadline = False
+        self._drain_step_count = 0
+        # Whether all remaining guests return in the latest planned step.
+        self.is_last_return = False
+        # Set by the step loop, from the votes of all hosts.
+        self.is_commit_requested = self.is_stop_requested = False
+
+    @property
+    def guest_count(self) -> int:
+        """The rows of this home that other hosts hold after the latest planned step."""
+        return self._directory.free_slots.size - int(self._directory.free_counts.sum())
+
+    def plan_step(
+        self,
+        offsets: NDArray[np.int64],
+        lengths: NDArray[np.int64],
+        deadline_step_count: int,
+        scope: Scope,
+    ) -> tuple[NDArray[np.int32], NDArray[np.int64]]:
+        """Answer each host's queries. Return the messages and their boundaries.
+
+        A scheduled snapshot follows after `deadline_step_count` steps, this one included.
+        """
+        check_messages(lengths % 4 != 0, "row queries")
+        request_starts = np.concatenate([[0], np.cumsum(lengths // 4)])
+        request_count = int(request_starts[-1])
+        is_draining, return_count = self._choose_returns(request_count, deadline_step_count)
+        self.is_last_return = 0 < return_count == self.guest_count
+        with Scope(scope.arena) as temporary:
+            capacity = request_count + return_count
+            used_rows = temporary.create_array(np.int32, capacity, USED_ROW_COLUMN_COUNT)
+            request_rows = temporary.create_array(np.int32, request_count)
+            count = location_kernels.list_used_rows(
+                scope.arena.address,
+                self._directory,
+                offsets,
+                request_starts,
+                used_rows,
+                request_rows,
+            )
+            check_message(~count, self._host_count, "row queries")
+            count = location_kernels.decide_moves(
+                self._directory, used_rows, count, is_draining, return_count, self.is_last_return
+            )
+            header_count = ORDER_KIND_COUNT * self._host_count**2
+            messages = scope.create_array(np.int32, header_count + 2 * count + request_count)
+            bounds = location_kernels.write_location_messages(
+                self._directory, used_rows[:count], request_starts, request_rows, messages
+            )
+        return messages, bounds
+
+    def _choose_returns(self, request_count: int, deadline_step_count: int) -> tuple[bool, int]:
+        """Return whether rows must stay at home, and how many guests return in this step."""
+        guest_count, rate = self.guest_count, math.ceil(RETURN_RATE * request_count)
+        self._is_draining_for_deadline |= guest_count >= rate * (deadline_step_count - 1)
+        if not (self._is_draining_for_deadline or self.is_commit_requested):
+            self._drain_step_count = 0
+            return False, 0
+        self._is_draining_for_deadline &= deadline_step_count > 1
+        step_count = min(deadline_step_count, MAX_DRAIN_STEP_COUNT - self._drain_step_count)
+        if self.is_stop_requested:
+            rate = max(request_count, MIN_STOP_RETURN_COUNT)
+        self._drain_step_count += 1
+        return True, min(guest_count, max(rate, -(-guest_count // max(step_count, 1))))

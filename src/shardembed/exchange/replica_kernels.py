@@ -1,0 +1,114 @@
+"""Copies rows from their owning shards to replicas, and computes checksums of both.
+
+A copy is `float_index << WIDTH_BITS | width`, where `float_index` is relative to the host's block
+of replicas, which has the same layout on all hosts. A message holds the int64 count of copies, the
+copies, and their float32 values.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.exchange.requester_kernels import Routes, find_replica_row
+from shardembed.exchange.sums import ROW_MASK
+from shardembed.jit import simd
+from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.numerics.codec import copy_floats
+
+WIDTH_BITS = 16
+WIDTH_MASK = 2**WIDTH_BITS - 1
+
+
+@kernel
+def list_copies(
+    routes: Routes,
+    shards: NDArray[Any],
+    row_keys: NDArray[np.int64],
+    replicas: int,
+    sources: NDArray[np.int64],
+    copies: NDArray[np.int64],
+) -> tuple[int, int]:
+    """List the arena offset and the copy of each replicated row. Return their count and width."""
+    tables, _, positions = routes
+    count = float_count = 0
+    for key in row_keys:
+        shard, row = shards[key >> ROW_KEY_BITS], key & ROW_MASK
+        table = tables[shard.table_index]
+        if table.replica < 0:
+            continue
+        replica = find_replica_row(table, positions, shard.position_start + row)
+        if replica >= 0:
+            float_index = (replica - replicas) // 4 + shard.column_start
+            sources[count] = shard.weights + 4 * row * shard.column_count
+            copies[count] = float_index << WIDTH_BITS | shard.column_count
+            count, float_count = count + 1, float_count + shard.column_count
+    return count, float_count
+
+
+@inline_kernel
+def compute_checksum(address: int, float_index: int, width: int) -> np.uint64:
+    """Return the sum of each float's bits times an odd number that its replica index determines."""
+    total = np.uint64(0)
+    for column in range(width):
+        bits = np.uint64(simd.load_scalar(address + 4 * column, np.uint32))
+        total += bits * np.uint64(np.uint32(2 * (float_index + column) + 1))
+    return total
+
+
+@kernel
+def write_replica_message(
+    base: int, sources: NDArray[np.int64], copies: NDArray[np.int64], message: int
+) -> None:
+    simd.store(base + message, len(copies))
+    address = base + message + 8 + 8 * len(copies)
+    for index in range(len(copies)):
+        simd.store(base + message + 8 + 8 * index, copies[index])
+        copy_floats(
+            simd.get_narrow_lanes(), base + sources[index], address, copies[index] & WIDTH_MASK
+        )
+        address += 4 * (copies[index] & WIDTH_MASK)
+
+
+@kernel
+def install_replica_messages(
+    base: int,
+    offsets: NDArray[np.int64],
+    lengths: NDArray[np.int64],
+    replicas: NDArray[np.float32],
+    running_checksum: NDArray[np.uint64],
+) -> int:
+    """Apply each host's message. Return the first host whose message is invalid, or -1.
+
+    `running_checksum[0]` follows the changes. It loses the checksum of each row as that row is
+    overwritten, so corruption leaves a trace even if the row is replaced before the next commit.
+    """
+    for host in range(len(offsets)):
+        message, end = base + offsets[host], base + offsets[host] + lengths[host]
+        count = simd.load_scalar(message, np.int64) if lengths[host] >= 8 else -1
+        if not 0 <= count <= (lengths[host] - 8) // 8:
+            return host
+        address = message + 8 + 8 * count
+        for index in range(count):
+            copy = simd.load_scalar(message + 8 + 8 * index, np.int64)
+            float_index, width = copy >> WIDTH_BITS, copy & WIDTH_MASK
+            if not 0 <= float_index <= len(replicas) - width or address + 4 * width > end:
+                return host
+            replica = simd.get_address(replicas) + 4 * float_index
+            running_checksum[0] -= compute_checksum(replica, float_index, width)
+            running_checksum[0] += compute_checksum(address, float_index, width)
+            copy_floats(simd.get_narrow_lanes(), address, replica, width)
+            address += 4 * width
+        if address != end:
+            return host
+    return -1
+
+
+@kernel
+def sum_checksums(base: int, sources: NDArray[np.int64], copies: NDArray[np.int64]) -> np.uint64:
+    total = np.uint64(0)
+    for index in range(len(copies)):
+        float_index, width = copies[index] >> WIDTH_BITS, copies[index] & WIDTH_MASK
+        total += compute_checksum(base + sources[index], float_index, width)
+    return total

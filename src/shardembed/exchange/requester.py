@@ -1,0 +1,202 @@
+"""The requesting side of a step: what this host's samples need, and where their gradients go."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.data.batch import SampleBatch
+from shardembed.exchange import request_messages, requester_kernels
+from shardembed.exchange.relocation.move_kernels import RowQueries
+from shardembed.exchange.request_messages import MESSAGE_HEADER_BYTES, Incoming, Outgoing
+from shardembed.exchange.requester_kernels import REQUEST, RequestList
+from shardembed.exchange.routing import Routing
+from shardembed.exchange.sums import SumList
+from shardembed.jit.simd import LANE_COUNT
+from shardembed.system.arena import GrowingBuffer, Scope
+
+# The most bytes of a request in a message, apart from its rows: its own run, and its rounds.
+MAX_REQUEST_BYTES = 9
+NO_QUERIES = RowQueries(
+    np.empty(0, np.int32), np.empty(0, np.int64), np.empty(0, np.int32), np.empty(0, np.int64)
+)
+
+
+class MicroBatchInput(NamedTuple):
+    """How to assemble the model input of one micro-batch."""
+
+    round_index: int
+    piece_start: int
+    piece_stop: int
+    float_start: int  # In the host's vector buffer.
+    float_stop: int
+
+
+@dataclass(frozen=True)
+class RequesterIndex:
+    micro_batches: list[MicroBatchInput]
+    pieces: SumList
+    message_ranges: NDArray[np.int64]  # Per channel, the arena range of the request message.
+    replies: Incoming
+    gradients: Outgoing
+    local_gradients: NDArray[np.int64]
+    request_count: int
+
+
+def create_sum_list(scope: Scope, sum_count: int, source_count: int) -> SumList:
+    return SumList(
+        scope.create_array(np.int32, sum_count + 1),
+        scope.create_array(np.int64, source_count),
+        scope.create_array(np.int16, sum_count),
+        scope.create_array(np.int64, sum_count + 1),
+    )
+
+
+def create_outgoing(scope: Scope, group_count: int, sum_count: int, source_count: int) -> Outgoing:
+    sums = create_sum_list(scope, sum_count, source_count)
+    return Outgoing(sums, np.zeros(group_count + 1, np.int64))
+
+
+def create_incoming(scope: Scope, group_count: int, vector_count: int) -> Incoming:
+    return Incoming(
+        scope.create_array(np.int64, vector_count),
+        scope.create_array(np.int16, vector_count),
+        np.zeros(group_count + 1, np.int64),
+    )
+
+
+def create_hash_slots(scope: Scope, key_count: int) -> NDArray[np.int64]:
+    slots = scope.create_array(np.int64, 2 * max(16, 1 << int(2 * key_count - 1).bit_length()))
+    slots.fill(-1)
+    return slots
+
+
+def get_starts(counts: NDArray[np.int64]) -> NDArray[np.int64]:
+    return np.cumsum(counts) - counts
+
+
+@dataclass(frozen=True)
+class RequestBuilder:
+    routing: Routing
+    micro_batch_size: int
+    vector_buffer: GrowingBuffer
+    dense_accumulators: NDArray[np.int64]  # One arena offset per worker.
+    trained_dense_row_count: int
+
+    def build_index(
+        self, batch: SampleBatch, is_training: bool, queries: RowQueries, scope: Scope
+    ) -> RequesterIndex:
+        """Index `batch`. The result's arrays belong to `scope`."""
+        routing, shards = self.routing, self.routing.routes.shards
+        with Scope(scope.arena) as temporary:
+            micro_batches, pieces, source_ranges, request_list = self._list_requests(
+                batch, is_training, queries, scope, temporary
+            )
+            request_count, row_count, use_count = request_list.counts.tolist()
+            scratch = temporary.create_array(np.int64, request_count)
+            channel_count, round_count = routing.channel_count, routing.round_count
+            message_bytes = MESSAGE_HEADER_BYTES * channel_count + 4 * row_count
+            messages = scope.create_array(
+                np.uint8, message_bytes + MAX_REQUEST_BYTES * request_count
+            )
+            message_ranges = np.empty((channel_count, 2), np.int64)
+            buffer = scope.arena.get_offset(messages)
+            request_messages.write_request_messages(
+                scope.arena.address, shards, request_list, buffer, message_ranges, scratch
+            )
+            replies = create_incoming(scope, round_count * channel_count, request_count)
+            request_messages.arrange_replies(
+                shards,
+                request_list,
+                channel_count,
+                replies,
+                scratch,
+                pieces.sources,
+                *source_ranges,
+            )
+            group_count = (round_count + 1) * channel_count
+            gradients = create_outgoing(scope, group_count, request_count, use_count)
+            local_gradients = scope.create_array(np.int64, request_count)
+            request_messages.arrange_gradients(
+                shards, request_list, channel_count, gradients, local_gradients, scratch
+            )
+        return RequesterIndex(
+            micro_batches,
+            pieces,
+            message_ranges,
+            replies,
+            gradients,
+            local_gradients,
+            request_count,
+        )
+
+    def _list_requests(
+        self,
+        batch: SampleBatch,
+        is_training: bool,
+        queries: RowQueries,
+        scope: Scope,
+        temporary: Scope,
+    ) -> tuple[list[MicroBatchInput], SumList, NDArray[np.int64], RequestList]:
+        routing, worker_count = self.routing, len(self.dense_accumulators)
+        count = -(-batch.sample_count // self.micro_batch_size)
+        float_counts = np.empty((count, len(routing.features.widths)), np.int64)
+        piece_counts, source_counts = np.zeros((2, count), np.int64)
+        shape = (batch.sample_count, self.micro_batch_size)
+        largest_lookup_count = requester_kernels.count_pieces(
+            routing.routes,
+            routing.features,
+            batch.offsets,
+            *shape,
+            float_counts,
+            piece_counts,
+            source_counts,
+        )
+        vector_sizes = float_counts.sum(axis=1)
+        aligned_sizes = vector_sizes + -vector_sizes % LANE_COUNT
+        vector_starts = get_starts(aligned_sizes)
+        self.vector_buffer.grow(4 * int(aligned_sizes.sum()))
+        piece_starts, source_count = get_starts(piece_counts + 1), int(source_counts.sum())
+        pieces = create_sum_list(scope, int(piece_counts.sum()) + count, source_count)
+        source_ranges = np.tile(get_starts(source_counts), (2, 1))
+        has_dense_gradients = is_training and count > 0
+        capacity = source_count + has_dense_gradients * self.trained_dense_row_count * worker_count
+        request_list = RequestList(
+            temporary.create_array(REQUEST, capacity),
+            temporary.create_array(np.int32, 2 * capacity),
+            temporary.create_array(np.int32, capacity),
+            temporary.create_array(np.int64, capacity),
+            np.zeros(3, np.int64),
+        )
+        rounds = np.arange(count) * routing.round_count // max(count, 1)
+        requester_kernels.list_embedding_requests(
+            routing.routes,
+            routing.features,
+            batch.offsets,
+            batch.ids,
+            *shape,
+            rounds,
+            np.arange(count) % worker_count,
+            self.vector_buffer.offset,
+            is_training,
+            queries.lookup_queries,
+            queries.keys,
+            np.cumsum(float_counts, axis=1) - float_counts + vector_starts[:, None],
+            piece_starts.copy(),
+            source_ranges[1],
+            create_hash_slots(temporary, largest_lookup_count),
+            pieces,
+            request_list,
+        )
+        if has_dense_gradients:
+            requester_kernels.append_dense_requests(
+                routing.routes,
+                self.trained_dense_row_count,
+                self.dense_accumulators,
+                routing.round_count,
+                request_list,
+            )
+        columns = (piece_starts, piece_starts + piece_counts, vector_starts)
+        rows = np.stack([rounds, *columns, vector_starts + vector_sizes], axis=1).tolist()
+        return [MicroBatchInput(*row) for row in rows], pieces, source_ranges, request_list

@@ -1,0 +1,413 @@
+"""Exact sums of encoded vectors: all the arithmetic of the exchange.
+
+A reference is `arena_offset << HEADER_BITS | header`. It can point to a table row, a replica row,
+a gradient or a vector inside a received message, so nothing is copied before it is summed.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH, ROW_KEY_BITS
+from shardembed.jit import simd
+from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
+from shardembed.jit.simd import WIDE_LANE_COUNT
+from shardembed.numerics.codec import (
+    ABSENT_HEADER,
+    BIT_COUNT_MASK,
+    FLOAT32_HEADER,
+    FLOAT64_HEADER,
+    MAX_MAGNITUDE_BITS,
+    MIN_BIT_COUNT,
+    add_vector,
+    decode_float32,
+    encode_float32,
+    encode_vector,
+    get_encoded_size,
+    prefetch_range,
+    read_block,
+    write_float32,
+)
+from shardembed.numerics.optimizers import (
+    ROW_PREFETCH_DISTANCE,
+    prefetch_row,
+    scale_gradient,
+    sum_block_squares,
+    update_row,
+)
+
+HEADER_BITS = 16
+HEADER_MASK = 2**HEADER_BITS - 1
+ROW_MASK = 2**ROW_KEY_BITS - 1
+# A prefetch that misses the TLB blocks later instructions until its page walk ends. Walks overlap
+# only if they start together, so this many rows get their first prefetch in one short loop.
+PAGE_WALK_COUNT = 32
+SOURCE_PREFETCH_DISTANCE = 12
+TARGET_PREFETCH_BYTES = 2048
+# Writing a sum costs about as much as reading this many sources.
+OUTPUT_COST = 2
+
+
+class SumList(NamedTuple):
+    """Sum `i` adds `sources[starts[i] : starts[i + 1]]`.
+
+    A source `s >= 0` is a reference. Otherwise it is `references[~s]`, which is filled in when its
+    message arrives.
+    """
+
+    starts: NDArray[np.int32]
+    sources: NDArray[np.int64]
+    # Negative if the sum is finished: no other host adds to it, so it is rounded to float32.
+    widths: NDArray[np.int16]
+    # For model inputs, the index of the first output float. For messages, the most 4-byte words
+    # that the earlier sums can take, with one more element. For updates, the row key.
+    targets: NDArray[np.int64]
+
+
+@inline_kernel
+def get_task_start(starts: NDArray[np.int32], start: int, stop: int, task: int, count: int) -> int:
+    """Return the first sum of part `task` when `[start, stop)` is cut into `count` equal costs."""
+    low_cost = starts[start] + OUTPUT_COST * start
+    cost = low_cost + (starts[stop] + OUTPUT_COST * stop - low_cost) * task // count
+    while start < stop:
+        middle = (start + stop) >> 1
+        if starts[middle] + OUTPUT_COST * middle < cost:
+            start = middle + 1
+        else:
+            stop = middle
+    return start
+
+
+class Sources(NamedTuple):
+    """Addresses for reading the sources of one task, which end before the index `end`."""
+
+    base: int
+    sources: int
+    references: int
+    end: int
+
+
+@inline_kernel
+def open_sources(base: int, sums: SumList, references: NDArray[np.int64], stop: int) -> Sources:
+    addresses = simd.get_address(sums.sources), simd.get_address(references)
+    return Sources(base, addresses[0], addresses[1], int(sums.starts[stop] + 0))
+
+
+@inline_kernel
+def get_source(sources: Sources, index: int) -> tuple[int, int]:
+    """Return the address and header of a source."""
+    reference = simd.load_scalar(sources.sources + 8 * index, np.int64)
+    if reference < 0:
+        reference = simd.load_scalar(sources.references + 8 * ~reference, np.int64)
+    return sources.base + (reference >> HEADER_BITS), reference & HEADER_MASK
+
+
+@inline_kernel
+def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
+    """Call `get_source`, and prefetch a later source, which usually has the same width."""
+    if index % PAGE_WALK_COUNT == 0:
+        for ahead in range(index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, sources.end)):
+            simd.prefetch(get_source(sources, ahead)[0])
+    address, _ = get_source(sources, min(index + SOURCE_PREFETCH_DISTANCE, sources.end - 1))
+    prefetch_range(address, 4 * width)
+    return get_source(sources, index)
+
+
+@inline_kernel
+def add_sources(
+    lanes: simd.Vector, sources: Sources, start: int, stop: int, width: int, scratch: int
+) -> None:
+    """Write the sum of the sources in `[start, stop)` to `scratch`."""
+    total = simd.convert(lanes, np.float64)
+    is_in_registers = width <= simd.count_lanes(lanes)
+    for index in range(start, stop):
+        address, header = read_source(sources, index, width)
+        if is_in_registers:
+            total += read_block(lanes, address, header, np.int64(0), width)
+        else:
+            add_vector(lanes, scratch, address, header, width, index == start)
+    if is_in_registers:
+        simd.store(scratch, total)
+
+
+@inline_kernel
+def write_sum(
+    lanes: simd.Vector,
+    sources: Sources,
+    start: int,
+    stop: int,
+    width: int,
+    scratch: int,
+    target: int,
+    next_target: int,
+) -> None:
+    prefetch_range(next_target, 4 * width)
+    if stop - start == 1:
+        address, header = read_source(sources, start, width)
+        if decode_float32(lanes, address, header, target, width):
+            return
+    add_sources(lanes, sources, start, stop, width, scratch)
+    write_float32(lanes, scratch, target, width)
+
+
+@inline_kernel
+def encode_sum(
+    lanes: simd.Vector,
+    sources: Sources,
+    start: int,
+    stop: int,
+    width: int,
+    scratch: int,
+    target: int,
+    is_finished: bool,
+    is_packed: bool,
+) -> int:
+    prefetch_range(target + TARGET_PREFETCH_BYTES, 4 * width)
+    source = scratch
+    if stop - start == 1 and get_source(sources, start)[1] == FLOAT32_HEADER:
+        source = read_source(sources, start, width)[0]
+    else:
+        add_sources(lanes, sources, start, stop, width, scratch)
+        if not is_finished:
+            return encode_vector(lanes, scratch, target, width, is_packed)
+        write_float32(lanes, scratch, scratch, width)
+    return encode_float32(lanes, source, target, width, is_packed)
+
+
+@inline_kernel
+def update_sum(
+    lanes: simd.Vector,
+    sources: Sources,
+    start: int,
+    stop: int,
+    width: int,
+    scratch: int,
+    rule: Any,
+    row: int,
+    scale: float,
+    square_sum: np.float32,
+    next_rule: Any,
+    next_row: int,
+) -> bool:
+    prefetch_row(sources.base, next_rule, next_row, width)
+    add_sources(lanes, sources, start, stop, width, scratch)
+    return update_row(lanes, sources.base, rule, row, width, scratch, scale, square_sum)
+
+
+@kernel
+def write_sums(
+    base: int,
+    scratch: int,
+    sums: SumList,
+    references: NDArray[np.int64],
+    start: int,
+    stop: int,
+    task_count: int,
+    task: int,
+    output: int,
+) -> None:
+    """Write one task's sums to their targets from the address `output`, rounded to float32."""
+    starts, _, widths, targets = sums
+    task_stop = get_task_start(starts, start, stop, task + 1, task_count)
+    sources = open_sources(base, sums, references, task_stop)
+    for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
+        first, last = np.int64(starts[index]), np.int64(starts[index + 1])
+        target = output + 4 * targets[index]
+        next_target = output + 4 * targets[min(index + ROW_PREFETCH_DISTANCE, task_stop - 1)]
+        if widths[index] == WIDE_LANE_COUNT:
+            write_sum(
+                simd.get_wide_lanes(),
+                sources,
+                first,
+                last,
+                WIDE_LANE_COUNT,
+                scratch,
+                target,
+                next_target,
+            )
+        else:
+            write_sum(
+                simd.get_narrow_lanes(),
+                sources,
+                first,
+                last,
+                np.int64(widths[index]),
+                scratch,
+                target,
+                next_target,
+            )
+
+
+@kernel
+def encode_sums(
+    base: int,
+    scratch: int,
+    sums: SumList,
+    references: NDArray[np.int64],
+    start: int,
+    stop: int,
+    task_count: int,
+    task: int,
+    headers: NDArray[np.uint16],
+    buffer: int,
+    is_packed: bool,
+) -> None:
+    """Encode one task's sums back to back, from where they would begin at their largest sizes."""
+    starts, _, widths, targets = sums
+    task_start = get_task_start(starts, start, stop, task, task_count)
+    task_stop = get_task_start(starts, start, stop, task + 1, task_count)
+    sources = open_sources(base, sums, references, task_stop)
+    target = base + buffer + 4 * targets[task_start]
+    for index in range(task_start, task_stop):
+        first, last = np.int64(starts[index]), np.int64(starts[index + 1])
+        width, rest = np.int64(abs(widths[index])), (scratch, target, widths[index] < 0, is_packed)
+        if first == last:
+            header = ABSENT_HEADER
+        elif width == WIDE_LANE_COUNT:
+            header = encode_sum(simd.get_wide_lanes(), sources, first, last, WIDE_LANE_COUNT, *rest)
+        else:
+            header = encode_sum(simd.get_narrow_lanes(), sources, first, last, width, *rest)
+        headers[index] = header
+        target += get_encoded_size(header, width)
+
+
+@short_kernel
+def list_segments(
+    sums: SumList, peer_starts: NDArray[np.int64], task_count: int, headers: NDArray[np.uint16]
+) -> NDArray[np.int64]:
+    """Return (peer, start, stop) for each byte range that `encode_sums` wrote for a peer."""
+    segments = np.empty((task_count + len(peer_starts), 3), np.int64)
+    start, stop, segment_count = peer_starts[0], peer_starts[-1], 0
+    for task in range(task_count):
+        task_start = get_task_start(sums.starts, start, stop, task, task_count)
+        task_stop = get_task_start(sums.starts, start, stop, task + 1, task_count)
+        position = 4 * sums.targets[task_start]
+        for peer in range(len(peer_starts) - 1):
+            segment_start = position
+            first, last = max(task_start, peer_starts[peer]), min(task_stop, peer_starts[peer + 1])
+            for index in range(first, last):
+                width = np.int64(abs(sums.widths[index]))
+                position += get_encoded_size(np.int64(headers[index]), width)
+            if position > segment_start:
+                segments[segment_count, 0] = peer
+                segments[segment_count, 1] = segment_start
+                segments[segment_count, 2] = position
+                segment_count += 1
+    return segments[:segment_count]
+
+
+@short_kernel
+def locate_vectors(
+    base: int,
+    offsets: NDArray[np.int64],
+    lengths: NDArray[np.int64],
+    peer_starts: NDArray[np.int64],
+    widths: NDArray[np.int16],
+    references: NDArray[np.int64],
+) -> int:
+    """Fill in the references to each peer's message, which has all headers and then all vectors.
+
+    A negative width allows a vector to be absent once, and becomes positive when it is.
+    Return the first peer whose message has an invalid header or the wrong length, or -1.
+    """
+    for peer in range(len(offsets)):
+        start, count = peer_starts[peer], peer_starts[peer + 1] - peer_starts[peer]
+        if lengths[peer] < 2 * count:
+            return peer
+        position = offsets[peer] + 2 * count
+        for index in range(count):
+            header = np.int64(simd.load_scalar(base + offsets[peer] + 2 * index, np.uint16))
+            width, bit_count = np.int64(widths[start + index]), header & BIT_COUNT_MASK
+            if (header <= FLOAT64_HEADER) | (MIN_BIT_COUNT <= bit_count <= MAX_MAGNITUDE_BITS + 1):
+                references[start + index] = position << HEADER_BITS | header
+                position += get_encoded_size(header, abs(width))
+            elif header == ABSENT_HEADER and width < 0:
+                widths[start + index] = -width
+            else:
+                return peer
+        if position != offsets[peer] + lengths[peer]:
+            return peer
+    return -1
+
+
+@kernel
+def update_rows(
+    base: int,
+    scratch: int,
+    sums: SumList,
+    references: NDArray[np.int64],
+    start: int,
+    stop: int,
+    task_count: int,
+    task: int,
+    rules: NDArray[Any],
+    scales: tuple[float, float],
+    square_sums: NDArray[np.float32],
+) -> int:
+    """Apply one task's summed gradients. Return a shard whose result is out of range, or -1.
+
+    `scales` are the reciprocals of the sample count and, for buffers, of the micro-batch count.
+    `square_sums` is empty, or has one whole-row value for each sum from `start`.
+    """
+    starts, keys = sums.starts, sums.targets
+    task_stop = get_task_start(starts, start, stop, task + 1, task_count)
+    sources, failed_shard = open_sources(base, sums, references, task_stop), -1
+    for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
+        if index % PAGE_WALK_COUNT == 0:
+            for ahead in range(
+                index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, task_stop)
+            ):
+                prefetch_row(base, rules[keys[ahead] >> ROW_KEY_BITS], keys[ahead] & ROW_MASK, 1)
+        next_key = keys[min(index + ROW_PREFETCH_DISTANCE, task_stop - 1)]
+        rule, row = rules[keys[index] >> ROW_KEY_BITS], keys[index] & ROW_MASK
+        first, last = np.int64(starts[index]), np.int64(starts[index + 1])
+        scale = scales[1] if row >= rule.buffer_row_start else scales[0]
+        square_sum = square_sums[index - start] if len(square_sums) else np.float32(-1)
+        next_rule = rules[next_key >> ROW_KEY_BITS]
+        rest = (scratch, rule, row, scale, square_sum, next_rule, next_key & ROW_MASK)
+        if rule.column_count == WIDE_LANE_COUNT:
+            is_in_range = update_sum(
+                simd.get_wide_lanes(), sources, first, last, WIDE_LANE_COUNT, *rest
+            )
+        else:
+            is_in_range = update_sum(
+                simd.get_narrow_lanes(), sources, first, last, rule.column_count, *rest
+            )
+        if not is_in_range:
+            failed_shard = keys[index] >> ROW_KEY_BITS
+    return failed_shard
+
+
+@kernel
+def write_block_squares(
+    base: int,
+    scratch: int,
+    sums: SumList,
+    references: NDArray[np.int64],
+    start: int,
+    stop: int,
+    task_count: int,
+    task: int,
+    scale: float,
+    output: NDArray[np.float32],
+    output_starts: NDArray[np.int64],
+) -> None:
+    """Write each column block's sum of squared gradients, from `output_starts[sum - start]`."""
+    starts = sums.starts
+    task_stop = get_task_start(starts, start, stop, task + 1, task_count)
+    sources = open_sources(base, sums, references, task_stop)
+    for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
+        width, position = np.int64(sums.widths[index]), output_starts[index - start]
+        add_sources(
+            simd.get_narrow_lanes(),
+            sources,
+            np.int64(starts[index]),
+            np.int64(starts[index + 1]),
+            width,
+            scratch,
+        )
+        scale_gradient(simd.get_narrow_lanes(), scratch, width, scale)
+        for column in range(0, width, COLUMN_BLOCK_WIDTH):
+            output[position] = sum_block_squares(scratch, column, width)
+            position += 1

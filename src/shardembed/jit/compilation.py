@@ -1,0 +1,83 @@
+"""The compilation options of all kernels."""
+
+import ast
+import functools
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+import xxhash
+
+from shardembed.jit.cache_directory import create_temporary_cache_directory
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+PACKAGE_DIRECTORY = Path(__file__).parent.parent
+
+
+def iterate_imported_paths(node: ast.AST, path: Path) -> Iterator[Path]:
+    """Yield the path, without a suffix, of each name that `node` of the file `path` imports."""
+    root = PACKAGE_DIRECTORY.parent
+    if isinstance(node, ast.Import):
+        yield from (root.joinpath(*alias.name.split(".")) for alias in node.names)
+    elif isinstance(node, ast.ImportFrom):
+        root = path.parents[node.level - 1] if node.level else root
+        module = root.joinpath(*(node.module or "").split("."))
+        yield from (module, *(module / alias.name for alias in node.names))
+    for field in ("body", "orelse", "handlers", "finalbody", "cases"):
+        for child in getattr(node, field, ()):
+            yield from iterate_imported_paths(child, path)
+
+
+@functools.cache
+def read_source(path: Path) -> tuple[bytes, set[Path]]:
+    """Return the hash of the file `path`, and the package's files that it imports directly."""
+    source = path.read_bytes()
+    return xxhash.xxh3_64_digest(source), {
+        candidate
+        for module in iterate_imported_paths(ast.parse(source), path)
+        if module.is_relative_to(PACKAGE_DIRECTORY)
+        for candidate in (module.with_suffix(".py"), module / "__init__.py")
+        if candidate.is_file()
+    }
+
+
+@functools.cache
+def hash_inlined_sources(path: Path) -> str:
+    """Return a hash of `path` and of the package's files that it imports, directly or not."""
+    hashes, pending_paths = dict[Path, bytes](), {path}
+    while pending_paths:
+        current_path = pending_paths.pop()
+        hashes[current_path], imported_paths = read_source(current_path)
+        pending_paths |= imported_paths - hashes.keys()
+    return xxhash.xxh3_64_hexdigest(b"".join(hashes[key] for key in sorted(hashes)))
+
+
+def kernel(function: Function, releases_gil: bool = True) -> Function:
+    """Compile `function` with IEEE semantics, without the GIL, and cache it on disk."""
+    dispatcher: Any = numba.njit(nogil=releases_gil, error_model="numpy")(function)
+    try:
+        dispatcher.enable_caching()
+    except RuntimeError:  # Neither the package nor the home directory is writable.
+        cast(Any, numba.config).CACHE_DIR = create_temporary_cache_directory()
+        dispatcher.enable_caching()
+    # Numba compares only the kernel's own file, so after an upgrade it would load machine code that
+    # inlines an old function or constant of another file. It has no public setting for this.
+    index_file = dispatcher._cache._cache_file
+    source_hash = hash_inlined_sources(Path(function.__code__.co_filename))
+    index_file._source_stamp = source_hash, bool(cast(Any, numba.config).BOUNDSCHECK)
+    return cast(Function, dispatcher)
+
+
+def short_kernel(function: Function) -> Function:
+    """Compile a `function` that runs for less time than it would take to get the GIL back."""
+    return kernel(function, releases_gil=False)
+
+
+def inline_kernel(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Compile a small `function` that LLVM inlines into the kernels that call it.
+
+    Numba checks its calls. Unlike a type checker, it treats NumPy and Python scalars alike.
+    """
+    return numba.njit(forceinline=True, error_model="numpy")(function)

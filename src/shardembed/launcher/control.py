@@ -1,0 +1,121 @@
+"""Inspects and stops a running job from outside."""
+
+import contextlib
+import time
+from pathlib import Path
+
+import msgspec
+
+from shardembed.checkpoint.format.records import CommitHead
+from shardembed.cluster.agent.state_directory import describe_full_disk
+from shardembed.cluster.common.job_metadata import JobMetadata, JobState
+from shardembed.cluster.common.rpc import call_method
+from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+from shardembed.launcher.local_cluster import METADATA_FILE_NAME, list_host_directories, read_job_id
+from shardembed.metadata.embedded import EmbeddedStore
+from shardembed.metadata.store import MetadataStore
+from shardembed.telemetry.status import JobStatus, read_latest_status
+from shardembed.transport.rpc import RpcClient
+
+STALE_STATUS_SECONDS = 15.0
+STATUS_TIMEOUT_SECONDS = 10.0
+POLL_SECONDS = 1.0
+
+
+def open_local_store(state_directory: Path) -> tuple[MetadataStore, str]:
+    """Return the store and the job ID."""
+    path = state_directory / METADATA_FILE_NAME
+    if not path.exists() or (job_id := read_job_id(state_directory)) is None:
+        raise InvalidJobError(
+            f"{state_directory} is not the state directory of `shardembed train`. For a job of "
+            "agents, pass --etcd and --job-id."
+        )
+    return EmbeddedStore(path), job_id
+
+
+def read_directory_status(state_directory: Path) -> JobStatus:
+    status = read_latest_status([state_directory, *list_host_directories(state_directory)])
+    if status is None:
+        raise InvalidJobError(f"No agent has written a status to {state_directory}.")
+    if status.phase != "finished" and (reason := describe_full_disk(state_directory)):
+        return msgspec.structs.replace(status, phase="waiting", waiting_for=reason)
+    if status.phase in ("waiting", "finished") or time.time() < status.time + STALE_STATUS_SECONDS:
+        return status
+    return msgspec.structs.replace(
+        status,
+        phase="waiting",
+        waiting_for=f"a restart. No agent has reported for {time.time() - status.time:.0f} s.",
+        samples_per_second=0.0,
+        remaining_seconds=None,
+    )
+
+
+def read_existing_state(metadata: JobMetadata) -> JobState:
+    state = metadata.read_state()
+    if not any(state.revisions.values()):
+        raise InvalidJobError(f"etcd has no job with --job-id {metadata.job_id!r}.")
+    return state
+
+
+def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobStatus:
+    """Ask the coordinator. Without one, describe the job from its records."""
+    state = read_existing_state(JobMetadata(store, job_id))
+    waiting_for = f"a restart. {state.outcome.message}" if state.outcome else "agents"
+    if state.is_stop_requested:
+        waiting_for = "`shardembed resume`. The job is stopped."
+    if coordinator := state.coordinator:
+        try:
+            with contextlib.closing(RpcClient(job_id, token)) as client:
+                address = coordinator.address
+                return call_method(
+                    client, address, "status", None, JobStatus, STATUS_TIMEOUT_SECONDS
+                )
+        except RecoverableError as error:
+            waiting_for = f"unknown, because the coordinator does not answer: {error}"
+    head = state.head
+    is_finished = not coordinator and state.outcome is not None and state.outcome.exit_status == 0
+    return JobStatus(
+        job_id=job_id,
+        time=time.time(),
+        phase="finished" if is_finished else "waiting",
+        waiting_for="" if is_finished else waiting_for,
+        generation=state.generation.number if state.generation else 0,
+        step=head.step if head else 0,
+        sample_count=head.sample_count if head else 0,
+        committed_step=head.step if head else None,
+        commit_time=head.time if head else None,
+        model_digest=head.model_digest if head else None,
+    )
+
+
+def stop_job(
+    store: MetadataStore, job_id: str, timeout: float, requires_agents: bool
+) -> CommitHead | None:
+    """Request a commit and a stop, wait until the run has ended, and return the last head.
+
+    Unless `requires_agents`, an unfinished job is also stopped while its agents are restarting.
+    """
+    metadata = JobMetadata(store, job_id)
+    state = metadata.read_state()
+    previous_outcome = state.outcome
+    is_finished = previous_outcome is not None and previous_outcome.exit_status == 0
+    may_restart = any(state.revisions.values()) and not is_finished and not requires_agents
+    if not may_restart and not metadata.list_members():
+        raise ShardembedError(f"The job {job_id!r} has no running agent.")
+    metadata.request_stop()
+    deadline = time.monotonic() + timeout
+    while True:
+        revision, state = store.get_revision(), metadata.read_state()
+        if (state.outcome and state.outcome != previous_outcome) or not metadata.list_members():
+            return state.head
+        if time.monotonic() >= deadline:
+            raise ShardembedError(f"The job {job_id!r} has not stopped after {timeout:g} s.")
+        store.wait_for_change(metadata.state_prefix, revision, POLL_SECONDS)
+
+
+def resume_job(store: MetadataStore, job_id: str) -> bool:
+    """Delete the stop request, and return whether there was one."""
+    metadata = JobMetadata(store, job_id)
+    if is_stopped := read_existing_state(metadata).is_stop_requested:
+        metadata.clear_stop_request()
+    return is_stopped

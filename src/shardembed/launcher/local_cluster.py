@@ -1,0 +1,271 @@
+"""Runs a cluster on one machine: one agent process per host, on the embedded metadata store."""
+
+import contextlib
+import os
+import re
+import secrets
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from msgspec import Struct, structs
+
+from shardembed.cluster.agent.signals import catch_stop_signals
+from shardembed.cluster.agent.state_directory import (
+    LOCAL_JOB_ID,
+    describe_full_disk,
+    load_disk_id,
+    lock_directory,
+    read_identity,
+)
+from shardembed.cluster.common.job_metadata import JobMetadata
+from shardembed.cluster.common.settings import AgentSettings, Timeouts
+from shardembed.cluster.common.size_limits import check_process_memory
+from shardembed.config.job import Job
+from shardembed.data.dense_vectors import expand_dense_vectors
+from shardembed.errors import InvalidJobError, RecoverableError
+from shardembed.launcher.host_process import LocalHost
+from shardembed.launcher.local_agent import LaunchRequest
+from shardembed.metadata.embedded import EmbeddedStore
+from shardembed.outages import retry_during_outage
+from shardembed.telemetry.outcome import Outcome
+from shardembed.telemetry.status import JobStatus, read_latest_status
+
+METADATA_FILE_NAME = "metadata.sqlite"
+POLL_SECONDS = 0.02
+STATUS_SECONDS = 0.25
+# Agents on a full disk cannot write their status. After this time the launcher probes the disk.
+DISK_PROBE_DELAY_SECONDS = 1.0
+# After the job has ended, an agent that has not exited in this time is hung.
+EXIT_TIMEOUT_SECONDS = 5.0
+# A crashed agent is restarted, but not if it has never started this many times in a row.
+MAX_START_COUNT_BEFORE_TRAINING = 5
+
+
+class LocalCluster(Struct, frozen=True, kw_only=True):
+    host_count: int
+    worker_count: int
+    state_directory: Path
+    output: str | None = None
+    # Puts the hosts in network namespaces with throttled links.
+    link_bytes_per_second: float | None = None
+    pins_cores: bool = False
+    metrics_address: str | None = None
+    timeouts: Timeouts = Timeouts()
+
+
+def list_host_directories(state_directory: Path) -> list[Path]:
+    paths = state_directory.glob("host-*")
+    return sorted(path for path in paths if re.fullmatch(r"host-\d+", path.name) and path.is_dir())
+
+
+def read_job_id(state_directory: Path) -> str | None:
+    """Return the ID of the job that has run in `state_directory`."""
+    for directory in (state_directory, *list_host_directories(state_directory)):
+        if identity := read_identity(directory):
+            return identity.job_id
+    return None
+
+
+def acquire_job_id(
+    job: Job, state_directory: Path, stack: contextlib.ExitStack
+) -> tuple[str, tuple[int, str] | None]:
+    """Return the job ID, reserved until `stack` closes, and the run's token at `commit.url`."""
+    job_id, run_token = read_job_id(state_directory), None
+    if job.commit.url:
+        from shardembed.launcher.job_ids import JobLease, choose_job_id
+
+        job_id = choose_job_id(job, job.commit.url, state_directory, job_id)
+        run_token = stack.enter_context(JobLease(job.commit.url, job_id, state_directory).hold())
+    load_disk_id(state_directory, job_id or LOCAL_JOB_ID)
+    return job_id or LOCAL_JOB_ID, run_token
+
+
+def assign_cores(cluster: LocalCluster) -> list[tuple[int, ...]]:
+    cores, count = sorted(os.sched_getaffinity(0)), cluster.worker_count
+    if not cluster.pins_cores:
+        return [()] * cluster.host_count
+    if cluster.host_count * count > len(cores):
+        raise InvalidJobError(
+            f"--pin-cores needs {cluster.host_count * count} cores for {cluster.host_count} hosts "
+            f"of {count} workers, but this process may use only {len(cores)}."
+        )
+    return [tuple(cores[i * count : (i + 1) * count]) for i in range(cluster.host_count)]
+
+
+def create_hosts(
+    job: Job,
+    job_id: str,
+    run_token: tuple[int, str] | None,
+    cluster: LocalCluster,
+    stack: contextlib.ExitStack,
+) -> list[LocalHost]:
+    """The directories of an earlier, larger cluster get agents that only serve their files."""
+    state_directory = cluster.state_directory.absolute()
+    names = [f"host-{index}" for index in range(cluster.host_count)]
+    names += [p.name for p in list_host_directories(state_directory) if p.name not in names]
+    networks: list[tuple[str, Sequence[str]]] = [("127.0.0.1", ())] * len(names)
+    if cluster.link_bytes_per_second:
+        from shardembed.launcher.namespaces import create_test_hosts
+
+        namespaces = create_test_hosts(len(names), 8 * cluster.link_bytes_per_second)
+        networks = [(host.address, host.command_prefix) for host in stack.enter_context(namespaces)]
+    cores, token = assign_cores(cluster), secrets.token_hex(16)
+    hosts = []
+    for index, (name, (address, command_prefix)) in enumerate(zip(names, networks, strict=True)):
+        is_training = index < cluster.host_count
+        settings = AgentSettings(
+            job_id=job_id,
+            run_token=run_token,
+            name=name,
+            address=f"{address}:0",
+            state_directory=str(state_directory / name),
+            worker_count=cluster.worker_count if is_training else 0,
+            min_host_count=cluster.host_count,
+            output=cluster.output,
+            token=token,
+            timeouts=cluster.timeouts,
+            local_agent_count=len(names),
+            link_bytes_per_second=cluster.link_bytes_per_second,
+        )
+        metadata_path = str(state_directory / METADATA_FILE_NAME)
+        request = LaunchRequest(job, settings, metadata_path, cores[index] if is_training else ())
+        hosts.append(LocalHost(request, command_prefix))
+        stack.callback(hosts[-1].kill_agent)
+    return hosts
+
+
+class Launcher:
+    """Restarts agents that die. Everything else is the agents' own recovery."""
+
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        hosts: list[LocalHost],
+        metadata: JobMetadata,
+        on_status: Callable[[JobStatus], None],
+    ) -> None:
+        self._cluster = cluster
+        self._hosts = hosts
+        self._metadata = metadata
+        self._on_status = on_status
+        self._launch_time = time.time()
+        self._status_time = 0.0
+        self._writable_time = time.monotonic()
+        self._has_trained = False
+        self._is_stopping = False
+        self._stop_outcome = Outcome(exit_status=75, message="Interrupted before training began.")
+        self.status = JobStatus(job_id=metadata.job_id, time=0.0, waiting_for="agents to start")
+
+    def run(self, stop_requested: threading.Event) -> Outcome:
+        for host in self._hosts:
+            host.start_agent()
+        while True:
+            time.sleep(POLL_SECONDS)
+            if stop_requested.is_set() and not self._is_stopping:
+                self._is_stopping = True
+                for host in self._hosts:
+                    if host.process:
+                        host.process.terminate()
+            for host in self._hosts:
+                if outcome := self._supervise_host(host):
+                    self._wait_for_agents(EXIT_TIMEOUT_SECONDS if outcome.is_job_ended else 0)
+                    self._update_status()
+                    return outcome
+            if self._is_stopping and not any(host.process for host in self._hosts):
+                return self._stop_outcome
+            if time.monotonic() - self._status_time >= STATUS_SECONDS:
+                self._update_status()
+                # On a full disk, the commit that a signal requests cannot succeed.
+                timeouts = self._cluster.timeouts
+                timeout = timeouts.host if self._is_stopping else timeouts.wait
+                if self._status_time - self._writable_time > timeout:
+                    message = (
+                        f"Gave up after {timeout:g} s of waiting for {self.status.waiting_for}."
+                    )
+                    return Outcome(exit_status=75, message=message)
+
+    def _supervise_host(self, host: LocalHost) -> Outcome | None:
+        """Return the outcome of the run if the agent of `host` has determined it."""
+        if host.process is None:
+            if not self._is_stopping and time.monotonic() >= host.restart_time:
+                host.start_agent()
+            return None
+        if host.process.poll() is None:
+            return None
+        outcome = host.collect_outcome()
+        if outcome and outcome.is_job_ended:
+            return outcome
+        if outcome and outcome.summary:  # The agent left after a signal.
+            self._stop_outcome = outcome
+        elif not self._has_trained and not self._is_stopping:
+            if outcome:
+                return outcome
+            if host.start_count >= MAX_START_COUNT_BEFORE_TRAINING:
+                message = f"Signals ended the agent of {host.name} {host.start_count} times."
+                return Outcome(exit_status=1, message=message, is_job_ended=False)
+        with contextlib.suppress(RecoverableError):  # Otherwise its lease expires.
+            self._metadata.remove_member(host.name)
+        return None
+
+    def _wait_for_agents(self, timeout: float) -> None:
+        deadline = time.monotonic() + timeout
+        for host in self._hosts:
+            # An agent that was restarted after the job ended would wait for the next run.
+            if host.process and host.start_count == 1:
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    host.process.wait(max(0.0, deadline - time.monotonic()))
+
+    def _update_status(self) -> None:
+        self._status_time = time.monotonic()
+        status = read_latest_status(host.directory for host in self._hosts)
+        if status and status.time >= self._launch_time:
+            self.status = status
+            self._has_trained |= status.phase not in ("waiting", "planning", "restoring")
+        is_stale = time.time() - self.status.time > DISK_PROBE_DELAY_SECONDS
+        if is_stale and (reason := describe_full_disk(self._cluster.state_directory)):
+            self.status = structs.replace(self.status, phase="waiting", waiting_for=reason)
+        else:
+            self._writable_time = self._status_time
+        self._on_status(self.status)
+
+
+def run_local_cluster(
+    job: Job, cluster: LocalCluster, on_status: Callable[[JobStatus], None] = lambda _: None
+) -> Outcome:
+    """Train `job`, or resume it from the state directory on any number of hosts."""
+    if cluster.host_count < 1 or cluster.worker_count < 1:
+        raise InvalidJobError(
+            f"hosts ({cluster.host_count}) and workers_per_host ({cluster.worker_count}) must be "
+            "at least 1."
+        )
+    check_process_memory(cluster.host_count, cluster.worker_count)
+    with contextlib.ExitStack() as stack:
+        stop_requested = stack.enter_context(catch_stop_signals())
+        stack.enter_context(lock_directory(cluster.state_directory))
+        if reason := describe_full_disk(cluster.state_directory):
+            raise RecoverableError(f"The job needs {reason}.")
+
+        def report_wait(reason: str) -> None:
+            on_status(JobStatus(job_id="", time=0.0, waiting_for=reason))
+
+        retry_arguments = (cluster.timeouts.wait, report_wait, stop_requested)
+        job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
+        job_id, run_token = retry_during_outage(
+            lambda: acquire_job_id(job, cluster.state_directory, stack), *retry_arguments
+        )
+        store = EmbeddedStore(cluster.state_directory / METADATA_FILE_NAME)
+        metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), job_id)
+        metadata.clear_requests()
+        hosts = create_hosts(job, job_id, run_token, cluster, stack)
+        launcher = Launcher(cluster, hosts, metadata, on_status)
+        if cluster.metrics_address:
+            from shardembed.telemetry.monitoring import MonitoringServer
+
+            server = MonitoringServer(
+                cluster.metrics_address, lambda: launcher.status, lambda: launcher.status.time > 0
+            )
+            stack.callback(server.close)
+        return launcher.run(stop_requested)

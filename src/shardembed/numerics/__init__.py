@@ -1,0 +1,1 @@
+"""The arithmetic of rows and gradients, which no plan affects."""

@@ -1,0 +1,293 @@
+"""Lossless encodings of one vector, described by a 16-bit header.
+
+Grid-rounded values are small integers times a common power of two, so the packed encoding stores
+that exponent once and only as many bits per value as the vector needs. Header bits 0 to 5 hold the
+bit count, or FLOAT32_HEADER or FLOAT64_HEADER, and bits 6 to 15 the biased exponent. Each group of
+16 values, offset to be non-negative, takes `2 * bit_count` bytes: the low 24 bits (32 if the bit
+count exceeds 31) as whole integers, then one uint16 mask for each higher bit.
+
+Vectors are encoded from and decoded into a float64 scratch buffer, zero-padded to whole groups.
+The packed encoding turns -0.0 into 0.0; grid rounding never produces -0.0. The encoding does not
+depend on `lanes`, which may be wide only for a multiple of its width. Commit files contain it.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.jit import simd
+from shardembed.jit.addresses import allocate_aligned
+from shardembed.jit.compilation import inline_kernel
+from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
+
+# How far ahead a pass over consecutive vectors prefetches. The hardware stops at each 4 KiB page.
+STREAM_PREFETCH_BYTES = 4096
+
+FLOAT32_HEADER = 0
+FLOAT64_HEADER = 1
+ABSENT_HEADER = 2  # The vector is in another message.
+BIT_COUNT_MASK = 63
+EXPONENT_SHIFT = 6
+EXPONENT_BIAS = 512
+MIN_BIT_COUNT = 24
+MAX_MAGNITUDE_BITS = 51
+# Within this range of exponents, scaling a float32 value to an integer or back is exact.
+MAX_FLOAT32_EXPONENT = 90
+# Adding this to an integer below 2**51 in magnitude leaves it in the low bits of the float64.
+INTEGER_SHIFTER = 1.5 * 2.0**52
+INTEGER_SHIFTER_BITS = 0x4338000000000000
+
+
+def allocate_scratch(width: int) -> NDArray[np.float64]:
+    """Return a scratch buffer for vectors of up to `width` values, aligned to a cache line."""
+    return allocate_aligned(8 * (width + LANE_COUNT)).view(np.float64)
+
+
+@inline_kernel
+def get_power_of_two(exponent: int) -> float:
+    return simd.reinterpret((exponent + 1023) << 52, np.float64)
+
+
+@inline_kernel
+def get_encoded_size(header: int, width: int) -> int:
+    bit_count = header & BIT_COUNT_MASK
+    if bit_count <= FLOAT64_HEADER:
+        return width * 4 << bit_count
+    return ((width + LANE_COUNT - 1) >> 4) * 2 * bit_count * (bit_count != ABSENT_HEADER)
+
+
+@inline_kernel
+def prefetch_range(address: int, byte_count: int) -> None:
+    for offset in range(0, byte_count, CACHE_LINE_BYTES):
+        simd.prefetch(address + offset)
+
+
+@inline_kernel
+def read_bit_planes(address: int, values: simd.Vector, start: int, bit_count: int) -> simd.Vector:
+    for bit in range(start, bit_count):
+        values = simd.select(address + 2 * bit, 2 * bit_count, values | (1 << bit), values)
+    return values
+
+
+@inline_kernel
+def write_bit_planes(address: int, values: simd.Vector, start: int, bit_count: int) -> None:
+    for bit in range(start, bit_count):
+        simd.store_masks(address + 2 * bit, values & (1 << bit), 2 * bit_count)
+
+
+@inline_kernel
+def get_bias(bit_count: int) -> int:
+    return 1 << (bit_count - 1)
+
+
+@inline_kernel
+def locate_block(address: int, column: int, bit_count: int) -> int:
+    return address + (column >> 3) * bit_count
+
+
+@inline_kernel
+def read_int32_block(lanes: simd.Vector, address: int, bit_count: int) -> simd.Vector:
+    """Return the values of a packed block of fewer than 32 bits."""
+    stride = 2 * bit_count
+    values = simd.convert(simd.load_groups(lanes, address, np.uint16, stride), np.int32)
+    values |= simd.convert(simd.load_groups(lanes, address + 32, np.uint8, stride), np.int32) << 16
+    return read_bit_planes(address, values, MIN_BIT_COUNT, bit_count) - get_bias(bit_count)
+
+
+@inline_kernel
+def write_int32_block(address: int, values: simd.Vector, bit_count: int) -> None:
+    values += get_bias(bit_count)
+    simd.store_groups(address, values, 2 * bit_count, np.uint16)
+    simd.store_groups(address + 32, values >> 16, 2 * bit_count, np.uint8)
+    write_bit_planes(address, values, MIN_BIT_COUNT, bit_count)
+
+
+@inline_kernel
+def create_header(bit_count: int, top_exponent: int) -> int:
+    """Return the header for values below `2**top_exponent` in magnitude, in `bit_count` bits."""
+    bit_count = max(bit_count, MIN_BIT_COUNT)
+    return bit_count | (top_exponent + 1 - bit_count + EXPONENT_BIAS) << EXPONENT_SHIFT
+
+
+@inline_kernel
+def load_floats(lanes: simd.Vector, address: int, column: int, width: int) -> simd.Vector:
+    return simd.load_block(lanes, address + 4 * column, np.float32, width - column)
+
+
+@inline_kernel
+def load_scratch(lanes: simd.Vector, scratch: int, column: int) -> simd.Vector:
+    return simd.load_block(lanes, scratch + 8 * column, np.float64, simd.count_lanes(lanes))
+
+
+@inline_kernel
+def read_block(
+    lanes: simd.Vector, address: int, header: int, column: int, width: int
+) -> simd.Vector:
+    """Return the float64 values from `column` of the vector that is encoded at `address`."""
+    bit_count = header & BIT_COUNT_MASK
+    if bit_count == FLOAT32_HEADER:
+        return simd.convert(load_floats(lanes, address, column, width), np.float64)
+    if bit_count == FLOAT64_HEADER:
+        return simd.load_block(lanes, address + 8 * column, np.float64, width - column)
+    scale = get_power_of_two((header >> EXPONENT_SHIFT) - EXPONENT_BIAS)
+    address = locate_block(address, column, bit_count)
+    if bit_count < 32:
+        return simd.convert(read_int32_block(lanes, address, bit_count), np.float64) * scale
+    integers = simd.convert(simd.load_groups(lanes, address, np.uint32, 2 * bit_count), np.int64)
+    integers = read_bit_planes(address, integers, 32, bit_count)
+    integers += INTEGER_SHIFTER_BITS - get_bias(bit_count)
+    return (simd.reinterpret(integers, np.float64) - INTEGER_SHIFTER) * scale
+
+
+@inline_kernel
+def add_vector(
+    lanes: simd.Vector, scratch: int, address: int, header: int, width: int, is_first: bool
+) -> None:
+    """Add the vector encoded at `address` to `scratch`, or overwrite `scratch` if `is_first`."""
+    for column in range(0, width, simd.count_lanes(lanes)):
+        values = read_block(lanes, address, header, column, width)
+        if not is_first:
+            values += load_scratch(lanes, scratch, column)
+        simd.store(scratch + 8 * column, values)
+
+
+@inline_kernel
+def choose_packed_header(lanes: simd.Vector, scratch: int, width: int) -> int:
+    """Return the header of the narrowest exact packed encoding, or FLOAT64_HEADER if none is."""
+    largest = used_bits = simd.convert(lanes, np.int64)
+    for column in range(0, width, simd.count_lanes(lanes)):
+        magnitudes = simd.absolute(load_scratch(lanes, scratch, column))
+        largest = simd.maximum(simd.reinterpret(magnitudes, np.int64), largest)
+    largest_bits = simd.reduce_maximum(largest)
+    if largest_bits == 0:
+        return create_header(np.int64(0), np.int64(0))
+    top_exponent = (largest_bits >> 52) - 1022
+    if abs(top_exponent) > EXPONENT_BIAS - 64:
+        return FLOAT64_HEADER
+    scale = get_power_of_two(MAX_MAGNITUDE_BITS + 1 - top_exponent)
+    # Scaled magnitudes are below 2**52, so adding 2**52 leaves them in the mantissa. Bit 0 also
+    # records a rounded fraction; either way, a vector that sets it is too wide.
+    for column in range(0, width, simd.count_lanes(lanes)):
+        scaled = simd.absolute(load_scratch(lanes, scratch, column)) * scale
+        shifted = scaled + 2.0**52
+        inexact = simd.reinterpret(simd.absolute(shifted - 2.0**52 - scaled), np.uint64)
+        inexact = (inexact + 0x7FFFFFFFFFFFFFFF) >> 63
+        used_bits |= simd.reinterpret(shifted, np.int64) | simd.reinterpret(inexact, np.int64)
+    zero_count = simd.count_trailing_zeros(simd.reduce_or(used_bits))
+    if zero_count == 0:
+        return FLOAT64_HEADER
+    return create_header(MAX_MAGNITUDE_BITS + 2 - zero_count, top_exponent)
+
+
+@inline_kernel
+def is_float32_exact(lanes: simd.Vector, scratch: int, width: int) -> bool:
+    difference = simd.convert(lanes, np.int64)
+    for column in range(0, width, simd.count_lanes(lanes)):
+        values = load_scratch(lanes, scratch, column)
+        rounded = simd.convert(simd.convert(values, np.float32), np.float64)
+        difference |= simd.reinterpret(values, np.int64) ^ simd.reinterpret(rounded, np.int64)
+    return simd.reduce_or(difference) == 0
+
+
+@inline_kernel
+def write_float32(lanes: simd.Vector, scratch: int, address: int, width: int) -> None:
+    for column in range(0, width, simd.count_lanes(lanes)):
+        singles = simd.convert(load_scratch(lanes, scratch, column), np.float32)
+        simd.store_prefix(address + 4 * column, singles, width - column)
+
+
+@inline_kernel
+def encode_vector(
+    lanes: simd.Vector, scratch: int, address: int, width: int, is_packed: bool
+) -> int:
+    """Write `scratch` to `address` in at most `8 * width` bytes, and return the header."""
+    header = choose_packed_header(lanes, scratch, width) if is_packed else FLOAT64_HEADER
+    size = get_encoded_size(header, width)
+    if size >= 4 * width and is_float32_exact(lanes, scratch, width):
+        write_float32(lanes, scratch, address, width)
+        return FLOAT32_HEADER
+    if size >= 8 * width:
+        for column in range(0, width, simd.count_lanes(lanes)):
+            doubles = load_scratch(lanes, scratch, column)
+            simd.store_prefix(address + 8 * column, doubles, width - column)
+        return FLOAT64_HEADER
+    bit_count = header & BIT_COUNT_MASK
+    scale = get_power_of_two(EXPONENT_BIAS - (header >> EXPONENT_SHIFT))
+    for column in range(0, width, simd.count_lanes(lanes)):
+        shifted = load_scratch(lanes, scratch, column) * scale + INTEGER_SHIFTER
+        integers = simd.reinterpret(shifted, np.int64) - INTEGER_SHIFTER_BITS
+        block = locate_block(address, column, bit_count)
+        if bit_count < 32:
+            write_int32_block(block, simd.convert(integers, np.int32), bit_count)
+        else:
+            integers += get_bias(bit_count)
+            simd.store_groups(block, integers, 2 * bit_count, np.uint32)
+            write_bit_planes(block, integers, 32, bit_count)
+    return header
+
+
+@inline_kernel
+def copy_floats(lanes: simd.Vector, source: int, target: int, width: int) -> None:
+    for column in range(0, width, simd.count_lanes(lanes)):
+        values = load_floats(lanes, source, column, width)
+        simd.store_prefix(target + 4 * column, values, width - column)
+
+
+@inline_kernel
+def get_magnitude_bits(values: simd.Vector) -> simd.Vector:
+    """As integers, the bits of NaN compare above those of infinity and of every finite float32."""
+    return simd.reinterpret(simd.absolute(values), np.int32)
+
+
+@inline_kernel
+def find_largest_bits(lanes: simd.Vector, address: int, width: int) -> np.int32:
+    """Return the bits of the largest magnitude of a float32 vector."""
+    largest = lanes
+    for column in range(0, width, simd.count_lanes(lanes)):
+        values = load_floats(lanes, address, column, width)
+        largest = simd.maximum(get_magnitude_bits(values), largest)
+    return simd.reduce_maximum(largest)
+
+
+@inline_kernel
+def encode_float32(
+    lanes: simd.Vector, source: int, address: int, width: int, is_packed: bool
+) -> int:
+    """Encode the float32 vector at `source` without a scratch buffer, in half the instructions."""
+    top_exponent = (find_largest_bits(lanes, source, width) >> 23) - 126
+    if is_packed and abs(top_exponent) <= MAX_FLOAT32_EXPONENT:
+        scale = np.float32(get_power_of_two(31 - top_exponent))
+        used_bits = fractions = lanes
+        for column in range(0, width, simd.count_lanes(lanes)):
+            values = load_floats(lanes, source, column, width)
+            integers = simd.convert(values * scale, np.int32)
+            used_bits |= integers
+            restored = simd.convert(integers, np.float32) * get_power_of_two(top_exponent - 31)
+            fractions |= simd.reinterpret(restored - values, np.int32)
+        zero_count = simd.count_trailing_zeros(np.int64(simd.reduce_or(used_bits)))
+        header = create_header(32 - zero_count, top_exponent)
+        if not simd.reduce_or(fractions) and get_encoded_size(header, width) < 4 * width:
+            bit_count = header & BIT_COUNT_MASK
+            for column in range(0, width, simd.count_lanes(lanes)):
+                values = load_floats(lanes, source, column, width)
+                integers = simd.convert(values * scale, np.int32) >> 32 - bit_count
+                write_int32_block(locate_block(address, column, bit_count), integers, bit_count)
+            return header
+    copy_floats(lanes, source, address, width)
+    return FLOAT32_HEADER
+
+
+@inline_kernel
+def decode_float32(lanes: simd.Vector, address: int, header: int, target: int, width: int) -> bool:
+    """Decode to float32 without a scratch buffer. Return False if `header` needs one."""
+    bit_count, exponent = header & BIT_COUNT_MASK, (header >> EXPONENT_SHIFT) - EXPONENT_BIAS
+    if bit_count == FLOAT32_HEADER:
+        copy_floats(lanes, address, target, width)
+        return True
+    if not MIN_BIT_COUNT <= bit_count < 32 or abs(exponent) > MAX_FLOAT32_EXPONENT:
+        return False
+    scale = np.float32(get_power_of_two(exponent))
+    for column in range(0, width, simd.count_lanes(lanes)):
+        integers = read_int32_block(lanes, locate_block(address, column, bit_count), bit_count)
+        values = simd.convert(integers, np.float32) * scale
+        simd.store_prefix(target + 4 * column, values, width - column)
+    return True

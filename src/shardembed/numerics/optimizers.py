@@ -1,0 +1,247 @@
+"""The optimizers of embedding rows and dense rows. All arithmetic is float32, in one order."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH, DENSE_TABLE_NAME, TableLayout
+from shardembed.errors import NumericError
+from shardembed.jit import simd
+from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
+from shardembed.jit.simd import LANE_COUNT
+from shardembed.numerics.codec import (
+    FLOAT64_HEADER,
+    add_vector,
+    allocate_scratch,
+    get_magnitude_bits,
+    load_floats,
+    load_scratch,
+    prefetch_range,
+)
+
+SGD, ADAGRAD, ROWWISE_ADAGRAD, ADAM, BUFFER_MEAN = range(5)
+OPTIMIZER_CODES = {"sgd": SGD, "adagrad": ADAGRAD, "rowwise_adagrad": ROWWISE_ADAGRAD, "adam": ADAM}
+FLOAT32_INFINITY_BITS = 0x7F800000
+ROW_PREFETCH_DISTANCE = 6
+
+# How to update the rows of one shard.
+UPDATE_RULE = np.dtype(
+    [
+        ("weights", np.int64),  # Offsets from a base address.
+        ("state", np.int64),
+        ("column_count", np.int64),
+        ("state_width", np.int64),
+        ("table_width", np.int64),
+        ("optimizer", np.int64),
+        ("buffer_row_start", np.int64),  # Later rows are module buffers, updated by BUFFER_MEAN.
+        ("is_dense", np.int64),
+        ("adam_step_offset", np.int64),
+        ("learning_rate", np.float64),
+        ("epsilon", np.float64),
+        ("beta1", np.float64),
+        ("beta2", np.float64),
+        ("grid", np.float32),
+        ("weight_limit", np.float32),
+        ("step_size", np.float32),  # This field and the next are set for each step.
+        ("step_epsilon", np.float32),
+    ]
+)
+
+
+def build_update_rule(
+    layout: TableLayout,
+    weights: int,
+    state: int,
+    column_count: int,
+    buffer_row_start: int,
+    adam_step_offset: int,
+) -> tuple[float, ...]:
+    """Return one UPDATE_RULE record."""
+    optimizer = layout.optimizer
+    return (
+        *(weights, state, column_count, layout.get_state_width(column_count), layout.width),
+        *(OPTIMIZER_CODES[optimizer.name], buffer_row_start, layout.name == DENSE_TABLE_NAME),
+        *(adam_step_offset, layout.learning_rate, optimizer.eps, *optimizer.betas),
+        *(layout.weight_grid, layout.weight_limit, 0.0, 0.0),
+    )
+
+
+@inline_kernel
+def raise_to_power(base: float, exponent: int) -> float:
+    """Exponentiate by squaring. Unlike `pow`, this has the same bits with every libm."""
+    result = 1.0
+    while exponent:
+        result = result * base if exponent & 1 else result
+        base, exponent = base * base, exponent >> 1
+    return result
+
+
+@short_kernel
+def set_step_sizes(rules: NDArray[Any], step: int, warmup_steps: int) -> None:
+    """Apply the warm-up, and the bias corrections of `torch.optim.Adam` or `SparseAdam`."""
+    for index in range(len(rules)):
+        rule = rules[index]
+        step_size = rule.learning_rate * min(1.0, (step + 1) / max(warmup_steps, 1))
+        epsilon = rule.epsilon
+        if rule.optimizer == ADAM:
+            adam_step = rule.adam_step_offset + step + 1
+            correction = np.sqrt(1.0 - raise_to_power(rule.beta2, adam_step))
+            step_size *= correction / (1.0 - raise_to_power(rule.beta1, adam_step))
+            epsilon = epsilon * correction if rule.is_dense else epsilon
+        rule.step_size = step_size
+        rule.step_epsilon = epsilon
+
+
+@inline_kernel
+def scale_gradient(lanes: simd.Vector, scratch: int, column_count: int, scale: float) -> None:
+    """Replace the float64 sum in `scratch` by the float32 gradient `sum * scale`."""
+    for column in range(0, column_count, simd.count_lanes(lanes)):
+        gradient = simd.convert(load_scratch(lanes, scratch, column) * scale, np.float32)
+        simd.store_groups(scratch + 4 * column, gradient, 4 * LANE_COUNT, np.float32)
+
+
+@inline_kernel
+def sum_block_squares(gradient: int, start: int, column_count: int) -> np.float32:
+    """Return the sum of squared gradients in the column block that begins at `start`."""
+    values = simd.load(gradient + 4 * start, np.float32)
+    squares, stop = values * values, min(start + COLUMN_BLOCK_WIDTH, column_count)
+    for column in range(start + LANE_COUNT, stop, LANE_COUNT):
+        values = simd.load(gradient + 4 * column, np.float32)
+        squares += values * values
+    return simd.reduce_sum(squares)
+
+
+@inline_kernel
+def sum_row_squares(gradient: int, column_count: int) -> np.float32:
+    total = np.float32(0)
+    for column in range(0, column_count, COLUMN_BLOCK_WIDTH):
+        total += sum_block_squares(gradient, column, column_count)
+    return total
+
+
+@inline_kernel
+def prefetch_row(base: int, rule: Any, row: int, expected_width: int) -> None:
+    prefetch_range(base + rule.weights + 4 * row * rule.column_count, 4 * expected_width)
+    prefetch_range(base + rule.state + 4 * row * rule.state_width, 4 * rule.state_width)
+
+
+@inline_kernel
+def update_row(
+    lanes: simd.Vector,
+    base: int,
+    rule: Any,
+    row: int,
+    column_count: int,
+    scratch: int,
+    scale: float,
+    square_sum: np.float32,
+) -> bool:
+    """Apply the gradient `scratch * scale`, and return whether the results are in range.
+
+    `square_sum` is the sum of squared gradients of the whole row if the shard has only some of its
+    columns, and negative otherwise.
+    """
+    scale_gradient(lanes, scratch, column_count, scale)
+    weights = base + rule.weights + 4 * row * column_count
+    state = base + rule.state + 4 * row * rule.state_width
+    optimizer = BUFFER_MEAN if row >= rule.buffer_row_start else rule.optimizer
+    step_size = np.float32(-1) if optimizer == BUFFER_MEAN else rule.step_size
+    epsilon, grid = rule.step_epsilon, rule.grid
+    largest_state, largest_weight = np.int32(0), lanes
+    if optimizer == ROWWISE_ADAGRAD:
+        if square_sum < 0:
+            square_sum = sum_row_squares(scratch, column_count)
+        moment = simd.load_scalar(state, np.float32) + square_sum / np.float32(rule.table_width)
+        simd.store(state, moment)
+        largest_state = simd.reinterpret(abs(moment), np.int32)
+        step_size /= np.sqrt(moment) + epsilon
+    reciprocal = np.float32(1) / grid
+    lane_count = simd.count_lanes(lanes)
+    for column in range(0, column_count, lane_count):
+        count = column_count - column
+        direction = simd.load_block(lanes, scratch + 4 * column, np.float32, lane_count)
+        if optimizer == ADAGRAD or optimizer == ADAM:  # noqa: SIM109 (Numba compiles `in` slowly)
+            address = state + 4 * column
+            squares = direction * direction
+            if optimizer == ADAM:
+                first = simd.load_block(lanes, address, np.float32, count)
+                direction = first + (direction - first) * (1.0 - rule.beta1)
+                simd.store_prefix(address, direction, count)
+                address += 4 * column_count
+                second = simd.load_block(lanes, address, np.float32, count)
+                second += (squares - second) * (1.0 - rule.beta2)
+            else:
+                second = simd.load_block(lanes, address, np.float32, count) + squares
+            simd.store_prefix(address, second, count)
+            largest_state = max(largest_state, simd.reduce_maximum(get_magnitude_bits(second)))
+            direction /= simd.square_root(second) + epsilon
+        values = load_floats(lanes, weights, column, column_count) - direction * step_size
+        if grid:
+            values = simd.round_to_even(values * reciprocal) * grid + 0.0
+        simd.store_prefix(weights + 4 * column, values, count)
+        largest_weight = simd.maximum(get_magnitude_bits(values), largest_weight)
+    limit_bits = simd.reinterpret(rule.weight_limit, np.int32)
+    return (simd.reduce_maximum(largest_weight) < limit_bits) & (
+        largest_state < FLOAT32_INFINITY_BITS
+    )
+
+
+def build_range_error(layout: TableLayout, step: int, is_guest: bool = False) -> NumericError:
+    subject = "the dense model" if layout.name == DENSE_TABLE_NAME else f"table {layout.name!r}"
+    subject += " or of another relocated table" * is_guest
+    limit = f", or a weight of magnitude {layout.weight_limit:g} or more" * bool(layout.weight_grid)
+    return NumericError(
+        f"step {step}: the update of {subject} produced NaN or infinity{limit}; "
+        "lower the learning rate or normalize the dense features, and then train in a new "
+        "state directory"
+    )
+
+
+@kernel
+def update_summed_rows(
+    rules: NDArray[Any],
+    rows: NDArray[np.int64],
+    gradient_sums: NDArray[np.float64],
+    scale: float,
+    scratch_array: NDArray[np.float64],
+) -> bool:
+    rule, scratch = rules[0], simd.get_address(scratch_array)
+    lanes, width, is_in_range = simd.get_narrow_lanes(), rule.column_count, True
+    for index in range(len(rows)):
+        prefetch_row(0, rule, rows[min(index + ROW_PREFETCH_DISTANCE, len(rows) - 1)], width)
+        address = simd.get_address(gradient_sums) + 8 * index * width
+        add_vector(lanes, scratch, address, np.int64(FLOAT64_HEADER), width, np.bool_(True))
+        is_in_range &= update_row(
+            lanes, np.int64(0), rule, rows[index], width, scratch, scale, np.float32(-1)
+        )
+    return is_in_range
+
+
+def apply_row_gradients(
+    layout: TableLayout,
+    step: int,
+    divisor: float,
+    warmup_steps: int,
+    weights: NDArray[np.float32],
+    state: NDArray[np.float32],
+    rows: NDArray[np.int64],
+    gradient_sums: NDArray[np.float64],
+    is_buffer: bool = False,
+    adam_step_offset: int = 0,
+) -> None:
+    """Update the distinct `rows` of C-contiguous arrays with `gradient_sums / divisor`."""
+    buffer_row_start = 0 if is_buffer else len(weights)
+    rule = build_update_rule(
+        layout,
+        weights.ctypes.data,
+        state.ctypes.data,
+        layout.width,
+        buffer_row_start,
+        adam_step_offset,
+    )
+    rules = np.array([rule], UPDATE_RULE)
+    set_step_sizes(rules, step, warmup_steps)
+    scratch = allocate_scratch(layout.width)
+    if not update_summed_rows(rules, rows, gradient_sums, 1 / divisor, scratch):
+        raise build_range_error(layout, step)

@@ -1,0 +1,1 @@
+"""The predicted time, traffic and memory of a plan."""

@@ -1,0 +1,286 @@
+"""The traffic, work and memory that a shard causes in one step."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH, get_gradient_bit_count
+from shardembed.numerics.rows import permute_rows
+from shardembed.planner.cost.access_profile import (
+    LOOKUPS,
+    REPEATED_REQUESTS,
+    REQUESTS,
+    UPDATES,
+    BoolArray,
+    Demand,
+    FloatArray,
+    IntArray,
+)
+from shardembed.storage.plan import TablePlan
+
+VECTOR_HEADER_BYTES = 2
+ID_BYTES = 4
+REQUEST_BYTES = 1
+BLOCK_SUM_BYTES = 4
+REPLICA_HEADER_BYTES = 8
+# Of relocation: on a link per request and per moved row, and in memory per row.
+LOCATION_BYTES = 8
+MOVED_STATE_BYTES = 6
+DIRECTORY_ENTRY_BYTES = 8
+# Dirty marks and digest terms, per row of each shard.
+BOOKKEEPING_BYTES = 24
+
+
+class ValueBits(NamedTuple):
+    """The mean size of one value on a link."""
+
+    weight: float
+    pooled: float
+    gradient: float
+    gradient_sum: float
+    dense_gradient: float
+
+
+PACKED_BITS = ValueBits(26, 28, 24, 28, 36)
+# Beyond this many dense rows, gradients were measured to pack into fewer bits.
+SMALL_DENSE_ROW_COUNT = 2**10
+LARGE_DENSE_GRADIENT_BITS = 30
+# An unpacked sum of gradients takes 64 bits per value unless it is exact in float32.
+UNPACKED_BITS = ValueBits(32, 32, 32, 52, 64)
+
+
+class ShardShapes(NamedTuple):
+    """Actual or candidate shards, one per array entry."""
+
+    table_indices: IntArray
+    is_pooled: BoolArray
+    row_counts: FloatArray
+    column_counts: FloatArray
+    column_block_counts: IntArray  # Of the table.
+    # [shard, access count column], for the rows without and with replicas.
+    sharded_counts: FloatArray
+    replicated_counts: FloatArray
+    # The share of the rows that can move to other hosts, given the size of the guest pools.
+    relocated_fractions: FloatArray
+
+
+class ShardLoads(NamedTuple):
+    """Totals over all requesters, including the owner itself, with one entry per shard."""
+
+    reply_bytes: FloatArray
+    gradient_bytes: FloatArray
+    id_bytes: FloatArray
+    replica_update_bytes: FloatArray  # Sent to each other host.
+    block_sum_bytes: FloatArray  # Sent to the owners of the other column blocks together.
+    # All traffic between hosts for rows that move. It is spread like the samples.
+    relocated_bytes: FloatArray
+    # The CPU time of the owner.
+    owner_index_seconds: FloatArray
+    reply_seconds: FloatArray
+    update_seconds: FloatArray
+    # The CPU time of the requesters.
+    requester_index_seconds: FloatArray
+    pooling_seconds: FloatArray
+    gradient_seconds: FloatArray
+    guest_update_seconds: FloatArray
+    lookup_counts: FloatArray
+    local_request_counts: FloatArray  # If the owner trained on all samples.
+    request_counts: FloatArray
+    served_row_counts: FloatArray
+    updated_row_counts: FloatArray
+    value_bytes: FloatArray  # Weights and optimizer state.
+    stored_bytes: FloatArray  # The same, with bookkeeping.
+
+    @property
+    def owner_seconds(self) -> FloatArray:
+        return self.owner_index_seconds + self.reply_seconds + self.update_seconds
+
+    @property
+    def requester_seconds(self) -> FloatArray:
+        worker_seconds = self.pooling_seconds + self.gradient_seconds + self.guest_update_seconds
+        return self.requester_index_seconds + worker_seconds
+
+
+def get_value_bits(demand: Demand, is_packed: bool) -> ValueBits:
+    if not is_packed:
+        return UNPACKED_BITS
+    gradient = get_gradient_bit_count(demand.job)
+    sum_growth = PACKED_BITS.gradient_sum - PACKED_BITS.gradient
+    large_fraction = max(1 - SMALL_DENSE_ROW_COUNT / max(demand.layouts[-1].row_count, 1), 0)
+    saved_bits = large_fraction * (PACKED_BITS.dense_gradient - LARGE_DENSE_GRADIENT_BITS)
+    return PACKED_BITS._replace(
+        gradient=gradient,
+        gradient_sum=gradient + sum_growth,
+        dense_gradient=PACKED_BITS.dense_gradient - saved_bits,
+    )
+
+
+def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) -> ShardLoads:
+    tables, columns = shapes.table_indices, shapes.column_counts
+    sharded, replicated = shapes.sharded_counts, shapes.replicated_counts
+    is_trained = ~demand.is_frozen[tables]
+
+    # A pooled bag needs a reply unless all of its IDs miss this shard.
+    lookup_shares = sharded[:, LOOKUPS] / np.maximum(demand.access_counts[tables, LOOKUPS], 1e-30)
+    miss_probabilities = np.maximum(1 - lookup_shares, 0)[:, None] ** demand.bag_lengths[tables]
+    bag_requests = (demand.bag_counts[tables] * (1 - miss_probabilities)).sum(1) * shapes.is_pooled
+    bag_lookups = sharded[:, LOOKUPS] * (1 - demand.per_id_fractions[tables]) * shapes.is_pooled
+    row_lookups = sharded[:, LOOKUPS] - bag_lookups
+    row_requests = np.minimum(sharded[:, REQUESTS], row_lookups)
+    repeated_requests = np.minimum(sharded[:, REPEATED_REQUESTS], row_requests)
+    reply_count = bag_requests + row_requests
+    served_rows = bag_lookups + row_requests
+
+    gradient_count = (reply_count + replicated[:, REQUESTS]) * is_trained
+    gradient_sum_count = (repeated_requests + replicated[:, REPEATED_REQUESTS]) * is_trained
+    gradient_rows = (served_rows + replicated[:, REQUESTS]) * is_trained
+    request_counts = np.maximum(reply_count, gradient_count)
+    requested_rows = np.maximum(served_rows, gradient_rows)
+    replica_updates = replicated[:, UPDATES] * is_trained
+    updates = sharded[:, UPDATES] * is_trained + replica_updates
+
+    bits = get_value_bits(demand, is_packed)
+    weight, pooled, gradient, gradient_sum = (
+        VECTOR_HEADER_BYTES + value_bits * columns / 8 for value_bits in bits[:4]
+    )
+    layout = demand.layouts[0]
+    peer_counts = (shapes.column_block_counts - 1) * (layout.optimizer.name == "rowwise_adagrad")
+    block_sum_bytes = (
+        updates * peer_counts * BLOCK_SUM_BYTES * np.ceil(columns / COLUMN_BLOCK_WIDTH)
+    )
+
+    constants, operation_seconds = demand.cluster.constants, demand.kernel_times.operation_seconds
+    read, copy, encode, decode, update = demand.get_row_times(columns)
+    encode = encode if is_packed else copy
+    # A host reads its own rows directly, without requests or deduplication.
+    remote_share = demand.remote_share
+    lookups = sharded[:, LOOKUPS] + replicated[:, LOOKUPS]
+    local_lookups = lookups * (1 - remote_share)
+    # A row that a step uses several times is mostly read from a cache.
+    first_fractions = (sharded + replicated)[:, UPDATES] / np.maximum(lookups, 1e-30)
+    read *= first_fractions + (1 - first_fractions) * constants.cached_read_factor
+    indexed_rows = remote_share * requested_rows + local_lookups * is_trained
+    remote_addends = remote_share * (bag_requests + row_lookups + replicated[:, LOOKUPS])
+    reply_seconds = remote_share * ((served_rows - reply_count) * read + reply_count * encode)
+    pooling_seconds = local_lookups * read + remote_addends * decode
+    gradient_seconds = remote_share * gradient_count * (encode - decode)
+    gradient_seconds += remote_addends * is_trained * decode
+    # Block sums need another pass over the gradients.
+    added_counts = indexed_rows * is_trained * np.where(peer_counts > 0, 2, 1) - updates
+    update_seconds = (
+        updates * update + constants.addend_factor * np.maximum(added_counts, 0) * decode
+    )
+    update_seconds += replica_updates * read
+    requester_index_seconds = constants.requester_index_operations * operation_seconds * lookups
+    requester_index_seconds += replica_updates * demand.host_count * read
+    owner_index_seconds = constants.owner_index_operations * operation_seconds * indexed_rows
+
+    # A row that k hosts need moves to one of them unless it is there, and serves the other k - 1.
+    moving = shapes.relocated_fractions
+    shared_count = np.maximum(row_requests - updates, 0)
+    move_count = np.maximum(updates - row_requests / demand.host_count, 0)
+    relocated_bytes = moving * (
+        shared_count * (weight + gradient)
+        + np.minimum(remote_share**2 * repeated_requests, shared_count) * (gradient_sum - gradient)
+        + move_count * (weight + MOVED_STATE_BYTES + LOCATION_BYTES)
+        + row_requests * remote_share * LOCATION_BYTES
+    )
+    # The work for a row that moves is spread like the samples, apart from the directory.
+    moved_seconds = (shared_count * 2 + move_count) * encode + move_count * (decode + read)
+    gradient_seconds += moving * (constants.move_factor * moved_seconds - gradient_seconds)
+    requester_index_seconds += moving * owner_index_seconds
+    owner_index_seconds *= 1 - moving
+    directory_seconds = constants.relocation_operations * operation_seconds * row_requests
+    owner_index_seconds += (moving > 0) * directory_seconds
+
+    # A host lists its own rows without deduplication, and by bag if it has the whole table.
+    is_whole = shapes.row_counts == demand.row_counts[tables]
+    local_requests = np.where(is_whole, demand.vector_counts[tables], sharded[:, LOOKUPS])
+    local_requests = np.where(shapes.is_pooled, reply_count, local_requests)
+    local_requests = np.minimum(local_requests, sharded[:, LOOKUPS]) + replicated[:, LOOKUPS]
+    bookkeeping_bytes = BOOKKEEPING_BYTES + DIRECTORY_ENTRY_BYTES * (moving > 0)
+    gradient_bytes = gradient_count * gradient + gradient_sum_count * (gradient_sum - gradient)
+    fixed_state_width = layout.get_state_width(0)
+    state_widths = fixed_state_width + (layout.get_state_width(1) - fixed_state_width) * columns
+    value_bytes = shapes.row_counts * 4 * (columns + state_widths)
+    return ShardLoads(
+        reply_bytes=(bag_requests * pooled + row_requests * weight) * (1 - moving),
+        gradient_bytes=gradient_bytes * (1 - moving),
+        id_bytes=ID_BYTES * requested_rows + REQUEST_BYTES * request_counts,
+        replica_update_bytes=replica_updates * (REPLICA_HEADER_BYTES + 4 * columns),
+        block_sum_bytes=block_sum_bytes,
+        relocated_bytes=relocated_bytes,
+        owner_index_seconds=owner_index_seconds,
+        reply_seconds=constants.encode_factor * reply_seconds * (1 - moving),
+        update_seconds=constants.update_factor * update_seconds * (1 - moving),
+        requester_index_seconds=requester_index_seconds,
+        pooling_seconds=constants.pooling_factor * pooling_seconds,
+        gradient_seconds=constants.encode_factor * gradient_seconds,
+        guest_update_seconds=constants.update_factor * update_seconds * moving,
+        lookup_counts=lookups,
+        local_request_counts=local_requests * is_trained,
+        request_counts=request_counts,
+        served_row_counts=requested_rows,
+        updated_row_counts=updates,
+        value_bytes=value_bytes,
+        stored_bytes=value_bytes + shapes.row_counts * bookkeeping_bytes,
+    )
+
+
+def split_access_counts(demand: Demand, table_index: int, table: TablePlan) -> FloatArray:
+    """Return [sharded or replicated, row block, access count column].
+
+    Each hot row counts for the block that contains it. The rest is spread evenly over the rows.
+    """
+    counts = np.zeros((2, len(table.position_boundaries) - 1, UPDATES + 1))
+    if counts.shape[1] == 1 and not table.hot_rows:
+        counts[int(table.is_replicated), 0] = demand.access_counts[table_index]
+        return counts
+    row_count = table.position_boundaries[-1]
+    hot_rows = np.array(demand.statistics.tables[table_index].hot_rows, np.int64)
+    hot_counts = demand.hot_access_counts[slice(*demand.hot_row_starts[table_index:][:2])]
+    remainder = np.maximum(demand.access_counts[table_index] - hot_counts.sum(axis=0), 0)
+    fractions = np.diff(table.position_boundaries) / row_count
+    counts[int(table.is_replicated)] = fractions[:, None] * remainder
+    positions = permute_rows(hot_rows, table.row_multiplier, row_count)
+    row_blocks = np.searchsorted(table.position_boundaries, positions, side="right") - 1
+    has_replica = np.isin(hot_rows, table.hot_rows) | table.is_replicated
+    np.add.at(counts, (has_replica.astype(np.int64), row_blocks), hot_counts)
+    return counts
+
+
+def build_shard_shapes(
+    demand: Demand, tables: Sequence[TablePlan], guest_row_count: int = 0
+) -> ShardShapes:
+    """Describe the shards of the embedding tables, in the order of `Plan.iterate_shards`."""
+    row_counts: list[int] = []
+    column_counts: list[int] = []
+    access_counts = []
+    for table_index, table in enumerate(tables):
+        rows, columns = table.position_boundaries, table.column_boundaries
+        for row_block in range(len(rows) - 1):
+            row_counts += [rows[row_block + 1] - rows[row_block]] * table.column_block_count
+            column_counts += map(int.__sub__, columns[1:], columns)
+        counts = split_access_counts(demand, table_index, table)
+        access_counts.append(counts.repeat(table.column_block_count, axis=1))
+    table_indices = np.repeat(np.arange(len(tables)), [len(table.hosts) for table in tables])
+    sharded_counts, replicated_counts = np.concatenate(access_counts, axis=1)
+    is_relocated = np.array([table.is_relocated for table in tables])
+    pool_fraction = guest_row_count and guest_row_count / max(
+        demand.count_required_guests(tables), 1
+    )
+    return ShardShapes(
+        table_indices=table_indices,
+        is_pooled=np.array([table.scheme == "pooled" for table in tables])[table_indices],
+        row_counts=np.array(row_counts, np.float64),
+        column_counts=np.array(column_counts, np.float64),
+        column_block_counts=np.array([table.column_block_count for table in tables])[table_indices],
+        sharded_counts=sharded_counts,
+        replicated_counts=replicated_counts,
+        relocated_fractions=is_relocated[table_indices] * min(pool_fraction, 1.0),
+    )
+
+
+def get_shard_hosts(tables: Sequence[TablePlan]) -> IntArray:
+    return np.array([host_index for table in tables for host_index in table.hosts], np.int64)

@@ -1,0 +1,156 @@
+"""The bytes and messages that each host sends and receives in one step of a plan."""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from shardembed.config.job import Route
+from shardembed.planner.cost.access_profile import LOOKUPS, Demand, FloatArray, IntArray
+from shardembed.planner.cost.loads import (
+    ID_BYTES,
+    REPLICA_HEADER_BYTES,
+    REQUEST_BYTES,
+    VECTOR_HEADER_BYTES,
+    ShardLoads,
+    ShardShapes,
+    get_value_bits,
+)
+from shardembed.storage.plan import Plan
+
+# Interface bytes per payload byte: TCP/IP headers and acknowledgements.
+LINK_OVERHEAD_FACTOR = 1.005
+MESSAGE_HEADER_BYTES = 200
+RELOCATION_EXCHANGE_COUNT = 4
+
+
+class Phase(NamedTuple):
+    """The payload that each host exchanges in one kind of all-to-all per step."""
+
+    name: str
+    route: Route
+    sent_bytes: FloatArray
+    received_bytes: FloatArray
+    has_rounds: bool = False
+
+
+def get_peer_count(demand: Demand, route: Route) -> float:
+    """Return the messages that a host sends in one all-to-all."""
+    if route == "grid":
+        column_count = math.ceil(math.sqrt(demand.host_count))
+        return column_count + math.ceil(demand.host_count / column_count) - 2
+    frame_count = float(demand.worker_counts.mean()) ** 2 if route == "direct" else 1
+    return (demand.host_count - 1) * frame_count
+
+
+def get_hop_count(demand: Demand, route: Route) -> float:
+    """Return the mean number of links that a payload crosses."""
+    if route != "grid" or demand.host_count == 1:
+        return 1.0
+    return 2 - get_peer_count(demand, route) / (demand.host_count - 1)
+
+
+def compute_sample_bytes(demand: Demand) -> float:
+    """Return the size of a global batch with bit-packed IDs and bag lengths."""
+    job, tables = demand.job, demand.statistics.tables
+    id_bits = demand.access_counts[:, LOOKUPS] @ np.ceil(np.log2(demand.row_counts))
+    length_bits = sum(len(tables[feature.table_index].bag_rates) for feature in job.features)
+    float_count = len(job.data.dense_features) + len(job.data.label_names)
+    return float(id_bits / 8 + demand.batch_size * (length_bits / 8 + 4 * float_count))
+
+
+@dataclass(frozen=True, eq=False)
+class TrafficModel:
+    """The traffic of `plan` for any round count. `shapes` and `loads` describe its shards."""
+
+    demand: Demand
+    plan: Plan
+    shard_hosts: IntArray
+    shapes: ShardShapes
+    loads: ShardLoads
+
+    def sum_by_host(self, values: FloatArray) -> FloatArray:
+        return np.bincount(self.shard_hosts, values, self.demand.host_count).astype(np.float64)
+
+    def split_by_direction(self, values: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return each host's remote traffic as an owner and as a requester."""
+        owned, shares = self.sum_by_host(values), self.demand.sample_shares
+        return owned * (1 - shares), (owned.sum() - owned) * shares
+
+    @cached_property
+    def phases(self) -> list[Phase]:
+        loads, phases = self.loads, self.list_control_phases()
+        routes = np.array([table.route for table in self.plan.tables])[self.shapes.table_indices]
+        for route in sorted({table.route for table in self.plan.tables[:-1]}):
+            mask = routes == route
+            owner_ids, requester_ids = self.split_by_direction(loads.id_bytes * mask)
+            owner_replies, requester_replies = self.split_by_direction(loads.reply_bytes * mask)
+            owner_sums, requester_sums = self.split_by_direction(loads.gradient_bytes * mask)
+            phases += [
+                Phase("ids", route, requester_ids, owner_ids),
+                Phase("replies", route, owner_replies, requester_replies, has_rounds=True),
+                Phase("gradients", route, requester_sums, owner_sums, has_rounds=True),
+            ]
+        return phases
+
+    @cached_property
+    def dense_row_counts(self) -> FloatArray:
+        table = self.plan.tables[-1]
+        row_counts = np.zeros(self.demand.host_count)
+        row_counts[list(table.hosts)] = np.diff(table.position_boundaries)
+        return row_counts
+
+    def list_control_phases(self) -> list[Phase]:
+        demand, route = self.demand, self.plan.control_route
+        peer_count = demand.host_count - 1
+        dense_rows, width = self.dense_row_counts, demand.layouts[-1].width
+        bits = get_value_bits(demand, self.plan.is_packed)
+        header_bytes = VECTOR_HEADER_BYTES + ID_BYTES + REQUEST_BYTES
+        gradients = dense_rows * (header_bytes + bits.dense_gradient * width / 8)
+        parameters = dense_rows * (REPLICA_HEADER_BYTES + 4 * width)
+        parameters = parameters + self.sum_by_host(self.loads.replica_update_bytes)
+        samples = compute_sample_bytes(demand) * demand.sample_shares * demand.remote_share
+        has_samples = demand.sample_shares > 0
+        phases = [
+            Phase("samples", route, np.full_like(samples, samples.mean()), samples),
+            Phase("parameters", route, parameters * peer_count, parameters.sum() - parameters),
+            Phase(
+                "dense_gradients",
+                route,
+                (gradients.sum() - gradients) * has_samples,
+                gradients * (has_samples.sum() - has_samples),
+            ),
+        ]
+        if peer_count and self.loads.block_sum_bytes.any():
+            block_sums = self.sum_by_host(self.loads.block_sum_bytes)
+            phases.append(Phase("block_sums", route, block_sums, block_sums))
+        if self.plan.guest_row_count:
+            moved = self.loads.relocated_bytes.sum() * demand.sample_shares
+            phases.append(Phase("relocated_rows", route, moved, moved))
+        return phases
+
+    def count_messages(self, phase: Phase, round_count: int) -> float:
+        """Return the messages that one host sends in `phase`."""
+        if phase.name == "samples" and phase.route != "grid":  # One or two hosts send them.
+            return min(self.demand.host_count - 1, 1)
+        if phase.name == "block_sums" and phase.route == "host":  # Among the owners of a row.
+            pair_count = (self.shapes.column_block_counts - 1).sum()
+            return min(self.demand.host_count - 1, pair_count / self.demand.host_count)
+        return get_peer_count(self.demand, phase.route) * self.count_exchanges(phase, round_count)
+
+    def count_exchanges(self, phase: Phase, round_count: int) -> int:
+        """Return the all-to-alls of `phase`."""
+        if phase.name == "relocated_rows":
+            return RELOCATION_EXCHANGE_COUNT
+        return round_count if phase.has_rounds else 1
+
+    def compute_link_bytes(self, phase: Phase, round_count: int) -> tuple[FloatArray, FloatArray]:
+        """Return the bytes that each host's interface sends and receives in `phase`."""
+        extra_bytes = (get_hop_count(self.demand, phase.route) - 1) * phase.sent_bytes.mean()
+        extra_bytes += MESSAGE_HEADER_BYTES * self.count_messages(phase, round_count)
+        return (
+            (phase.sent_bytes + extra_bytes) * LINK_OVERHEAD_FACTOR,
+            (phase.received_bytes + extra_bytes) * LINK_OVERHEAD_FACTOR,
+        )

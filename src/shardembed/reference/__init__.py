@@ -1,0 +1,1 @@
+"""The single-process trainer that defines the result of a job."""

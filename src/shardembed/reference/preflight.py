@@ -1,0 +1,111 @@
+"""Checks of a job on one machine, before a cluster is reserved."""
+
+import os
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import msgspec
+
+from shardembed.config.job import Job
+from shardembed.config.tables import TableLayout
+from shardembed.data.batch import SampleBatch, slice_batch
+from shardembed.data.invalid_rows import SkippedRows, SkippedSample, read_valid_batches
+from shardembed.data.listing import Listing, list_dataset
+from shardembed.data.sampling import read_sample_batches
+from shardembed.data.schedule import StepSchedule
+from shardembed.data.segments import FileReader, build_segments
+from shardembed.export.index import VALUE_BYTES
+from shardembed.export.rows import get_table_region
+from shardembed.export.threads import map_in_threads
+from shardembed.export.warm_start import WarmStart
+from shardembed.export.writer import check_output, check_writable
+from shardembed.models.environment import get_worker_environment
+from shardembed.reference.trainer import ReferenceTrainer
+
+CHECKED_SAMPLE_COUNT = 16384
+
+
+class Check(NamedTuple):
+    name: str
+    result: str
+
+
+def decode_all_rows(job: Job, listing: Listing, skipped: SkippedRows) -> SkippedRows:
+    def decode_segment(segment: tuple[int, int, int]) -> list[SkippedSample]:
+        file_index, start, row_count = segment
+        reader = FileReader.create_for_listing(job, listing)
+        file, errors = listing.files[file_index], dict[int, str]()
+        for _ in read_valid_batches(reader, file, start, start + row_count, errors.setdefault):
+            pass
+        return [SkippedSample(0, row, message) for row, message in errors.items()]
+
+    columns = (column.tolist() for column in build_segments(listing))
+    for samples in map_in_threads(decode_segment, zip(*columns, strict=True)):
+        skipped = skipped.add_samples(samples, job)
+    return skipped
+
+
+def check_data(
+    job: Job, listing: Listing, is_full: bool, skipped: SkippedRows
+) -> tuple[str, SampleBatch, SkippedRows]:
+    """Return a description of the listing, its first samples, and `skipped` plus its own."""
+    batches = read_sample_batches(job, listing, CHECKED_SAMPLE_COUNT)
+    decoded_count = sum(batch.sample_count for batch in batches)
+    if is_full or decoded_count == listing.sample_count:
+        decoded_count, skipped = listing.sample_count, decode_all_rows(job, listing, skipped)
+    counts = f"{listing.sample_count:,} samples, {decoded_count:,} decoded"
+    description = f"{counts}, files: {len(listing.files):,}"
+    return description, batches[0], skipped
+
+
+def count_table_bytes(layout: TableLayout) -> int:
+    return layout.row_count * (layout.width + layout.get_state_width(layout.width)) * VALUE_BYTES
+
+
+def run_checks(job: Job, output_url: str | None, is_full: bool) -> Iterator[Check]:
+    """Yield each check that passes, and raise the error of the first that fails.
+
+    With `is_full`, every input row and every warm-start row is read.
+    """
+    os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.
+    listing = list_dataset(job, "train")
+    description, samples, skipped = check_data(job, listing, is_full, SkippedRows())
+    step_count = StepSchedule(job, listing, "train").step_count
+    yield Check("training data", f"{description}, steps: {step_count:,}")
+    if (eval_listing := list_dataset(job, "eval")).files:
+        description, _, skipped = check_data(job, eval_listing, is_full, skipped)
+        yield Check("evaluation data", description)
+    if skipped.row_count:
+        lines = [f"{skipped.row_count:,} will be skipped", *skipped.messages]
+        yield Check("invalid rows", "\n".join(lines))
+    if output_url is not None:
+        check_output(output_url)
+        yield Check("output", f"{output_url} is writable")
+    if job.commit.url is not None:
+        check_writable(job.commit.url, "commit.url")
+        yield Check("commit.url", f"{job.commit.url} is writable")
+
+    trainer = ReferenceTrainer(msgspec.structs.replace(job, warm_start=None))
+    layouts, dense_layout = trainer.layouts, trainer.runner.layout
+    table_mebibytes = sum(map(count_table_bytes, layouts)) / 2**20
+    yield Check(
+        "tables",
+        f"{len(job.tables):,} with {len(job.features):,} features, "
+        f"{table_mebibytes:,.1f} MiB including optimizer state and the dense model",
+    )
+    if job.warm_start is not None:
+        warm_start = WarmStart(job, layouts, dense_layout)
+        for table_index, layout in enumerate(layouts if is_full else ()):
+            for _ in warm_start.iterate_chunks(get_table_region(table_index, layout)):
+                pass  # Reading verifies the checksums and the range of the weights.
+        yield Check("warm start", "\n".join(warm_start.report.format_lines()))
+
+    micro_batch = slice_batch(samples, 0, job.training.micro_batch_size)
+    trainer.run_step(micro_batch)
+    trainer.evaluate([micro_batch])
+    parameter_count = sum(parameter.numel() for parameter in trainer.runner.module.parameters())
+    yield Check(
+        "model",
+        f"{parameter_count:,} dense parameters, deterministic, loss "
+        f"{trainer.progress.train_loss:.4f} on {micro_batch.sample_count} samples at seeded values",
+    )

@@ -1,0 +1,331 @@
+"""The single-process reference, which defines the model that every cluster must reproduce.
+
+It shares the kernels and the dense model with the cluster, but no plan, exchange or commit code.
+Micro-batches run in order. Threads only pool their inputs, and work on separate tables.
+"""
+
+import math
+import os
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.config.progress import TrainingProgress
+from shardembed.config.tables import build_table_layouts
+from shardembed.data.batch import SampleBatch, permute_batch, slice_batch
+from shardembed.data.feed import HostFeed
+from shardembed.data.interleaving import compute_interleaved_order, predict_interleaved
+from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
+from shardembed.data.listing import list_dataset
+from shardembed.data.reader import iterate_batches, iterate_feed
+from shardembed.export.model import isolate_torch_state
+from shardembed.export.rows import RowChunk, build_sparse_source, get_table_region
+from shardembed.export.warm_start import WarmStart
+from shardembed.export.writer import check_output, write_export
+from shardembed.models.environment import apply_arithmetic_environment
+from shardembed.models.metrics import EvaluationResult, MetricAccumulator
+from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
+from shardembed.numerics.clipping import compute_clipped_divisor, sum_dense_squares
+from shardembed.numerics.digest import format_digest, hash_rows
+from shardembed.numerics.gradient_exponents import (
+    adapt_exponents,
+    advance_progress,
+    get_initial_exponents,
+    round_loss,
+)
+from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
+from shardembed.numerics.optimizers import apply_row_gradients
+from shardembed.numerics.pooling import pool_rows
+from shardembed.reference.kernels import sum_gradients_by_slot
+from shardembed.reference.table import SparseTable
+from shardembed.system.linux import get_core_count
+
+MAX_THREAD_COUNT = 4
+
+# Samples and their vectors.
+MicroBatch = tuple[SampleBatch, NDArray[np.float32]]
+
+
+class SumBuffer(ReusableBuffer, threading.local):
+    """Each thread has its own memory."""
+
+
+class Lookups(NamedTuple):
+    """Each array has one element per ID of a batch."""
+
+    slots: NDArray[np.int64]
+    row_addresses: NDArray[np.int64]
+    # Where the lookup's vector is, and after the backward pass its gradient.
+    vector_addresses: NDArray[np.int64]
+    # The part of these arrays that belongs to each table.
+    table_ranges: list[slice]
+
+
+class ReferenceTrainer:
+    def __init__(self, job: Job) -> None:
+        apply_arithmetic_environment(job)
+        from shardembed.models.runner import DenseRunner  # Imports torch, which reads the above.
+
+        self.job = job
+        self.runner = DenseRunner(job)
+        description = self.runner.describe_model()
+        dense_layout, self._is_interleaved = description.layout, description.is_interleaved
+        self._interleaves_predictions = description.interleaves_predictions
+        self._dense_layout = dense_layout
+        self.layouts = build_table_layouts(job, dense_layout.row_count)
+        self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
+        self.dense_values = self.runner.get_initial_values()
+        state_width = self.layouts[-1].get_state_width(self.layouts[-1].width)
+        self.dense_state = np.zeros((dense_layout.row_count, state_width), np.float32)
+        self.progress = TrainingProgress()
+        self.redo_count = 0
+        self._features = build_feature_arrays(job)
+        self._dense_sums = np.zeros(self.dense_values.shape)
+        self._vector_buffer, self._sum_buffer = ReusableBuffer(), SumBuffer()
+        self._executor = ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count()))
+        if job.warm_start is not None:
+            self._load_warm_start(WarmStart(job, self.layouts, dense_layout))
+        self.runner.bind_values(self.dense_values)
+
+    def run_step(self, batch: SampleBatch) -> None:
+        """Train on one global batch."""
+        step, layout = self.progress.step, self.runner.layout
+        micro_batch_count = math.ceil(batch.sample_count / self.job.training.micro_batch_size)
+        if self._is_interleaved:
+            order = compute_interleaved_order(self.job, step, batch.sample_count)
+            batch = permute_batch(batch, order)
+        lookups = self._find_rows(batch)
+        exponents = self.progress.gradient_exponents or get_initial_exponents(len(layout.tensors))
+        while True:
+            loss_sum, magnitudes = self._compute_gradients(batch, lookups, exponents)
+            must_redo, exponents = adapt_exponents(
+                exponents, magnitudes, micro_batch_count, step, layout.tensor_names
+            )
+            if not must_redo:
+                break
+            self.redo_count += 1
+        progress = advance_progress(self.progress, batch.sample_count, loss_sum, exponents)
+        self._update_tables(lookups, batch.sample_count)
+        self._update_dense_rows(batch.sample_count, micro_batch_count)
+        self.progress = progress
+
+    def evaluate(self, batches: Iterable[SampleBatch]) -> EvaluationResult:
+        metrics = MetricAccumulator(self.job.data.label_names, self._dense_layout.raw_labels)
+        for batch in batches:
+            metrics.add(self.predict_logits(batch), batch.labels, batch.sample_weights)
+        return metrics.get_result()
+
+    def predict_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
+        if self._interleaves_predictions:
+            return predict_interleaved(self.job, batch, self._predict_micro_batches)
+        return self._predict_micro_batches(batch)
+
+    def _predict_micro_batches(self, batch: SampleBatch) -> NDArray[np.float32]:
+        micro_batches = self._iterate_micro_batches(batch, self._find_rows(batch))
+        return np.concatenate([self.runner.predict_logits(*inputs) for inputs in micro_batches])
+
+    def get_chunks(self) -> list[RowChunk]:
+        """Return the allocated rows of each table, the dense table last."""
+        row_ids = np.arange(len(self.dense_values))
+        dense = RowChunk(len(self.tables), 0, row_ids, self.dense_values, self.dense_state)
+        return [*(table.get_chunk() for table in self.tables), dense]
+
+    def get_digest(self) -> str:
+        total = sum(
+            int(hash_rows(layout, index, chunk.row_ids, 0, chunk.weights, chunk.state).sum())
+            for index, (layout, chunk) in enumerate(
+                zip(self.layouts, self.get_chunks(), strict=True)
+            )
+        )
+        return format_digest(total % 2**64)
+
+    def export_model(self, output: str, summary: dict[str, Any]) -> None:
+        sources = list(map(build_sparse_source, self.layouts, self.get_chunks()))
+        write_export(
+            output, self.job, self.layouts, self._dense_layout, sources, summary, self.progress
+        )
+
+    def _load_warm_start(self, warm_start: WarmStart) -> None:
+        for index, layout in enumerate(self.layouts):
+            for chunk in warm_start.iterate_chunks(get_table_region(index, layout)):
+                if index < len(self.tables):
+                    self.tables[index].write_chunk(chunk)
+                else:
+                    self.dense_values[chunk.row_ids] = chunk.weights
+                    self.dense_state[chunk.row_ids] = chunk.state
+        self.progress = TrainingProgress(adam_step_offsets=warm_start.adam_step_offsets)
+
+    def _find_rows(self, batch: SampleBatch) -> Lookups:
+        first_features = np.searchsorted(self._features.table_indices, range(len(self.layouts)))
+        bounds = batch.offsets[first_features * batch.sample_count].tolist()
+        slots, row_addresses, vector_addresses = np.empty((3, len(batch.ids)), np.int64)
+        table_ranges = list(map(slice, bounds, bounds[1:]))
+
+        def find_table_rows(table: SparseTable, table_range: slice) -> None:
+            slots[table_range] = table.find_slots(batch.ids[table_range])
+            row_addresses[table_range] = table.get_addresses(slots[table_range])
+
+        list(self._executor.map(find_table_rows, self.tables, table_ranges))
+        return Lookups(slots, row_addresses, vector_addresses, table_ranges)
+
+    def _iterate_micro_batches(self, batch: SampleBatch, lookups: Lookups) -> Iterator[MicroBatch]:
+        """Yield each micro-batch and its vectors, which stay in memory until the next batch."""
+        spec, size = self.runner.spec, self.job.training.micro_batch_size
+        memory = self._vector_buffer.get_array(index_engine_vectors(spec, batch).value_starts[-1])
+        # The dense model never reads IDs, so they can carry each lookup's index in the batch.
+        numbered = batch._replace(ids=np.arange(len(batch.ids)))
+        parts, part_vectors = [], []
+        for start in range(0, batch.sample_count, size):
+            parts.append(slice_batch(numbered, start, min(start + size, batch.sample_count)))
+            value_count = index_engine_vectors(spec, parts[-1]).value_starts[-1]
+            part_vectors.append(memory[:value_count])
+            memory = memory[value_count:]
+
+        def pool_part(part: SampleBatch, vectors: NDArray[np.float32]) -> MicroBatch:
+            rows, addresses = lookups.row_addresses[part.ids], np.empty_like(part.ids)
+            pool_rows(rows, part.offsets, part.sample_count, self._features, vectors, addresses)
+            lookups.vector_addresses[part.ids] = addresses
+            return part, vectors
+
+        return self._executor.map(pool_part, parts, part_vectors)
+
+    def _compute_gradients(
+        self, batch: SampleBatch, lookups: Lookups, exponents: tuple[int, ...]
+    ) -> tuple[float, NDArray[np.float64]]:
+        """Replace the vectors by their rounded gradients, and return the loss and magnitudes."""
+        self._dense_sums.fill(0)
+        magnitudes, loss_sum = np.zeros(len(exponents)), 0.0
+        for index, (part, vectors) in enumerate(self._iterate_micro_batches(batch, lookups)):
+            result = self.runner.train_micro_batch(
+                part, vectors, self.progress.step, index, gradient_output=vectors
+            )
+            self.runner.accumulate_dense_gradients(
+                result, exponents[1:], self._dense_sums, magnitudes[1:]
+            )
+            magnitude = round_vector_gradients(
+                vectors,
+                part.offsets,
+                part.sample_count,
+                self._features,
+                exponents[0],
+                result.vector_magnitudes,
+            )
+            magnitudes[0] = max(magnitudes[0], magnitude)
+            loss_sum += round_loss(result.loss_sum)
+        return loss_sum, magnitudes
+
+    def _update_tables(self, lookups: Lookups, sample_count: int) -> None:
+        def update_table(table: SparseTable, table_range: slice) -> None:
+            slots, width = lookups.slots[table_range], table.layout.width
+            if table.layout.is_frozen or not len(slots):
+                return
+            memory = self._sum_buffer.get_array(2 * width * min(len(slots), table.slot_count))
+            sums = memory.view(np.float64).reshape(-1, width)
+            addresses = lookups.vector_addresses[table_range]
+            rows = sum_gradients_by_slot(slots, addresses, table.sum_indices, sums)
+            self._apply_gradients(
+                table.table_index, sample_count, table.weights, table.state, rows, sums[: len(rows)]
+            )
+
+        list(self._executor.map(update_table, self.tables, lookups.table_ranges))
+
+    def _update_dense_rows(self, sample_count: int, micro_batch_count: int) -> None:
+        layout = self.runner.layout
+        parameter_divisor: float = sample_count
+        if (max_norm := self.job.training.max_gradient_norm) is not None:
+            limbs = sum_dense_squares(self._dense_sums[: layout.buffer_row_start])
+            parameter_divisor = compute_clipped_divisor(limbs, sample_count, float(max_norm))
+        for start, stop, divisor, is_buffer in (
+            (0, layout.buffer_row_start, parameter_divisor, False),
+            (layout.buffer_row_start, layout.constant_row_start, micro_batch_count, True),
+        ):
+            rows, sums = np.arange(start, stop), self._dense_sums[start:stop]
+            self._apply_gradients(
+                len(self.tables),
+                divisor,
+                self.dense_values,
+                self.dense_state,
+                rows,
+                sums,
+                is_buffer,
+            )
+
+    def _apply_gradients(
+        self,
+        table_index: int,
+        divisor: float,
+        weights: NDArray[np.float32],
+        state: NDArray[np.float32],
+        rows: NDArray[np.int64],
+        sums: NDArray[np.float64],
+        is_buffer: bool = False,
+    ) -> None:
+        offsets = self.progress.adam_step_offsets
+        apply_row_gradients(
+            self.layouts[table_index],
+            self.progress.step,
+            divisor,
+            self.job.training.warmup_steps,
+            weights,
+            state,
+            rows,
+            sums,
+            is_buffer=is_buffer,
+            adam_step_offset=offsets[table_index] if offsets else 0,
+        )
+
+
+def run_reference(
+    job: Job,
+    output: str | os.PathLike[str] | None = None,
+    on_step: Callable[[ReferenceTrainer], None] | None = None,
+) -> dict[str, Any]:
+    """Train, evaluate and export `job`, and return its summary. `on_step` follows each step."""
+    launch_time = time.monotonic()
+    train_listing, eval_listing = list_dataset(job, "train"), list_dataset(job, "eval")
+    if output is not None:
+        check_output(os.fspath(output))
+    apply_arithmetic_environment(job)
+    with isolate_torch_state():
+        trainer = ReferenceTrainer(job)
+        step_times = [time.monotonic()]
+        skipped, queue = SkippedRows(), SkippedSampleQueue(job)
+        for batch in iterate_batches(job, train_listing, "train", skipped_samples=queue):
+            trainer.run_step(batch)
+            if on_step is not None:
+                on_step(trainer)
+            step_times.append(time.monotonic())
+        skipped = skipped.add_samples(queue.take_samples(), job)
+        eval_feed = HostFeed(job, eval_listing, "eval", host_index=0, host_count=1, start_step=0)
+        evaluation = trainer.evaluate(iterate_feed(eval_feed))
+    skipped = skipped.add_samples(eval_samples := eval_feed.skipped_samples.take_samples(), job)
+    progress = trainer.progress
+    is_complete = progress.sample_count == train_listing.sample_count * job.training.epochs
+    summary: dict[str, Any] = {
+        "committed_step": progress.step,
+        "committed_samples": progress.sample_count,
+        **skipped.build_summary(),
+        "model_digest": trainer.get_digest(),
+        "stop_reason": "completed" if is_complete else "max_steps",
+        "train_loss": progress.train_loss,
+        "eval_auc": evaluation.auc,
+        "eval_log_loss": evaluation.log_loss,
+        "eval_sample_count": evaluation.sample_count - len(eval_samples),
+        "eval_unseen_id_count": eval_feed.reader.decoder.unseen_id_count,
+        "eval_metrics": msgspec.to_builtins(evaluation.labels),
+    }
+    if progress.step:
+        percentiles = np.percentile(np.diff(step_times), [50, 99]).tolist()
+        summary["step_seconds_p50"], summary["step_seconds_p99"] = percentiles
+        train_seconds = step_times[-1] - step_times[0]
+        summary["committed_samples_per_second"] = progress.sample_count / train_seconds
+    if output is not None:
+        trainer.export_model(os.fspath(output), summary)
+    return summary | {"wall_seconds": time.monotonic() - launch_time}

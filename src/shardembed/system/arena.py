@@ -1,0 +1,223 @@
+"""The shared memory of one host."""
+
+import ctypes
+import math
+import mmap
+import os
+import resource
+import threading
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from shardembed.errors import InvalidJobError
+from shardembed.system.buffers import HUGE_PAGE_BYTES
+from shardembed.system.linux import create_memfd, libc
+
+# Virtual size. A page uses memory only after its first access.
+ARENA_BYTES = 2**43
+MIN_BLOCK_BYTES = 256
+# Vector kernels may access this many bytes past the end of a block's contents.
+PADDING_BYTES = 64
+MAP_FIXED = 0x10
+MADV_POPULATE_WRITE = 23
+MADV_COLLAPSE = 25
+
+# The mmap module cannot choose an address, and holds the GIL during madvise.
+libc.mmap.restype = ctypes.c_long
+libc.mmap.argtypes = [ctypes.c_long] * 6
+libc.madvise.argtypes = [ctypes.c_long] * 3
+
+
+def round_up(value: int, multiple: int) -> int:
+    return -(-value // multiple) * multiple
+
+
+def get_block_size(byte_count: int) -> int:
+    """Round up to one of four size classes per power of two, so that blocks are reusable."""
+    padded_count = byte_count + PADDING_BYTES
+    return round_up(padded_count, max(MIN_BLOCK_BYTES, 1 << padded_count.bit_length() >> 3))
+
+
+def check_resource_limits() -> None:
+    """Raise InvalidJobError if a limit of this process excludes the virtual size of an arena."""
+    for limit, name, option in (
+        (resource.RLIMIT_AS, "address space", "-v"),
+        (resource.RLIMIT_FSIZE, "file size", "-f"),
+    ):
+        if 0 <= (limit_bytes := resource.getrlimit(limit)[0]) < 2 * ARENA_BYTES:
+            raise InvalidJobError(
+                f"The {name} limit is {limit_bytes / 2**30:,.1f} GiB, but each host maps a sparse "
+                f"shared memory file of {ARENA_BYTES >> 40} TiB. Run `ulimit {option} unlimited` "
+                "first. To limit physical memory, use a cgroup."
+            )
+
+
+def map_aligned(descriptor: int) -> memoryview:
+    """Map the arena at an address that is a multiple of the huge page size."""
+    mapping = mmap.mmap(descriptor, ARENA_BYTES + HUGE_PAGE_BYTES)
+    address = np.frombuffer(mapping, np.uint8, 1).ctypes.data
+    skipped = -address % HUGE_PAGE_BYTES
+    protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | MAP_FIXED
+    if libc.mmap(address + skipped, ARENA_BYTES, protection, flags, descriptor, 0) == -1:
+        raise OSError(ctypes.get_errno(), "mmap of the shared memory arena failed")
+    mapping.madvise(mmap.MADV_DONTDUMP)
+    return memoryview(mapping)[skipped : skipped + ARENA_BYTES]
+
+
+class Arena:
+    """One sparse memfd that the agent and all of its workers map. Blocks are byte offsets.
+
+    Only the process that created the arena allocates. Its methods are thread-safe.
+    """
+
+    def __init__(self, descriptor: int | None = None) -> None:
+        if descriptor is None:
+            check_resource_limits()
+            descriptor = create_memfd("shardembed")
+            os.ftruncate(descriptor, ARENA_BYTES + HUGE_PAGE_BYTES)
+        self.descriptor = descriptor
+        self.memory = map_aligned(descriptor)
+        self.address = np.frombuffer(self.memory, np.uint8, 1).ctypes.data
+        self._lock = threading.Lock()
+        self._next_offset = HUGE_PAGE_BYTES
+        self._block_sizes: dict[int, int] = {}
+        self._free_blocks: defaultdict[int, list[int]] = defaultdict(list)
+        self._populated_pages: set[int] = set()
+
+    def allocate(self, byte_count: int) -> int:
+        """Return the offset of a resident, 256-byte-aligned block with undefined contents."""
+        offset = self.reserve(byte_count)
+        self.populate(offset, byte_count)
+        return offset
+
+    def reserve(self, byte_count: int) -> int:
+        """Allocate without making the block resident. The caller populates what it uses."""
+        block_size = get_block_size(byte_count)
+        with self._lock:
+            if free_blocks := self._free_blocks[block_size]:
+                return free_blocks.pop()
+            offset = self._next_offset
+            if offset + block_size > ARENA_BYTES:
+                raise MemoryError(f"{byte_count} more bytes exceed the {ARENA_BYTES}-byte arena")
+            self._next_offset += block_size
+            self._block_sizes[offset] = block_size
+            return offset
+
+    def free(self, offset: int) -> None:
+        """Make a block available for reuse. Its pages stay resident."""
+        with self._lock:
+            self._free_blocks[self._block_sizes[offset]].append(offset)
+
+    def release_free_memory(self, keeps_growing_buffers: bool = False) -> None:
+        """Return the huge pages that lie inside free blocks to the operating system."""
+        with self._lock:
+            for block_size, offsets in self._free_blocks.items():
+                if keeps_growing_buffers and block_size == get_block_size(
+                    GrowingBuffer.VIRTUAL_BYTES
+                ):
+                    continue
+                for offset in offsets:
+                    start = round_up(offset, HUGE_PAGE_BYTES)
+                    pages = range(start, offset + block_size - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)
+                    self._populated_pages.difference_update(pages)
+                    self._advise(mmap.MADV_REMOVE, start, len(pages) * HUGE_PAGE_BYTES)
+
+    def populate(self, offset: int, byte_count: int) -> None:
+        """Back a range with huge pages without changing its contents.
+
+        Shared memory gets no huge pages by default, but MADV_COLLAPSE (Linux 6.1) converts any
+        range that has one resident small page. Where it fails, pages are faulted in on first use.
+        """
+        pages = range(offset - offset % HUGE_PAGE_BYTES, offset + byte_count, HUGE_PAGE_BYTES)
+        if self._populated_pages.issuperset(pages):
+            return
+        for page in pages:
+            if page not in self._populated_pages:
+                self._populated_pages.add(page)
+                self._advise(MADV_POPULATE_WRITE, page, mmap.PAGESIZE)
+                self._advise(MADV_COLLAPSE, page, HUGE_PAGE_BYTES)
+
+    def get_array(self, offset: int, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
+        return np.frombuffer(self.memory, dtype, math.prod(shape), offset).reshape(shape)
+
+    def read_words(self, offsets: NDArray[np.int64], count: int) -> NDArray[np.int64]:
+        """Return a copy of the `count` 8-byte words at each of the aligned `offsets`."""
+        words = self.get_array(0, np.int64, ARENA_BYTES // 8)
+        return words[offsets[:, None] // 8 + np.arange(count)]
+
+    def get_offset(self, array: NDArray[Any]) -> int:
+        return int(array.__array_interface__["data"][0] - self.address)
+
+    def get_resident_bytes(self) -> int:
+        return os.fstat(self.descriptor).st_blocks * 512
+
+    def _advise(self, advice: int, offset: int, byte_count: int) -> None:
+        libc.madvise(self.address + offset, byte_count, advice)
+
+
+class Scope:
+    """Arena blocks that are freed together. Its methods are thread-safe."""
+
+    def __init__(self, arena: Arena, parent: "Scope | None" = None) -> None:
+        self.arena = arena
+        self._blocks: list[int] = []
+        self._parent = parent
+        self._children: set[Scope] = set()
+
+    def create_child(self) -> "Scope":
+        """Return a scope that is freed with this one at the latest."""
+        child = Scope(self.arena, self)
+        self._children.add(child)
+        return child
+
+    def __enter__(self) -> "Scope":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.free()
+
+    def create_array(self, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
+        """Return an array with undefined contents."""
+        offset = self.arena.allocate(int(math.prod(shape)) * np.dtype(dtype).itemsize)
+        self._blocks.append(offset)
+        return self.arena.get_array(offset, dtype, *shape)
+
+    def copy_array(self, array: NDArray[Any]) -> NDArray[Any]:
+        copy = self.create_array(array.dtype, *array.shape)
+        copy[...] = array
+        return copy
+
+    def adopt(self, blocks: Iterable[int]) -> None:
+        self._blocks.extend(blocks)
+
+    def free(self) -> None:
+        for child in list(self._children):
+            child.free()
+        while self._blocks:
+            self.arena.free(self._blocks.pop())
+        if self._parent is not None:
+            self._parent._children.discard(self)
+
+
+class GrowingBuffer:
+    """A block at a fixed offset whose resident part grows on demand."""
+
+    VIRTUAL_BYTES = 2**36
+
+    def __init__(self, scope: Scope) -> None:
+        self._arena = scope.arena
+        self.offset = scope.arena.reserve(self.VIRTUAL_BYTES)
+        scope.adopt([self.offset])
+
+    def grow(self, byte_count: int) -> None:
+        if byte_count > self.VIRTUAL_BYTES:
+            raise MemoryError(
+                f"one step needs a buffer of {byte_count} bytes on this host, and the limit is "
+                f"{self.VIRTUAL_BYTES}; add hosts, or lower training.batch_size and use a new "
+                "state directory"
+            )
+        self._arena.populate(self.offset, byte_count)

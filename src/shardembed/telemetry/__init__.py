@@ -1,0 +1,1 @@
+"""Events, status, metrics and summaries of a job."""

@@ -1,0 +1,168 @@
+"""The worker processes of one host.
+
+A template process imports PyTorch, builds the model and loads the kernels once, and then forks the
+workers. They share its memory, and replacing them takes milliseconds instead of seconds.
+"""
+
+import contextlib
+import os
+import select
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing import reduction
+from multiprocessing.connection import Connection
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.errors import WorkerError
+from shardembed.models.environment import get_worker_environment
+from shardembed.models.layout import ModelDescription
+from shardembed.system.arena import Arena
+from shardembed.system.linux import open_pidfd, send_pidfd_signal
+from shardembed.workers.task_protocol import SLOT_COUNT, get_task_slots
+from shardembed.workers.task_queue import SLOT_WORDS
+
+FORK_TIMEOUT_SECONDS = 20.0
+
+
+class WorkerPool:
+    def __init__(
+        self, job: Job, arena: Arena, worker_count: int, on_worker_started: Callable[[int], None]
+    ) -> None:
+        self.arena, self.worker_count = arena, worker_count
+        self._job, self._on_worker_started = job, on_worker_started
+        self._lock = threading.RLock()
+        self._is_closed = False
+        self._description: ModelDescription | None
+        self._model_error: Exception | None = None
+        # A pidfd becomes readable when its process exits, and never refers to a reused PID.
+        self.worker_descriptors: dict[int, int] = {}
+        self.task_socket: socket.socket | None = None
+        self._slot_offset = arena.allocate(8 * SLOT_COUNT * SLOT_WORDS)
+        self.task_slots = get_task_slots(arena, self._slot_offset)
+        self.task_slots.fill(0)
+        # The batches that were ever queued, and the unfinished ones. A scheduler updates them.
+        self.batch_count = self.running_batch_count = 0
+        # The template is killed when the thread that started it exits, so no caller's thread may.
+        self._parent_thread = ThreadPoolExecutor(1, "template-parent")
+        self._start_template()
+
+    def describe_model(self) -> ModelDescription:
+        """Wait until the workers are running, and return what they report about the model."""
+        with self._lock:
+            if self._description is None:
+                self._description, self._initial_values = self._receive()
+            if not self.worker_descriptors:
+                self._fork_workers()
+            return self._description
+
+    def get_initial_dense_values(self) -> NDArray[np.float32]:
+        self.describe_model()
+        return self._initial_values
+
+    def get_worker_pids(self) -> list[int]:
+        return list(self.worker_descriptors)
+
+    def fence(self) -> None:
+        """Return when no worker runs a task or has one queued, and all workers are alive."""
+        with self._lock:
+            poller = select.poll()
+            for descriptor in self.worker_descriptors.values():
+                poller.register(descriptor, select.POLLIN)
+            if self.running_batch_count or poller.poll(0):
+                self._kill_workers()
+            try:
+                self.describe_model()
+            except WorkerError:  # The template has exited or hangs.
+                self._stop_template()
+                if self._is_closed:
+                    raise
+                self._start_template()
+                self.describe_model()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._template.kill()  # Unblocks a thread that holds the lock.
+        with self._lock:
+            self._stop_template()
+            self._parent_thread.shutdown()
+
+    def _start_template(self) -> None:
+        own_end, template_end = socket.socketpair()
+        descriptors = (template_end.fileno(), self.arena.descriptor)
+        arguments = map(str, (os.getpid(), *descriptors))
+        with template_end:
+            self._template = self._parent_thread.submit(
+                subprocess.Popen,
+                [sys.executable, "-P", "-m", "shardembed.training.worker", *arguments],
+                stdin=subprocess.DEVNULL,
+                stdout=2,  # Standard output carries only the summary, even if the model prints.
+                env=os.environ | get_worker_environment(self._job),
+                pass_fds=descriptors,
+                process_group=0,  # Ctrl-C reaches only the agent, which commits first.
+            ).result()
+        self._connection = Connection(own_end.detach())
+        self._description = None
+        self._job_sender = threading.Thread(target=self._send_job, args=(self._connection,))
+        self._job_sender.start()
+
+    def _send_job(self, connection: Connection) -> None:
+        with contextlib.suppress(OSError):  # `_receive` reports a template that has exited.
+            connection.send(self._job)
+
+    def _stop_template(self) -> None:
+        self._kill_workers()
+        self._template.kill()
+        self._template.wait()
+        self._job_sender.join()
+        self._connection.close()
+
+    def _receive(self, timeout: float | None = None) -> Any:
+        if self._model_error is not None:
+            raise self._model_error
+        try:
+            if not self._connection.poll(timeout):
+                raise WorkerError(f"the worker template did not answer within {timeout} s")
+            reply = self._connection.recv()
+        except (EOFError, OSError) as error:
+            raise WorkerError("the worker template process exited") from error
+        if isinstance(reply, Exception):
+            self._model_error = reply
+            raise reply
+        return reply
+
+    def _fork_workers(self) -> None:
+        self.task_socket, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        try:
+            with worker_end:
+                self._connection.send((self.worker_count, self._slot_offset))
+                reduction.send_handle(self._connection, worker_end.fileno(), self._template.pid)
+            for pid in self._receive(FORK_TIMEOUT_SECONDS):
+                self.worker_descriptors[pid] = open_pidfd(pid)
+                self._on_worker_started(pid)
+        except OSError as error:
+            raise WorkerError(f"cannot start {self.worker_count} workers: {error}") from error
+
+    def _kill_workers(self) -> None:
+        """Kill all workers and wait until they can no longer write to shared memory."""
+        descriptors, self.worker_descriptors = self.worker_descriptors.values(), {}
+        for descriptor in descriptors:
+            with contextlib.suppress(ProcessLookupError):
+                send_pidfd_signal(descriptor, signal.SIGKILL)
+        for descriptor in descriptors:
+            poller = select.poll()
+            poller.register(descriptor, select.POLLIN)
+            poller.poll()
+            os.close(descriptor)
+        if self.task_socket is not None:
+            self.task_socket.close()
+        self.task_slots.fill(0)
+        self.running_batch_count = 0
