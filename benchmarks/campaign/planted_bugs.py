@@ -55,7 +55,7 @@ def resume_from_prefetch_position():
         return call_ahead
 
     HostFeed.__init__ = initialize_ahead
-    for name in ("get_source_hosts", "read_pieces", "assemble_batch"):
+    for name in ("get_source_hosts", "read_pieces", "get_share"):
         setattr(HostFeed, name, shift_step(getattr(HostFeed, name)))
 
 

@@ -22,6 +22,10 @@ def load_environment_handlers() -> tuple[FaultHandler, ...]:
     return (getattr(importlib.import_module(module_name), function_name),)
 
 
+def has_fault_handlers() -> bool:
+    return bool(load_environment_handlers() or fault_handlers)
+
+
 def reach_fault_point(name: str, **context: object) -> None:
     """Call each handler as `handler(name, **context)`. It may raise, block or end the process."""
     for handler in (*load_environment_handlers(), *fault_handlers):

@@ -8,7 +8,7 @@ import tempfile
 
 import pytest
 
-from shardembed.calibration import links as calibration
+from shardembed.calibration import host as calibration
 from shardembed.errors import InvalidJobError
 from shardembed.jit.cache_directory import create_temporary_cache_directory
 from shardembed.system import linux

@@ -242,3 +242,10 @@ def test_agents_exit_with_their_launcher_and_the_directory_is_locked(harness):
     events = harness.read_events("agent_started") + harness.read_events("worker_started")
     wait_until(lambda: not any(is_running(event["pid"]) for event in events), "the agents' exit")
     harness.check_result(harness.start_train(2))
+
+
+def test_first_step_waits_for_the_replicas(harness):
+    harness.write_job()
+    harness.faults.add_rule("slow", "worker.task", "delay", task="install_replicas")
+    assert harness.check_result(harness.start_train(2, worker_count=2))["recovery_count"] == 0
+    assert harness.faults.has_fired("slow")

@@ -3,23 +3,25 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
-from shardembed.calibration import links as calibration
-from shardembed.calibration.links import describe_host, measure_link
+from shardembed.calibration import host as calibration
+from shardembed.calibration.host import describe_host
+from shardembed.calibration.links import measure_link
 from shardembed.errors import InvalidJobError
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
 from shardembed.system.linux import read_memory_limit
-from tests.support.mesh import CountingArena, connect_meshes
+from tests.support.engines import fork_pools
+from tests.support.mesh import connect_meshes
 
 
 @pytest.mark.parametrize("host_count", [1, 2, 4])
-def test_all_hosts_measure_the_same_link_and_free_their_buffers(host_count):
-    arenas = [CountingArena() for _ in range(host_count)]
-    with connect_meshes(arenas) as meshes, ThreadPoolExecutor(host_count) as executor:
-        counts, durations = [host_count] * host_count, [0.02] * host_count
-        links = set(
-            executor.map(measure_link, meshes, arenas, range(host_count), counts, durations)
-        )
-        assert not any(arena.live_blocks for arena in arenas)
+def test_all_hosts_measure_the_same_link_and_keep_their_workers(host_count):
+    with (
+        fork_pools(host_count, 2) as pools,
+        connect_meshes(host_count) as meshes,
+        ThreadPoolExecutor(host_count) as executor,
+    ):
+        links = set(executor.map(measure_link, meshes, pools, [0.02] * host_count))
+        assert all(pool.is_idle for pool in pools)
     (link,) = links
     assert link.bytes_per_second > 0 and link.message_seconds > 0 and link.latency_seconds >= 0
 

@@ -104,14 +104,12 @@ class ThreadCluster:
                     start, stop = local.shard.position_start, local.shard.position_stop
                     local.weights[:] = dense_values[start:stop]
         self.hooks = [RecordingHooks(self.stores[host], choose_vote) for host in hosts]
-        arenas = [self.pools[host].arena for host in hosts]
-        with ExitStack() as stack, connect_meshes(arenas, list_routes(plan), 2) as meshes:
+        with ExitStack() as stack, connect_meshes(len(hosts), list_routes(plan)) as meshes:
             trainers = [self.create_trainer(plan, host, meshes[host]) for host in hosts]
-            for host, trainer in enumerate(trainers):
+            for trainer in trainers:
                 stack.callback(trainer.close)
-                stack.callback(self.pools[host].fence)
             results = self.run_trainers(trainers)
-            self.sent_bytes = sum(mesh.get_counters().sent_bytes for mesh in meshes)
+            self.sent_bytes = sum(trainer.get_counters().sent_bytes for trainer in trainers)
         assert all(result == results[0] for result in results)
         return self.get_snapshot_digests()[results[0][0].step], *results[0]
 

@@ -18,22 +18,24 @@ from shardembed.data.batch import allocate_array
 from shardembed.data.listing import list_dataset
 from shardembed.data.pieces import PieceCodec
 from shardembed.data.reader import iterate_batches
+from shardembed.engine.task import Ranges
 from shardembed.errors import PeerError
 from shardembed.exchange.block_sums import BlockSumLayout
 from shardembed.exchange.owner import build_owner_index, check_message
 from shardembed.exchange.relocation.location_table import RowDirectory
 from shardembed.exchange.relocation.moves import list_queries, read_locations
-from shardembed.exchange.replica_kernels import install_replica_messages
-from shardembed.exchange.replicas import list_all_copies, write_replica_message
+from shardembed.exchange.replica_kernels import (
+    get_replica_message_size,
+    install_replica_message,
+    write_replica_message,
+)
+from shardembed.exchange.replicas import list_all_copies
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import HEADER_BITS, HEADER_MASK, ROW_MASK, locate_vectors
 from shardembed.models.metrics import MetricAccumulator
 from shardembed.storage.shards import ShardStore
 from shardembed.system.arena import Arena, GrowingBuffer, Scope
-from shardembed.transport.frames import ProtocolError
-from shardembed.transport.grid import decode_bundle, encode_bundle
-from shardembed.transport.mesh import Received
 from tests.support.hosts import build_plan, relocate_table
 from tests.support.jobs import create_job
 
@@ -175,8 +177,10 @@ class ParserFixture:
         def parse_vectors(message, scope):
             offsets, lengths = self.store_messages(b"", message)
             widths, references = np.full(4, 16, np.int16), np.full(4, -1)
-            arguments = (offsets, lengths, np.array([0, 0, 4]), widths, references)
-            check_message(locate_vectors(self.arena.address, *arguments), 2, "vectors")
+            is_valid = locate_vectors(
+                self.arena.address, offsets[1], lengths[1], widths, references
+            )
+            check_message(-1 if is_valid else 1, 2, "vectors")
             for reference in references.tolist():
                 last_offset = self.guard_offset - get_read_bytes(reference & HEADER_MASK)
                 assert offsets[1] <= reference >> HEADER_BITS <= last_offset
@@ -184,18 +188,17 @@ class ParserFixture:
         return bytes(headers) + bytes(sum(map(get_read_bytes, headers.tolist()))), parse_vectors
 
     def create_replicas_case(self):
-        replicas, checksum = self.receiver.replicas, self.receiver.running_checksum
-
         def parse_replicas(message, scope):
-            padded = np.full((3, len(replicas)), 7, np.float32)
-            arguments = (*self.store_messages(bytes(8), message), padded[1], checksum)
-            invalid_host = install_replica_messages(self.arena.address, *arguments)
+            padded = np.full((3, len(self.receiver.replicas)), 7, np.float32)
+            address = self.arena.address + self.store_messages(b"", message)[0][1]
+            is_valid, _ = install_replica_message(address, len(message), padded[1])
             assert (padded[::2] == 7).all()
-            check_message(invalid_host, 2, "replica rows")
+            check_message(-1 if is_valid else 1, 2, "replica rows")
 
-        return write_replica_message(
-            list_all_copies(self.sender, self.scope), self.scope
-        ), parse_replicas
+        sources, copies, _ = list_all_copies(self.sender, self.scope)
+        message = self.scope.create_array(np.uint8, get_replica_message_size(copies))
+        write_replica_message(self.arena.address, sources, copies, self.arena.get_offset(message))
+        return message, parse_replicas
 
     def create_block_sums_case(self):
         layout, row_counts = (
@@ -205,19 +208,11 @@ class ParserFixture:
         output = np.zeros_like(layout.create_output(row_counts, self.scope)[0])
 
         def parse_block_sums(message, scope):
-            received = Received(*self.store_messages(b"", message), [])
+            received = Ranges(*self.store_messages(b"", message))
             with np.errstate(all="ignore"):
                 assert len(layout.add_block_sums(output, received, row_counts, scope)) == 10
 
         return output, parse_block_sums
-
-    def create_bundle_case(self):
-        def parse_bundle(message, scope):
-            offsets, lengths = decode_bundle(memoryview(message), (0, len(message)), 3)
-            assert np.add(offsets[:-1], lengths).max() <= len(message)
-
-        payloads = [[memoryview(bytes(length))] for length in (5, 0, 64)]
-        return b"".join(encode_bundle(payloads)), parse_bundle
 
     def create_metrics_case(self):
         metrics = MetricAccumulator(["label"])

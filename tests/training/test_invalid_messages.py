@@ -30,7 +30,6 @@ PARSER_NAMES = [
     "vectors",
     "replicas",
     "block_sums",
-    "bundle",
     "metrics",
 ]
 
@@ -48,8 +47,9 @@ def test_mutated_messages_are_rejected_or_stay_in_bounds(tmp_path, pytestconfig)
 
 def is_vector_accepted(incoming, header, byte_count):
     message = np.array([header, *[0] * (byte_count // 2)], np.uint16)
-    ranges = np.array([0]), np.array([message.nbytes]), incoming.group_starts
-    return locate_vectors(message.ctypes.data, *ranges, incoming.widths, incoming.references) < 0
+    return locate_vectors(
+        message.ctypes.data, 0, message.nbytes, incoming.widths, incoming.references
+    )
 
 
 @pytest.fixture

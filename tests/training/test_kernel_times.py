@@ -63,5 +63,5 @@ def test_an_aborted_measurement_leaves_idle_workers(tmp_path):
         pool.describe_model()
         with pytest.raises(AbortedError):
             measure_kernels(job, pool, rates, raise_abort)
-        assert pool.running_batch_count == 0
+        assert pool.is_idle
         assert measure_kernels(job, pool, rates).model_seconds > 0

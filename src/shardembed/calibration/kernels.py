@@ -2,12 +2,10 @@
 
 from __future__ import annotations
 
-import asyncio
 import contextlib
 import itertools
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,10 +19,8 @@ from shardembed.numerics import gradient_exponents, optimizers
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.planner.cluster import NARROW_WIDTH, REFERENCE_WIDTH, KernelTimes, RowTimes
 from shardembed.system.arena import Arena, Scope
-from shardembed.training.tasks import GradientOutput, WorkerContext, compute_gradients
+from shardembed.training.micro_batches import GradientSums, WorkerContext, compute_gradients
 from shardembed.workers.pool import WorkerPool
-from shardembed.workers.runtime import Runtime
-from shardembed.workers.trace import Tracer
 
 # Each exceeds a processor's cache. As in a step, most rows and buffers then come from main memory.
 TABLE_BYTES = 2**26 + 2**25
@@ -72,10 +68,9 @@ def build_row_probe(
     rules["step_epsilon"] = 1
     references = np.zeros(VECTOR_COUNT, np.int64)
     received = build_sums(~np.arange(VECTOR_COUNT), 1, width)
-    bounds = np.array([0, VECTOR_COUNT])
 
     def time_kernel(kernel: Callable[..., object], work: sums.SumList, *rest: Any) -> float:
-        task = (0, len(work.widths), 1, 0)
+        task = (0, len(work.widths))
         seconds = time_call(kernel, arena.address, context.scratch, work, references, *task, *rest)
         return seconds / len(work.sources)
 
@@ -84,13 +79,11 @@ def build_row_probe(
         return build_sums(offsets << sums.HEADER_BITS | FLOAT32_HEADER, bag_length, width)
 
     def encode_rows(message: int, is_packed: bool) -> float:
-        """A message has all headers and then all vectors."""
-        headers = arena.get_array(message, np.uint16, VECTOR_COUNT)
-        output = (headers, message + headers.nbytes, is_packed)
-        seconds = time_kernel(sums.encode_sums, draw_rows(1), *output)
-        ((_, start, stop),) = sums.list_segments(received, bounds, 1, headers)
-        extent = np.array([message]), np.array([headers.nbytes + stop - start])
-        sums.locate_vectors(arena.address, *extent, bounds, received.widths, references)
+        work = (arena.address, context.scratch, draw_rows(1), references, 0, VECTOR_COUNT)
+        start_time = time.perf_counter()
+        byte_count = sums.encode_sums(*work, arena.address + message, is_packed)
+        seconds = (time.perf_counter() - start_time) / VECTOR_COUNT
+        sums.locate_vectors(arena.address, message, byte_count, received.widths, references)
         return seconds
 
     def time_kernels() -> list[float]:
@@ -100,7 +93,7 @@ def build_row_probe(
             encode_rows(next(buffers), is_packed=False),
             encode_rows(next(buffers), is_packed=True),
             time_kernel(sums.write_sums, received, arena.address + next(buffers)),
-            time_kernel(sums.update_rows, updates, rules, (1.0, 1.0), np.empty(0, np.float32)),
+            time_kernel(sums.update_rows, updates, rules, np.ones(2), np.empty(0, np.float32)),
         ]
 
     return time_kernels
@@ -136,10 +129,7 @@ def build_model_probe(context: WorkerContext, vector_rates: Sequence[float]) -> 
     )
     dense_shape = (runner.layout.constant_row_start, DENSE_ROW_WIDTH)
     row_count = context.worker_index + 1
-    output = GradientOutput(
-        0,
-        0,
-        exponents,
+    output = GradientSums(
         np.zeros((row_count, *dense_shape)),
         np.zeros((row_count, len(exponents))),
         np.zeros(row_count),
@@ -147,18 +137,25 @@ def build_model_probe(context: WorkerContext, vector_rates: Sequence[float]) -> 
 
     def time_model() -> list[float]:
         vectors[:] = inputs
-        return [time_call(compute_gradients, context, batch, vectors, 0, output)]
+        return [
+            time_call(compute_gradients, context, batch, vectors, 0, 0, list(exponents), output)
+        ]
 
     return time_model
 
 
 def time_worker(
-    context: WorkerContext, index: int, memory: ProbeMemory, vector_rates: Sequence[float]
+    context: WorkerContext,
+    descriptors: list[int],
+    memory: ProbeMemory,
+    vector_rates: Sequence[float],
 ) -> list[float]:
     """Return the median of each time of KernelTimes, in the order of its fields."""
     job, arena = context.runner.job, context.arena
     layout = build_embedding_layout(job, job.tables[0])
-    buffers = itertools.cycle([arena.get_offset(buffer) for buffer in memory.buffers[index]])
+    buffers = itertools.cycle(
+        [arena.get_offset(buffer) for buffer in memory.buffers[context.worker_index]]
+    )
     # The probes take turns, so that each evicts the others' data from the caches, as tasks do.
     probes = [
         build_row_probe(context, memory.table, buffers, replace(layout, width=REFERENCE_WIDTH)),
@@ -196,29 +193,19 @@ def measure_kernels(
 
     `check_aborted` may raise an error to end the measurement.
     """
-
-    async def run_probes(runtime: Runtime, scope: Scope) -> KernelTimes:
+    with Scope(pool.arena) as scope:
         weight_grid = build_embedding_layout(job, job.tables[0]).weight_grid
         memory = create_probe_memory(scope, pool.worker_count, weight_grid)
-        results = runtime.scheduler.run_tasks(
-            time_worker, pool.worker_count, 0, scope, memory, vector_rates
-        )
-        while not results.done():
-            check_aborted()
-            await asyncio.wait([results], timeout=ABORT_POLL_SECONDS)
-        *row_times, operation_seconds, model_seconds = np.mean(results.result(), axis=0).tolist()
-        wide, narrow = (RowTimes(*times) for times in np.reshape(row_times, (2, -1)).tolist())
-        return KernelTimes(wide, narrow, operation_seconds, model_seconds)
-
-    async def run(executor: ThreadPoolExecutor, scope: Scope) -> KernelTimes:
-        runtime = Runtime(pool, executor, Tracer(0))
-        return await runtime.run(run_probes(runtime, scope))
-
-    with Scope(pool.arena) as scope, ThreadPoolExecutor(1) as executor:
         try:
-            return asyncio.run(run(executor, scope))
+            call = pool.start_call(time_worker, [], memory, vector_rates)
+            while not call.is_finished:
+                check_aborted()
+                call.wait_for_descriptors([], ABORT_POLL_SECONDS)
         finally:
-            pool.fence()  # No task may write to the blocks of `scope` after they are freed.
+            pool.fence()  # No worker may write to the blocks of `scope` after they are freed.
+    *row_times, operation_seconds, model_seconds = np.mean(call.results, axis=0).tolist()
+    wide, narrow = (RowTimes(*times) for times in np.reshape(row_times, (2, -1)).tolist())
+    return KernelTimes(wide, narrow, operation_seconds, model_seconds)
 
 
 def measure_new_workers(job: Job, worker_count: int, vector_rates: Sequence[float]) -> KernelTimes:

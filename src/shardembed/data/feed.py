@@ -6,7 +6,8 @@ import itertools
 import threading
 import weakref
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -43,6 +44,24 @@ def stop_live_feeds() -> None:
     for feed in list(live_feeds):
         feed.close()
         feed.thread.join(EXIT_TIMEOUT_SECONDS)
+
+
+class HostShare(NamedTuple):
+    """The positions in a step on which one host trains."""
+
+    start: int
+    stop: int
+    # For interleaved micro-batches, the index of each position's sample among the received ones.
+    order: NDArray[np.int64] | None
+
+    def assemble_batch(
+        self, codec: PieceCodec, pieces: Iterable[Buffer], allocate: Allocator
+    ) -> SampleBatch:
+        """Return a copy of the samples in `pieces`. `allocate` provides the memory of its bags."""
+        if self.order is None:
+            return codec.decode_pieces(pieces, self.start, self.stop, allocate)
+        batch = codec.decode_pieces(pieces, self.start, self.stop, allocate_array)
+        return permute_batch(batch, self.order, allocate)
 
 
 class HostFeed:
@@ -129,19 +148,15 @@ class HostFeed:
             for host_index, parts in pieces.items()
         }
 
-    def assemble_batch(
-        self, step: int, pieces: Mapping[int, Buffer], allocate: Allocator = allocate_array
-    ) -> SampleBatch:
-        """Return a copy of this host's samples of `step`, from the pieces by source host.
-
-        `allocate` provides the memory of its bags.
-        """
+    def get_share(self, step: int) -> HostShare:
         start, stop = self.schedule.get_host_range(step, self.host_index, self.host_count)
         if not self.is_interleaved or start == stop:
-            return self.codec.decode_pieces(pieces.values(), start, stop, allocate)
-        batch = self.codec.decode_pieces(pieces.values(), start, stop, allocate_array)
-        indices = self.compute_order(step, start, stop)
-        return permute_batch(batch, np.argsort(np.argsort(indices)), allocate)
+            return HostShare(start, stop, None)
+        return HostShare(start, stop, np.argsort(np.argsort(self.compute_order(step, start, stop))))
+
+    def assemble_batch(self, step: int, pieces: Mapping[int, Buffer]) -> SampleBatch:
+        """Return a copy of this host's samples of `step`, from the pieces by source host."""
+        return self.get_share(step).assemble_batch(self.codec, pieces.values(), allocate_array)
 
     def close(self) -> None:
         """Make `read_pieces` raise AbortedError. The thread ends after its current read."""

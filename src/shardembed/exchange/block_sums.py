@@ -7,12 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH
+from shardembed.engine.kernels.messages import NO_MESSAGE
+from shardembed.engine.task import Ranges
 from shardembed.errors import PeerError
 from shardembed.exchange.requester import get_starts
 from shardembed.exchange.routing import Routing
 from shardembed.system.arena import Scope
-from shardembed.transport.frames import Buffer
-from shardembed.transport.mesh import Received
 
 
 @dataclass(frozen=True)
@@ -55,23 +55,28 @@ class BlockSumLayout:
         output = scope.create_array(np.float32, int(row_widths.sum()))
         return output, scope.copy_array(get_starts(row_widths))
 
-    def list_payloads(
-        self, output: NDArray[np.float32], shard_row_counts: NDArray[np.int64]
-    ) -> list[list[Buffer] | None]:
+    def write_messages(
+        self, output: NDArray[np.float32], shard_row_counts: NDArray[np.int64], scope: Scope
+    ) -> Ranges:
         sizes = shard_row_counts * self._block_counts
         starts = get_starts(sizes)
-        payloads: dict[int, list[Buffer]] = {host: [] for host in self.peers}
+        parts: dict[int, list[NDArray[np.float32]]] = {host: [] for host in self.peers}
         for block in self._row_blocks:
             first, last = block.local_indices[0], block.local_indices[-1]
-            values = output[starts[first] : starts[last] + sizes[last]]
             for host in self.peers.intersection(block.hosts):
-                payloads[host].append(values.view(np.uint8).data)
-        return [payloads.get(host) for host in range(self._host_count)]
+                parts[host].append(output[starts[first] : starts[last] + sizes[last]])
+        ranges = Ranges(*np.full((2, self._host_count), NO_MESSAGE))
+        for host, arrays in parts.items():
+            message = scope.create_array(np.float32, sum(map(len, arrays)))
+            np.concatenate(arrays, out=message)
+            ranges.offsets[host] = scope.arena.get_offset(message)
+            ranges.lengths[host] = message.nbytes
+        return ranges
 
     def add_block_sums(
         self,
         output: NDArray[np.float32],
-        received: Received,
+        received: Ranges,
         shard_row_counts: NDArray[np.int64],
         scope: Scope,
     ) -> NDArray[np.float32]:

@@ -65,7 +65,7 @@ def build_owner_index(
         *messages, round_count, reply_cursors, gradients.group_starts, shard_starts
     )
     check_message(invalid_channel, routing.host_count, "requests")
-    with Scope(scope.arena) as temporary:
+    with scope.create_child() as temporary:
         scratch = temporary.create_array(np.int64, int(shard_starts.max()))
         entries = owner_kernels.RowGradients(
             temporary.create_array(np.int64, row_count),

@@ -58,6 +58,14 @@ def compute_checksum(address: int, float_index: int, width: int) -> np.uint64:
 
 
 @kernel
+def get_replica_message_size(copies: NDArray[np.int64]) -> int:
+    byte_count = 8
+    for copy in copies:
+        byte_count += 8 + 4 * (copy & WIDTH_MASK)
+    return byte_count
+
+
+@kernel
 def write_replica_message(
     base: int, sources: NDArray[np.int64], copies: NDArray[np.int64], message: int
 ) -> None:
@@ -72,37 +80,30 @@ def write_replica_message(
 
 
 @kernel
-def install_replica_messages(
-    base: int,
-    offsets: NDArray[np.int64],
-    lengths: NDArray[np.int64],
-    replicas: NDArray[np.float32],
-    running_checksum: NDArray[np.uint64],
-) -> int:
-    """Apply each host's message. Return the first host whose message is invalid, or -1.
+def install_replica_message(
+    message: int, length: int, replicas: NDArray[np.float32]
+) -> tuple[bool, np.uint64]:
+    """Apply the message at an address. Return whether it is valid, and the checksum's change.
 
-    `running_checksum[0]` follows the changes. It loses the checksum of each row as that row is
-    overwritten, so corruption leaves a trace even if the row is replaced before the next commit.
+    The change subtracts the checksum of each row as that row is overwritten, so corruption leaves a
+    trace even if the row is replaced before the next commit.
     """
-    for host in range(len(offsets)):
-        message, end = base + offsets[host], base + offsets[host] + lengths[host]
-        count = simd.load_scalar(message, np.int64) if lengths[host] >= 8 else -1
-        if not 0 <= count <= (lengths[host] - 8) // 8:
-            return host
-        address = message + 8 + 8 * count
-        for index in range(count):
-            copy = simd.load_scalar(message + 8 + 8 * index, np.int64)
-            float_index, width = copy >> WIDTH_BITS, copy & WIDTH_MASK
-            if not 0 <= float_index <= len(replicas) - width or address + 4 * width > end:
-                return host
-            replica = simd.get_address(replicas) + 4 * float_index
-            running_checksum[0] -= compute_checksum(replica, float_index, width)
-            running_checksum[0] += compute_checksum(address, float_index, width)
-            copy_floats(simd.get_narrow_lanes(), address, replica, width)
-            address += 4 * width
-        if address != end:
-            return host
-    return -1
+    end, change = message + length, np.uint64(0)
+    count = simd.load_scalar(message, np.int64) if length >= 8 else -1
+    if not 0 <= count <= (length - 8) // 8:
+        return False, change
+    address = message + 8 + 8 * count
+    for index in range(count):
+        copy = simd.load_scalar(message + 8 + 8 * index, np.int64)
+        float_index, width = copy >> WIDTH_BITS, copy & WIDTH_MASK
+        if not 0 <= float_index <= len(replicas) - width or address + 4 * width > end:
+            return False, change
+        replica = simd.get_address(replicas) + 4 * float_index
+        change -= compute_checksum(replica, float_index, width)
+        change += compute_checksum(address, float_index, width)
+        copy_floats(simd.get_narrow_lanes(), address, replica, width)
+        address += 4 * width
+    return address == end, change
 
 
 @kernel

@@ -43,15 +43,6 @@ def list_all_copies(routing: Routing, scope: Scope) -> CopyList:
     return list_copies(routing, np.concatenate(keys), scope)
 
 
-def write_replica_message(copy_list: CopyList, scope: Scope) -> NDArray[np.uint8]:
-    """Return the current values of the listed rows, as the message for every host."""
-    sources, copies, float_count = copy_list
-    message = scope.create_array(np.uint8, 8 + 8 * len(copies) + 4 * float_count)
-    arena = scope.arena
-    replica_kernels.write_replica_message(arena.address, sources, copies, arena.get_offset(message))
-    return message
-
-
 def compute_checksums(routing: Routing, owned: CopyList) -> NDArray[np.uint64]:
     """Return the checksums of the replicated rows that this host owns, of its replicas, and of all
     changes to them. The first values of all hosts add up to each host's second and third values.

@@ -36,6 +36,7 @@ class MicroBatchInput(NamedTuple):
 @dataclass(frozen=True)
 class RequesterIndex:
     micro_batches: list[MicroBatchInput]
+    round_starts: list[int]  # The first micro-batch of each round, and then their count.
     pieces: SumList
     message_ranges: NDArray[np.int64]  # Per channel, the arena range of the request message.
     replies: Incoming
@@ -55,14 +56,14 @@ def create_sum_list(scope: Scope, sum_count: int, source_count: int) -> SumList:
 
 def create_outgoing(scope: Scope, group_count: int, sum_count: int, source_count: int) -> Outgoing:
     sums = create_sum_list(scope, sum_count, source_count)
-    return Outgoing(sums, np.zeros(group_count + 1, np.int64))
+    return Outgoing(sums, scope.create_zeros(np.int64, group_count + 1))
 
 
 def create_incoming(scope: Scope, group_count: int, vector_count: int) -> Incoming:
     return Incoming(
         scope.create_array(np.int64, vector_count),
         scope.create_array(np.int16, vector_count),
-        np.zeros(group_count + 1, np.int64),
+        scope.create_zeros(np.int64, group_count + 1),
     )
 
 
@@ -89,7 +90,7 @@ class RequestBuilder:
     ) -> RequesterIndex:
         """Index `batch`. The result's arrays belong to `scope`."""
         routing, shards = self.routing, self.routing.routes.shards
-        with Scope(scope.arena) as temporary:
+        with scope.create_child() as temporary:
             micro_batches, pieces, source_ranges, request_list = self._list_requests(
                 batch, is_training, queries, scope, temporary
             )
@@ -121,8 +122,10 @@ class RequestBuilder:
             request_messages.arrange_gradients(
                 shards, request_list, channel_count, gradients, local_gradients, scratch
             )
+        rounds = [micro_batch.round_index for micro_batch in micro_batches]
         return RequesterIndex(
             micro_batches,
+            np.searchsorted(rounds, range(round_count + 1)).tolist(),
             pieces,
             message_ranges,
             replies,

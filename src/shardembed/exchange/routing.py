@@ -79,9 +79,8 @@ class Routing:
             layout.width * (layout.row_count if table.is_replicated else len(table.hot_rows))
             for layout, table in zip(store.layouts, plan.tables, strict=True)
         ]
-        self.replicas = scope.create_array(np.float32, sum(replica_sizes))
-        self.replicas.fill(0)
-        self.running_checksum = np.zeros(1, np.uint64)
+        self.replicas = scope.create_zeros(np.float32, sum(replica_sizes))
+        self.running_checksum = scope.create_zeros(np.uint64, 1)
         self.replica_offset = store.arena.get_offset(self.replicas)
         self.has_replicated_embeddings = any(replica_sizes[:-1])
         self.guest_pool = create_guest_pool(plan, store, scope)

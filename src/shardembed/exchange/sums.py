@@ -79,6 +79,14 @@ def get_task_start(starts: NDArray[np.int32], start: int, stop: int, task: int, 
     return start
 
 
+@short_kernel
+def get_task_range(
+    starts: NDArray[np.int32], start: int, stop: int, task: int, count: int
+) -> tuple[int, int]:
+    task_start = get_task_start(starts, start, stop, task, count)
+    return task_start, get_task_start(starts, start, stop, task + 1, count)
+
+
 class Sources(NamedTuple):
     """Addresses for reading the sources of one task, which end before the index `end`."""
 
@@ -203,18 +211,15 @@ def write_sums(
     references: NDArray[np.int64],
     start: int,
     stop: int,
-    task_count: int,
-    task: int,
     output: int,
 ) -> None:
-    """Write one task's sums to their targets from the address `output`, rounded to float32."""
+    """Write the sums in `[start, stop)` as float32 to their targets from the address `output`."""
     starts, _, widths, targets = sums
-    task_stop = get_task_start(starts, start, stop, task + 1, task_count)
-    sources = open_sources(base, sums, references, task_stop)
-    for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
+    sources = open_sources(base, sums, references, stop)
+    for index in range(start, stop):
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
         target = output + 4 * targets[index]
-        next_target = output + 4 * targets[min(index + ROW_PREFETCH_DISTANCE, task_stop - 1)]
+        next_target = output + 4 * targets[min(index + ROW_PREFETCH_DISTANCE, stop - 1)]
         if widths[index] == WIDE_LANE_COUNT:
             write_sum(
                 simd.get_wide_lanes(),
@@ -247,19 +252,13 @@ def encode_sums(
     references: NDArray[np.int64],
     start: int,
     stop: int,
-    task_count: int,
-    task: int,
-    headers: NDArray[np.uint16],
-    buffer: int,
+    message: int,
     is_packed: bool,
-) -> None:
-    """Encode one task's sums back to back, from where they would begin at their largest sizes."""
-    starts, _, widths, targets = sums
-    task_start = get_task_start(starts, start, stop, task, task_count)
-    task_stop = get_task_start(starts, start, stop, task + 1, task_count)
-    sources = open_sources(base, sums, references, task_stop)
-    target = base + buffer + 4 * targets[task_start]
-    for index in range(task_start, task_stop):
+) -> int:
+    """Write the header of each sum, and then the vectors, to an address. Return the byte count."""
+    starts, _, widths, _ = sums
+    sources, target = open_sources(base, sums, references, stop), message + 2 * (stop - start)
+    for index in range(start, stop):
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
         width, rest = np.int64(abs(widths[index])), (scratch, target, widths[index] < 0, is_packed)
         if first == last:
@@ -268,67 +267,33 @@ def encode_sums(
             header = encode_sum(simd.get_wide_lanes(), sources, first, last, WIDE_LANE_COUNT, *rest)
         else:
             header = encode_sum(simd.get_narrow_lanes(), sources, first, last, width, *rest)
-        headers[index] = header
+        simd.store(message + 2 * (index - start), np.uint16(header))
         target += get_encoded_size(header, width)
+    return target - message
 
 
-@short_kernel
-def list_segments(
-    sums: SumList, peer_starts: NDArray[np.int64], task_count: int, headers: NDArray[np.uint16]
-) -> NDArray[np.int64]:
-    """Return (peer, start, stop) for each byte range that `encode_sums` wrote for a peer."""
-    segments = np.empty((task_count + len(peer_starts), 3), np.int64)
-    start, stop, segment_count = peer_starts[0], peer_starts[-1], 0
-    for task in range(task_count):
-        task_start = get_task_start(sums.starts, start, stop, task, task_count)
-        task_stop = get_task_start(sums.starts, start, stop, task + 1, task_count)
-        position = 4 * sums.targets[task_start]
-        for peer in range(len(peer_starts) - 1):
-            segment_start = position
-            first, last = max(task_start, peer_starts[peer]), min(task_stop, peer_starts[peer + 1])
-            for index in range(first, last):
-                width = np.int64(abs(sums.widths[index]))
-                position += get_encoded_size(np.int64(headers[index]), width)
-            if position > segment_start:
-                segments[segment_count, 0] = peer
-                segments[segment_count, 1] = segment_start
-                segments[segment_count, 2] = position
-                segment_count += 1
-    return segments[:segment_count]
-
-
-@short_kernel
+@kernel
 def locate_vectors(
-    base: int,
-    offsets: NDArray[np.int64],
-    lengths: NDArray[np.int64],
-    peer_starts: NDArray[np.int64],
-    widths: NDArray[np.int16],
-    references: NDArray[np.int64],
-) -> int:
-    """Fill in the references to each peer's message, which has all headers and then all vectors.
+    base: int, offset: int, length: int, widths: NDArray[np.int16], references: NDArray[np.int64]
+) -> bool:
+    """Fill in the references to a result of `encode_sums`, and return whether it is valid.
 
     A negative width allows a vector to be absent once, and becomes positive when it is.
-    Return the first peer whose message has an invalid header or the wrong length, or -1.
     """
-    for peer in range(len(offsets)):
-        start, count = peer_starts[peer], peer_starts[peer + 1] - peer_starts[peer]
-        if lengths[peer] < 2 * count:
-            return peer
-        position = offsets[peer] + 2 * count
-        for index in range(count):
-            header = np.int64(simd.load_scalar(base + offsets[peer] + 2 * index, np.uint16))
-            width, bit_count = np.int64(widths[start + index]), header & BIT_COUNT_MASK
-            if (header <= FLOAT64_HEADER) | (MIN_BIT_COUNT <= bit_count <= MAX_MAGNITUDE_BITS + 1):
-                references[start + index] = position << HEADER_BITS | header
-                position += get_encoded_size(header, abs(width))
-            elif header == ABSENT_HEADER and width < 0:
-                widths[start + index] = -width
-            else:
-                return peer
-        if position != offsets[peer] + lengths[peer]:
-            return peer
-    return -1
+    position = offset + 2 * len(widths)
+    if length < 2 * len(widths):
+        return False
+    for index in range(len(widths)):
+        header = np.int64(simd.load_scalar(base + offset + 2 * index, np.uint16))
+        width, bit_count = np.int64(widths[index]), header & BIT_COUNT_MASK
+        if (header <= FLOAT64_HEADER) | (MIN_BIT_COUNT <= bit_count <= MAX_MAGNITUDE_BITS + 1):
+            references[index] = position << HEADER_BITS | header
+            position += get_encoded_size(header, abs(width))
+        elif header == ABSENT_HEADER and width < 0:
+            widths[index] = -width
+        else:
+            return False
+    return position == offset + length
 
 
 @kernel
@@ -339,27 +304,22 @@ def update_rows(
     references: NDArray[np.int64],
     start: int,
     stop: int,
-    task_count: int,
-    task: int,
     rules: NDArray[Any],
-    scales: tuple[float, float],
+    scales: NDArray[np.float64],
     square_sums: NDArray[np.float32],
 ) -> int:
-    """Apply one task's summed gradients. Return a shard whose result is out of range, or -1.
+    """Apply the summed gradients. Return a shard whose result is out of range, or -1.
 
     `scales` are the reciprocals of the sample count and, for buffers, of the micro-batch count.
     `square_sums` is empty, or has one whole-row value for each sum from `start`.
     """
     starts, keys = sums.starts, sums.targets
-    task_stop = get_task_start(starts, start, stop, task + 1, task_count)
-    sources, failed_shard = open_sources(base, sums, references, task_stop), -1
-    for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
+    sources, failed_shard = open_sources(base, sums, references, stop), -1
+    for index in range(start, stop):
         if index % PAGE_WALK_COUNT == 0:
-            for ahead in range(
-                index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, task_stop)
-            ):
+            for ahead in range(index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, stop)):
                 prefetch_row(base, rules[keys[ahead] >> ROW_KEY_BITS], keys[ahead] & ROW_MASK, 1)
-        next_key = keys[min(index + ROW_PREFETCH_DISTANCE, task_stop - 1)]
+        next_key = keys[min(index + ROW_PREFETCH_DISTANCE, stop - 1)]
         rule, row = rules[keys[index] >> ROW_KEY_BITS], keys[index] & ROW_MASK
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
         scale = scales[1] if row >= rule.buffer_row_start else scales[0]
@@ -387,17 +347,14 @@ def write_block_squares(
     references: NDArray[np.int64],
     start: int,
     stop: int,
-    task_count: int,
-    task: int,
     scale: float,
     output: NDArray[np.float32],
     output_starts: NDArray[np.int64],
 ) -> None:
     """Write each column block's sum of squared gradients, from `output_starts[sum - start]`."""
     starts = sums.starts
-    task_stop = get_task_start(starts, start, stop, task + 1, task_count)
-    sources = open_sources(base, sums, references, task_stop)
-    for index in range(get_task_start(starts, start, stop, task, task_count), task_stop):
+    sources = open_sources(base, sums, references, stop)
+    for index in range(start, stop):
         width, position = np.int64(sums.widths[index]), output_starts[index - start]
         add_sources(
             simd.get_narrow_lanes(),

@@ -81,3 +81,8 @@ def inline_kernel(function: Callable[..., Any]) -> Callable[..., Any]:
     Numba checks its calls. Unlike a type checker, it treats NumPy and Python scalars alike.
     """
     return numba.njit(forceinline=True, error_model="numpy")(function)
+
+
+def load_kernel(function: Callable[..., Any], *arguments: Any) -> None:
+    """Compile or load the code that a call with `arguments` would run, without calling it."""
+    cast(Any, function).compile(tuple(map(numba.typeof, arguments)))

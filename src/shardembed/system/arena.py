@@ -6,6 +6,7 @@ import mmap
 import os
 import resource
 import threading
+import weakref
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import Any
@@ -78,6 +79,7 @@ class Arena:
         if descriptor is None:
             check_resource_limits()
             descriptor = create_memfd("shardembed")
+            weakref.finalize(self, os.close, descriptor)
             os.ftruncate(descriptor, ARENA_BYTES + HUGE_PAGE_BYTES)
         self.descriptor = descriptor
         self.memory = map_aligned(descriptor)
@@ -142,7 +144,7 @@ class Arena:
                 self._advise(MADV_COLLAPSE, page, HUGE_PAGE_BYTES)
 
     def get_array(self, offset: int, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
-        return np.frombuffer(self.memory, dtype, math.prod(shape), offset).reshape(shape)
+        return np.ndarray(shape, dtype, self.memory, offset)
 
     def read_words(self, offsets: NDArray[np.int64], count: int) -> NDArray[np.int64]:
         """Return a copy of the `count` 8-byte words at each of the aligned `offsets`."""
@@ -185,6 +187,15 @@ class Scope:
         offset = self.arena.allocate(int(math.prod(shape)) * np.dtype(dtype).itemsize)
         self._blocks.append(offset)
         return self.arena.get_array(offset, dtype, *shape)
+
+    def create_zeros(self, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
+        array = self.create_array(dtype, *shape)
+        array.reshape(-1).view(np.uint8).fill(0)
+        return array
+
+    def copy_bytes(self, content: Any) -> NDArray[np.uint8]:
+        """Copy any contiguous object with the buffer protocol."""
+        return self.copy_array(np.frombuffer(content, np.uint8))
 
     def copy_array(self, array: NDArray[Any]) -> NDArray[Any]:
         copy = self.create_array(array.dtype, *array.shape)

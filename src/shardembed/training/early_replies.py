@@ -1,44 +1,43 @@
-"""Sends the replies that the previous step cannot change while that step finishes.
+"""The nodes that send the replies that the previous step cannot change while that step finishes.
 
 They follow that step's gradients on the link, which would otherwise be idle from the last gradient,
-through the update, until the first reply. See journal/step-pipeline.md.
+through the update, until the first reply. See journal/task-graph.md.
 """
 
-import asyncio
+import numpy as np
 
-from shardembed.exchange.links import Phase
+from shardembed.engine.graph import Node
+from shardembed.engine.task import Task
+from shardembed.exchange.graph import ExchangeGraph, Transfer, set_vector_lists
 from shardembed.exchange.owner import expect_split_replies, take_early_replies
-from shardembed.training.forward import ForwardPass, Priority, VectorExchange, wait_for_all
-from shardembed.training.prefetch import Prefetcher, PreparedStep
+from shardembed.system.arena import GrowingBuffer
+from shardembed.training import priorities
+from shardembed.training.indexing import IndexNodes
 
 
-class EarlyReplySender:
-    def __init__(self, forward: ForwardPass, prefetcher: Prefetcher) -> None:
-        self._forward, self._runtime, self._prefetcher = forward, forward.runtime, prefetcher
+class EarlyReplyNodes:
+    """Both kinds of replies must depend on `split`, which removes the early ones from the list."""
 
-    async def start_next_replies(
-        self, previous: PreparedStep, previous_replies: list[asyncio.Task[None]]
-    ) -> list[asyncio.Task[None]]:
-        """Begin the early replies of the step after `previous`, which must still be running.
-
-        That step's other replies may start only after this has returned.
-        """
-        await wait_for_all(*previous_replies)
-        if (prepared := await self._prefetcher.wait_for_step(previous.step + 1)) is None:
-            return []
-        routing = self._forward.routing
-        expect_split_replies(prepared.requester.replies)
-        early = await self._runtime.run_in_thread(
-            take_early_replies, routing, prepared.owner, previous.owner.row_keys, prepared.scope
+    def __init__(self, graph: ExchangeGraph, index: IndexNodes, model_finished: Node) -> None:
+        self._routing, self._index, self._argument = graph.routing, index, graph.create_argument()
+        # The rows that the latest split step updates.
+        self._keys, self._key_count = GrowingBuffer(graph.scope), graph.scope.create_zeros(int, 1)
+        self.split = graph.add_node(
+            "split_replies", [index.indexed], self._split_replies, priority=priorities.OWNER_INDEX
         )
-        await wait_for_all(*self._forward.model_rounds)  # Until then they would delay gradients.
-        buffer = self._forward.buffers.early[prepared.step % 2]
-        exchange = VectorExchange(
-            self._forward, prepared, early, prepared.requester.replies, buffer
-        )
-        return [
-            self._runtime.start_coroutine(
-                exchange.exchange_round(Phase.EARLY_REPLIES, index, index, Priority.EARLY_REPLIES)
-            )
-            for index in range(routing.round_count)
-        ]
+        self.split.add_dependencies(self.split.get_earlier())
+        self.rounds: list[Transfer] = []
+        for round_index in range(graph.routing.round_count):
+            lists = ("early_replies", self._argument, round_index, priorities.EARLY_REPLIES)
+            readable = [model_finished.get_earlier()]
+            self.rounds.append(graph.add_round(*lists, self.split, readable, self.rounds))
+
+    def _split_replies(self, task: Task) -> None:
+        owner, requester = map(task.get_result, (self._index.indexed, self._index.requester))
+        keys = task.arena.get_array(self._keys.offset, np.int64, self._key_count[0])
+        expect_split_replies(requester.replies)
+        early = take_early_replies(self._routing, owner, keys, task.scope)
+        set_vector_lists(task, self._argument, early, requester.replies)
+        self._keys.grow(owner.row_keys.nbytes)
+        self._key_count[0] = len(owner.row_keys)
+        task.arena.get_array(self._keys.offset, np.int64, len(owner.row_keys))[:] = owner.row_keys

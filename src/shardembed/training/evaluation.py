@@ -1,44 +1,65 @@
 """Evaluation on the cluster: forward passes only, and metrics merged over all hosts."""
 
+from collections.abc import Iterator
+
 import numpy as np
+from numpy.typing import NDArray
 
 from shardembed.config.job import Job
-from shardembed.data.feed import HostFeed
-from shardembed.exchange.links import Phase
+from shardembed.data.batch import SampleBatch
+from shardembed.engine.engine import Engine
+from shardembed.engine.task import Task
+from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.requester import RequestBuilder
-from shardembed.models.metrics import EvaluationResult, MetricAccumulator
-from shardembed.system.arena import Scope
-from shardembed.training import tasks
-from shardembed.training.forward import ForwardPass, wait_for_all
-from shardembed.training.prefetch import Prefetcher
+from shardembed.system.arena import GrowingBuffer
+from shardembed.training.forward import ModelNodes, add_replies
+from shardembed.training.indexing import IndexNodes
+
+SAMPLE_QUEUE = "evaluation samples"
+LOGIT_QUEUE = "evaluation logits"
 
 
-async def evaluate_model(
-    job: Job, raw_labels: tuple[str, ...], forward: ForwardPass, feed: HostFeed, scope: Scope
-) -> EvaluationResult:
-    runtime, label_names = forward.runtime, job.data.label_names
-    runtime.waiting_for = "evaluation"
-    no_accumulators = np.zeros(runtime.worker_count, np.int64)
-    builder = RequestBuilder(
-        forward.routing, job.training.micro_batch_size, forward.buffers.vectors, no_accumulators, 0
-    )
-    steps = range(feed.schedule.step_count)
-    prefetcher = Prefetcher(runtime, forward.links, builder, feed, steps, scope, is_training=False)
-    own_metrics = MetricAccumulator(label_names, raw_labels)
-    for step in steps:
-        prepared = await prefetcher.take_step(step)
-        batch, replies = prepared.batch, forward.start_replies(prepared)
-        logits = prepared.scope.create_array(np.float32, batch.sample_count, len(label_names))
-        await wait_for_all(
-            *forward.start_model_rounds(prepared, replies, tasks.predict_micro_batch, logits)
+class EvaluationGraph:
+    """It may run only while every row is at its owner and no training step runs."""
+
+    def __init__(self, graph: ExchangeGraph, job: Job, vectors: GrowingBuffer) -> None:
+        self._label_count = len(job.data.label_names)
+        no_accumulators = np.zeros(graph.worker_count, np.int64)
+        size = job.training.micro_batch_size
+        builder = RequestBuilder(graph.routing, size, vectors, no_accumulators, 0)
+        self._index = index = IndexNodes(graph, job, builder, SAMPLE_QUEUE, is_training=False)
+        ended = graph.add_node("step_ended")
+        index.limit_lookahead(ended)
+        self._logits = graph.add_node("allocate_logits", [index.batch], self._allocate_logits)
+        replies = add_replies(graph, index.replies, index.indexed, [ended.get_earlier(2)])
+        inputs: list[Dependencies] = [
+            [self._logits, ended.get_earlier(), each.received] for each in replies
+        ]
+        model = ModelNodes(
+            graph, "predict_micro_batch", self._predict_micro_batch, index, vectors.offset, inputs
         )
-        own_metrics.add(logits, batch.labels, batch.sample_weights)
-        prepared.scope.free()
-    await wait_for_all(forward.replicas_ready, forward.buffers.wait_until_sent())
-    own_metrics.unseen_id_count = feed.reader.decoder.unseen_id_count
-    payload = scope.copy_array(np.frombuffer(own_metrics.encode(), np.uint8))
-    received = await forward.links.gather(0, Phase.METRICS, payload, scope)
-    metrics = MetricAccumulator(label_names, raw_labels)
-    for host in range(forward.routing.host_count):
-        metrics.merge(forward.links.get_payload(received, host))
-    return metrics.get_result()
+        ended.add_dependencies(model.rounds[-1], replies[-1].sent)
+        scored = graph.add_node("score_logits", [ended], LOGIT_QUEUE)
+        ended.add_dependencies(scored.get_earlier())
+
+    def iterate_logits(
+        self, engine: Engine, step_count: int
+    ) -> Iterator[tuple[SampleBatch, NDArray[np.float32]]]:
+        """Yield this host's samples of each step with their logits, which last until the next."""
+        for _ in range(step_count):
+            request = engine.take_request(LOGIT_QUEUE)
+            batch = engine.get_result(self._index.batch, request.iteration)
+            yield batch, engine.get_result(self._logits, request.iteration)
+            engine.finish_request(request)
+
+    def _allocate_logits(self, task: Task) -> NDArray[np.float32]:
+        sample_count = task.get_result(self._index.batch).sample_count
+        return task.scope.create_array(np.float32, sample_count, self._label_count)
+
+    def _predict_micro_batch(
+        self, task: Task, index: int, batch: SampleBatch, vectors: NDArray[np.float32]
+    ) -> None:
+        runner = task.context.runner
+        start = index * runner.job.training.micro_batch_size
+        logits = runner.predict_logits(batch, vectors)
+        task.get_result(self._logits)[start : start + batch.sample_count] = logits

@@ -1,54 +1,44 @@
 """Drives one host through the steps of one generation."""
 
-import asyncio
 import contextlib
-import os
-from collections.abc import Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any, NamedTuple, TypeVar
+import functools
+from typing import NamedTuple
 
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.feed import HostFeed
 from shardembed.data.invalid_rows import SkippedSampleQueue
-from shardembed.data.listing import Listing, Split
+from shardembed.data.listing import Listing
 from shardembed.data.schedule import StepSchedule
+from shardembed.engine.engine import Engine
+from shardembed.engine.gather import GatherGraph
+from shardembed.engine.monitor import EngineCounters
 from shardembed.errors import AbortedError
-from shardembed.exchange.links import Links
-from shardembed.exchange.replicas import list_all_copies
+from shardembed.exchange.graph import ExchangeGraph
 from shardembed.exchange.routing import Routing
 from shardembed.models.layout import DenseLayout
-from shardembed.models.metrics import EvaluationResult
+from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import ShardStore
-from shardembed.system.arena import Scope
-from shardembed.training.evaluation import evaluate_model
-from shardembed.training.forward import ForwardPass, StepBuffers
+from shardembed.system.arena import GrowingBuffer, Scope
+from shardembed.training import evaluation, step_graph
 from shardembed.training.hooks import StepHooks
+from shardembed.training.indexing import OPEN_STEP_COUNT
 from shardembed.training.loop import TrainingLoop
-from shardembed.training.prefetch import INDEX_LOOKAHEAD_STEPS
+from shardembed.training.replicas import ReplicaGraph
+from shardembed.training.samples import SampleForwarder
 from shardembed.transport.mesh import Mesh
-from shardembed.transport.tuning import set_niceness
 from shardembed.workers.pool import WorkerPool
-from shardembed.workers.runtime import Runtime
-from shardembed.workers.trace import Tracer
-
-Result = TypeVar("Result")
-
-# One per step that is being indexed, and one each for reading, commit hooks and replicas.
-THREAD_COUNT = INDEX_LOOKAHEAD_STEPS + 4
-# Every task and message waits for the thread of the event loop, which runs for microseconds.
-DRIVER_NICENESS = -20
 
 
 class Activity(NamedTuple):
-    counter: int  # Rises with each finished task or exchange.
+    counter: int  # Rises with each finished task.
     waiting_for: str
     task_seconds: float  # The age of the oldest unfinished worker task.
 
 
 class HostTrainer:
-    """All hosts of a generation make the same calls, each at most once."""
+    """All hosts of a generation call `train` once, and then `evaluate` equally often."""
 
     def __init__(
         self,
@@ -65,11 +55,11 @@ class HostTrainer:
         self._dense_layout, self._hooks = dense_layout, hooks
         self._scope = Scope(store.arena)
         self._routing = Routing(job, plan, host_index, store, self._scope)
-        self._owned_replicas = list_all_copies(self._routing, self._scope)
-        self._buffers = StepBuffers(self._scope)
-        self._executor = ThreadPoolExecutor(THREAD_COUNT, "step", set_niceness, (os.nice(0),))
-        self._tracer = Tracer(host_index)
-        self._runtimes: list[Runtime] = []
+        self._gather = GatherGraph(plan.host_count, plan.control_route)
+        self._engine: Engine | None = None
+        self._loop: TrainingLoop | None = None
+        self._forwarders: list[SampleForwarder] = []
+        self._waiting_for = "the first step"
         self._is_aborted = False
 
     def train(
@@ -79,83 +69,89 @@ class HostTrainer:
         skipped_samples: SkippedSampleQueue | None = None,
     ) -> TrainingProgress:
         """Run steps until the last one or an agreed stop, and take a snapshot after it."""
-        if progress.step >= StepSchedule(self._job, listing, "train").step_count:
-            return progress
-
-        def run_steps(
-            forward: ForwardPass, feed: HostFeed
-        ) -> Coroutine[Any, Any, TrainingProgress]:
-            state = (self._dense_layout, self._hooks, self._owned_replicas, progress, self._scope)
-            return TrainingLoop(self._job, forward, feed, *state).run_steps()
-
-        try:
-            return self._run_pass(listing, "train", progress.step, run_steps, skipped_samples)
-        finally:
-            self._tracer.write_file()
+        job, host = self._job, (self._mesh.host_index, self._mesh.host_count)
+        steps = range(progress.step, StepSchedule(job, listing, "train").step_count)
+        is_interleaved = self._pool.describe_model().is_interleaved
+        feed = HostFeed(job, listing, "train", *host, steps.start, is_interleaved, skipped_samples)
+        with contextlib.closing(feed):
+            engine = self._start_engine(progress)
+            self._replicas.fill_replicas(engine)  # The first step begins once it has samples.
+            interval_steps = job.commit.interval_steps
+            forwarder = SampleForwarder(
+                engine, step_graph.SAMPLE_QUEUE, feed, steps, interval_steps
+            )
+            self._forwarders.append(forwarder)
+            if not steps:
+                return progress
+            verify = functools.partial(self._replicas.verify_replicas, engine, self._gather)
+            self._loop = TrainingLoop(engine, self._steps, forwarder, self._hooks, verify, progress)
+            try:
+                return self._loop.run_steps(steps.stop)
+            finally:
+                self._loop, self._waiting_for = None, "the running commit"
+                engine.monitor.write_trace()
 
     def evaluate(
         self, listing: Listing, skipped_samples: SkippedSampleQueue | None = None
     ) -> EvaluationResult:
         """Score the evaluation data. All hosts return the same result."""
-        return self._run_pass(
-            listing,
-            "eval",
-            0,
-            lambda forward, feed: evaluate_model(
-                self._job, self._dense_layout.raw_labels, forward, feed, self._scope
-            ),
-            skipped_samples,
-        )
+        engine, host = self._engine, (self._mesh.host_index, self._mesh.host_count)
+        assert engine
+        self._waiting_for = "evaluation"
+        is_interleaved = self._pool.describe_model().interleaves_predictions
+        labels = (self._job.data.label_names, self._dense_layout.raw_labels)
+        own_metrics, metrics = MetricAccumulator(*labels), MetricAccumulator(*labels)
+        feed = HostFeed(self._job, listing, "eval", *host, 0, is_interleaved, skipped_samples)
+        with contextlib.closing(feed):
+            steps = range(feed.schedule.step_count)
+            self._forwarders.append(SampleForwarder(engine, evaluation.SAMPLE_QUEUE, feed, steps))
+            for batch, logits in self._evaluation.iterate_logits(engine, len(steps)):
+                own_metrics.add(logits, batch.labels, batch.sample_weights)
+        own_metrics.unseen_id_count = feed.reader.decoder.unseen_id_count
+        for content in self._gather.gather_values(engine, own_metrics.encode()):
+            metrics.merge(content)
+        return metrics.get_result()
 
     def abort(self) -> None:
         """Make `train` and `evaluate` raise AbortedError. Any thread may call this."""
         self._is_aborted = True
-        for runtime in self._runtimes:
-            with contextlib.suppress(RuntimeError):  # Its event loop has ended.
-                runtime.loop.call_soon_threadsafe(runtime.fail, AbortedError("training was paused"))
+        if self._engine:
+            self._engine.set_failure(AbortedError("training was paused"))
 
     def get_activity(self) -> Activity:
-        runtimes = self._runtimes[:]
-        if not runtimes:
-            return Activity(0, "the first step", 0.0)
-        counter = sum(
-            each.finished_count + each.scheduler.count_finished_tasks() for each in runtimes
-        )
-        latest = runtimes[-1]
-        return Activity(counter, latest.waiting_for, latest.scheduler.get_oldest_batch_seconds())
+        engine, loop = self._engine, self._loop
+        waiting_for = loop.waiting_for if loop else self._waiting_for
+        if engine is None or engine.has_failed:
+            return Activity(0, waiting_for, 0.0)
+        task_count = engine.monitor.get_counters().finished_task_count
+        return Activity(task_count, waiting_for, engine.monitor.get_longest_task_seconds())
+
+    def get_counters(self) -> EngineCounters | None:
+        return self._engine.monitor.get_counters() if self._engine else None
+
+    def list_pending_peers(self) -> list[int]:
+        return self._engine.monitor.list_pending_peers() if self._engine and self._loop else []
 
     def close(self) -> None:
-        """Free all buffers. The pool must be fenced, the mesh closed and the hooks unblocked."""
-        self._executor.shutdown(cancel_futures=True)
+        """Return when no worker or thread of this trainer can write to shared memory."""
+        self.abort()
+        for forwarder in self._forwarders:
+            forwarder.thread.join()
+        if self._engine:
+            self._engine.close()
+        self._pool.end_call()
         self._scope.free()
 
-    def _run_pass(
-        self,
-        listing: Listing,
-        split: Split,
-        first_step: int,
-        run_steps: Callable[[ForwardPass, HostFeed], Coroutine[Any, Any, Result]],
-        skipped_samples: SkippedSampleQueue | None,
-    ) -> Result:
-        routing = self._routing
-        model = self._pool.describe_model()
-        is_interleaved = model.is_interleaved if split == "train" else model.interleaves_predictions
-        host = (routing.host_index, routing.host_count)
-        feed = HostFeed(
-            self._job, listing, split, *host, first_step, is_interleaved, skipped_samples
-        )
-
-        async def run() -> Result:
-            runtime = Runtime(self._pool, self._executor, self._tracer)
-            self._runtimes.append(runtime)
-            if self._is_aborted:
-                self.abort()
-            links = Links(self._mesh, routing, split == "train", self._tracer)
-            forward = ForwardPass(runtime, links, routing, self._buffers)
-            forward.publish_replicas(first_step, self._owned_replicas, self._scope.create_child())
-            return await runtime.run(run_steps(forward, feed))
-
-        with contextlib.closing(feed), contextlib.ExitStack() as stack:
-            stack.callback(set_niceness, os.nice(0))
-            set_niceness(DRIVER_NICENESS)
-            return asyncio.run(run())
+    def _start_engine(self, progress: TrainingProgress) -> Engine:
+        job, scope, vectors = self._job, self._scope, GrowingBuffer(self._scope)
+        steps, scoring, replicas = graphs = [
+            ExchangeGraph(count, self._routing, self._mesh, self._pool.worker_count, scope)
+            for count in (OPEN_STEP_COUNT, OPEN_STEP_COUNT, 1)
+        ]
+        self._steps = step_graph.StepGraph(steps, job, self._dense_layout, progress, vectors)
+        self._evaluation = evaluation.EvaluationGraph(scoring, job, vectors)
+        self._replicas = ReplicaGraph(replicas)
+        self._engine = Engine([*graphs, self._gather.graph], self._pool, self._mesh, scope)
+        if self._is_aborted:
+            self.abort()
+        return self._engine

@@ -1,6 +1,5 @@
-"""Applies a step's gradients to the rows that this host owns, and publishes replicated rows."""
+"""The nodes that apply a step's gradients to the rows that this host holds."""
 
-import asyncio
 from typing import Any
 
 import numpy as np
@@ -8,20 +7,19 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
+from shardembed.engine.graph import Node
+from shardembed.engine.task import Task
 from shardembed.exchange.block_sums import BlockSumLayout
-from shardembed.exchange.links import Phase
-from shardembed.exchange.replicas import list_copies
+from shardembed.exchange.graph import ExchangeGraph
 from shardembed.exchange.routing import Routing
 from shardembed.models.layout import DenseLayout
-from shardembed.numerics import clipping, optimizers
-from shardembed.system.arena import Scope
-from shardembed.training import tasks
-from shardembed.training.forward import ForwardPass, Priority, share_sums, wait_for_all
-from shardembed.training.prefetch import PreparedStep
-from shardembed.workers.task_protocol import Shared
-
-# Small tasks let the other workers take over from one that is preempted.
-UPDATE_TASKS_PER_WORKER = 4
+from shardembed.numerics import optimizers
+from shardembed.training import priorities
+from shardembed.training.backward import AttemptNodes
+from shardembed.training.clipping import ClippingNodes
+from shardembed.training.indexing import IndexNodes
+from shardembed.training.split_rows import SplitRowNodes
+from shardembed.training.update_state import UpdateState
 
 
 def build_update_rules(
@@ -45,151 +43,65 @@ def build_update_rules(
     return np.array(rules, optimizers.UPDATE_RULE)
 
 
-class RowUpdater:
+class UpdateNodes:
+    """Each row is updated when its last gradient has arrived, but not before `accepted`.
+
+    That node implies that the sums are exact, that the rows are marked for the next commit, and
+    that no host reads a row any more.
+    """
+
     def __init__(
         self,
+        graph: ExchangeGraph,
         job: Job,
-        forward: ForwardPass,
         dense_layout: DenseLayout,
         progress: TrainingProgress,
-        scope: Scope,
+        index: IndexNodes,
+        attempt: AttemptNodes,
+        accepted: Node,
     ) -> None:
-        self._warmup_steps, self._scope = job.training.warmup_steps, scope
-        self._max_gradient_norm = job.training.max_gradient_norm
-        self._forward, self._runtime, self._routing = forward, forward.runtime, forward.routing
+        routing = self._routing = graph.routing
+        self._training, self._first_step, self._input = job.training, progress.step, index.input
         rules = build_update_rules(
-            self._routing, dense_layout.buffer_row_start, progress.adam_step_offsets
+            routing, dense_layout.buffer_row_start, progress.adam_step_offsets
         )
-        self._rules = scope.copy_array(rules)
-        self._shared_rules = Shared(scope.arena, self._rules)
-        self._block_sums = BlockSumLayout(self._routing)
-        self._no_square_sums = Shared(scope.arena, scope.create_array(np.float32, 0))
-        self._input: Shared[tasks.SumInput]
-        self._scales = (0.0, 0.0)
-
-    def start_updates(
-        self,
-        prepared: PreparedStep,
-        gradient_rounds: list[asyncio.Task[None]],
-        sample_count: int,
-        micro_batch_count: int,
-    ) -> tuple[asyncio.Task[None], asyncio.Task[None]]:
-        """Return the update of the dense rows, and that of all rows.
-
-        The dense gradients must have arrived, which implies that no host reads a row any more.
-        """
-        optimizers.set_step_sizes(self._rules, prepared.step, self._warmup_steps)
-        self._scales = (1 / sample_count, 1 / micro_batch_count)
-        start, dense_group = self._runtime.start_coroutine, self._routing.round_count
-
-        owner = prepared.owner
-        source = tasks.SumInput(owner.updates.sums, owner.gradients.references)
-        self._input = Shared(prepared.scope.arena, source)
-
-        async def update_rounds() -> None:
-            """Update the rows of all rounds that have arrived in one batch."""
-            updates, first = [], 0
-            for index, gradients in enumerate(gradient_rounds, 1):
-                await gradients
-                if index == dense_group or not gradient_rounds[index].done():
-                    groups, first = range(first, index), index
-                    updates.append(start(self._update_groups(prepared, groups, Priority.UPDATE)))
-            await wait_for_all(*updates)
-
-        async def update_all() -> None:
-            rounds_updated = start(update_rounds())
-            await dense_updated
-            if not self._routing.has_replicated_embeddings:
-                bounds = prepared.owner.updates.group_starts[dense_group : dense_group + 2]
-                self._publish_rows(prepared, prepared.owner.row_keys[slice(*bounds)])
-            if self._block_sums.is_needed:
-                await wait_for_all(*gradient_rounds)
-                await self._update_split_rows(prepared)
-            await rounds_updated
-            if self._routing.has_replicated_embeddings:
-                self._publish_rows(prepared, prepared.owner.row_keys)
-
-        dense_updated = start(self._update_dense_rows(prepared, sample_count))
-        return dense_updated, start(update_all())
-
-    async def _update_dense_rows(self, prepared: PreparedStep, sample_count: int) -> None:
-        groups = range(self._routing.round_count, self._routing.round_count + 1)
-        divisor: float = sample_count
-        if (max_norm := self._max_gradient_norm) is not None:
-            limbs = await self._sum_dense_squares(prepared, groups)
-            divisor = clipping.compute_clipped_divisor(limbs, sample_count, float(max_norm))
-        scales = (1 / divisor, self._scales[1])
-        await self._update_groups(prepared, groups, Priority.UPDATE_DENSE, scales=scales)
-
-    async def _sum_dense_squares(self, prepared: PreparedStep, groups: range) -> NDArray[np.int64]:
-        """Return the limbs of the squared norm of the dense rows of all hosts."""
-        scope, work = prepared.scope, self._share_groups(prepared, groups)
-        task_limbs = scope.create_array(np.int64, work[-1], clipping.LIMB_COUNT)
-        await self._runtime.scheduler.run_tasks(
-            tasks.write_dense_squares,
-            work[-1],
-            Priority.UPDATE_DENSE,
-            scope,
-            *(self._input, work, self._shared_rules, task_limbs),
+        self._state = state = UpdateState(
+            index.indexed, graph.scope.copy_array(rules), graph.scope.create_zeros(np.float64, 2)
         )
-        host_limbs = await self._forward.links.gather_words(
-            prepared.step, Phase.GRADIENT_NORM, task_limbs.sum(axis=0), scope
+        writable = graph.add_node("set_step_sizes", [accepted], self._set_step_sizes)
+        dense_scales, dense_writable = state.scales, [writable, attempt.dense.received]
+        if (max_norm := job.training.max_gradient_norm) is not None:
+            clipping = ClippingNodes(graph, state, index.input, max_norm, dense_writable)
+            dense_scales, dense_writable = clipping.scales, [clipping.clipped]
+
+        def add_group(group: int, scales: NDArray[Any], priority: int, after: list[Node]) -> Node:
+            rows = (index.updates, group, state.rules, scales)
+            return graph.add_row_updates(*rows, self._build_error, priority, after)
+
+        self.dense_updated = add_group(
+            routing.round_count, dense_scales, priorities.DENSE_UPDATE, dense_writable
         )
-        return host_limbs.sum(axis=0)
-
-    def _publish_rows(self, prepared: PreparedStep, row_keys: NDArray[np.int64]) -> None:
-        scope = self._scope.create_child()  # The publication outlasts the step.
-        copy_list = list_copies(self._routing, row_keys, scope)
-        self._forward.publish_replicas(prepared.step + 1, copy_list, scope)
-
-    def _share_groups(self, prepared: PreparedStep, groups: range) -> tasks.SumRange:
-        updates = prepared.owner.updates
-        start, stop = updates.group_starts[groups.start], updates.group_starts[groups.stop]
-        return share_sums(
-            updates, start, stop, UPDATE_TASKS_PER_WORKER * self._runtime.worker_count
+        groups = [self.dense_updated]
+        for group, (_, received) in enumerate(attempt.rounds):
+            priority = priorities.ROW_UPDATE + group
+            groups.append(add_group(group, state.scales, priority, [writable, received]))
+        if (layout := BlockSumLayout(routing)).is_needed:
+            dependencies = [writable, attempt.rounds[-1].received]
+            split_rows = SplitRowNodes(graph, state, layout, self._build_error, dependencies)
+            groups.append(split_rows.updated)
+        self.updated = graph.add_node("rows_updated", groups)
+        published = self.updated if routing.has_replicated_embeddings else self.dense_updated
+        self.replicas_installed = graph.add_publication(
+            index.replicated_rows, priorities.REPLICAS, [published], accepted
         )
 
-    async def _update_groups(
-        self,
-        prepared: PreparedStep,
-        groups: range,
-        priority: int,
-        square_sums: NDArray[np.float32] | None = None,
-        scales: tuple[float, float] | None = None,
-    ) -> None:
-        work = self._share_groups(prepared, groups)
-        failed_shards = await self._runtime.scheduler.run_tasks(
-            tasks.update_rows,
-            work[-1],
-            priority,
-            prepared.scope,
-            *(self._input, work, self._shared_rules, scales or self._scales),
-            self._no_square_sums if square_sums is None else square_sums,
-        )
-        if (shard_index := max(failed_shards, default=-1)) >= 0:
-            local = self._routing.held_shards[shard_index]
-            is_guest = local is self._routing.guest_pool
-            raise optimizers.build_range_error(local.layout, prepared.step, is_guest)
+    def _set_step_sizes(self, task: Task) -> None:
+        step_input, training = task.get_result(self._input), self._training
+        optimizers.set_step_sizes(self._state.rules, step_input.step, training.warmup_steps)
+        micro_batch_count = -(-step_input.sample_count // training.micro_batch_size)
+        self._state.scales[:] = 1 / step_input.sample_count, 1 / micro_batch_count
 
-    async def _update_split_rows(self, prepared: PreparedStep) -> None:
-        layout, scope, row_counts = (
-            self._block_sums,
-            prepared.scope,
-            prepared.owner.shard_row_counts,
-        )
-        groups = range(self._routing.round_count + 1, self._routing.round_count + 2)
-        work = self._share_groups(prepared, groups)
-        output, output_starts = layout.create_output(row_counts, scope)
-        await self._runtime.scheduler.run_tasks(
-            tasks.write_block_squares,
-            work[-1],
-            Priority.UPDATE_DENSE,
-            scope,
-            *(self._input, work, self._scales[0], output, output_starts),
-        )
-        payloads = layout.list_payloads(output, row_counts)
-        received = await self._forward.links.exchange(
-            prepared.step, Phase.BLOCK_SUMS, payloads, scope, sources=layout.peers
-        )
-        square_sums = layout.add_block_sums(output, received, row_counts, scope)
-        await self._update_groups(prepared, groups, Priority.UPDATE, square_sums)
+    def _build_error(self, iteration: int, shard_index: int) -> Exception:
+        local = self._routing.held_shards[shard_index]
+        is_guest = local is self._routing.guest_pool
+        return optimizers.build_range_error(local.layout, self._first_step + iteration, is_guest)

@@ -1,4 +1,4 @@
-"""The wire format. A message is a sequence of frames; frames of different messages interleave."""
+"""The wire format of calls. A message is a sequence of frames."""
 
 import socket
 import struct
@@ -9,7 +9,6 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 
 # Any C-contiguous object with the buffer protocol. collections.abc.Buffer needs Python 3.12.
 Buffer: TypeAlias = Any
-# The step, phase and index of an exchange, and the hop of its route.
 MessageKey: TypeAlias = tuple[int, int, int, int]
 
 # Stream ID, message key, is_last, frame length, message length, offset.
@@ -57,21 +56,16 @@ def skip_sent_bytes(buffers: list[Buffer], byte_count: int) -> list[Buffer]:
 
 
 class OutgoingMessage:
-    """Cuts the concatenation of `views` into `part_count` parts, and each part into frames."""
+    """Cuts the concatenation of `views` into frames."""
 
-    __slots__ = ("_offset", "_part_index", "_views", "byte_count", "key", "part_count")
+    __slots__ = ("_offset", "_views", "byte_count", "is_encoded", "key")
 
-    def __init__(self, key: MessageKey, views: list[memoryview], part_count: int = 1) -> None:
+    def __init__(self, key: MessageKey, views: list[memoryview]) -> None:
         self.key = key
-        self.part_count = part_count
         self._views = views[::-1]
         self.byte_count = sum(map(len, views))
         self._offset = 0
-        self._part_index = 0
-
-    @property
-    def is_encoded(self) -> bool:
-        return self._part_index == self.part_count
+        self.is_encoded = False
 
     def encode_frame(self, stream_id: int, max_frame_bytes: int) -> list[Buffer]:
         """Call `cut_frame`, and write the payload's XXH3 to the header."""
@@ -85,10 +79,9 @@ class OutgoingMessage:
     def cut_frame(self, stream_id: int, max_frame_bytes: int) -> list[Buffer]:
         """Return the next frame's header, without the payload's checksum, and payload buffers."""
         offset = self._offset
-        part_stop = self.byte_count * (self._part_index + 1) // self.part_count
-        frame_bytes = min(max_frame_bytes, part_stop - offset)
+        frame_bytes = min(max_frame_bytes, self.byte_count - offset)
         self._offset += frame_bytes
-        self._part_index += self._offset == part_stop
+        self.is_encoded = self._offset == self.byte_count
 
         buffers: list[Buffer] = []
         missing_bytes = frame_bytes
@@ -119,10 +112,8 @@ class MessageReader:
         stream_id: int,
         allocate: Callable[[MessageKey, int], memoryview],
         deliver: Callable[[MessageKey], None],
-        hash_payload: Callable[[Buffer], int] = xxh3_64_intdigest,
     ) -> None:
         self._stream_id = stream_id
-        self._hash_payload = hash_payload
         self._allocate = allocate
         self._deliver = deliver
         self._staging = memoryview(bytearray(STAGING_BYTES))
@@ -206,7 +197,7 @@ class MessageReader:
     def _finish_frame(self) -> None:
         key, payload, checksum, is_last = self._frame
         del self._frame
-        if self._hash_payload(payload) != checksum:
+        if xxh3_64_intdigest(payload) != checksum:
             raise ProtocolError(f"the checksum of a frame of message {key} is wrong")
         if is_last:
             self._deliver(key)

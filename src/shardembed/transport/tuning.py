@@ -2,49 +2,29 @@
 
 import contextlib
 import dataclasses
-import os
 import socket
 import sys
-import threading
 from pathlib import Path
 
 # The offset of tcpi_min_rtt, in microseconds, in the kernel's struct tcp_info.
 MIN_ROUND_TRIP_OFFSET = 148
 # The send buffer does not limit a connection that is slower than this (25 Gbit/s).
 MAX_BYTES_PER_MICROSECOND = 3125
+TCP_NOTSENT_LOWAT = 25  # The socket module of conda-forge's Python lacks it.
 QUEUED_BYTES = 3 * 2**18
 SEND_BUFFER_LIMIT_PATH = Path("/proc/sys/net/core/wmem_max")
 
 
 @dataclasses.dataclass(frozen=True)
 class MeshTuning:
-    # A message with a lower priority value overtakes another at a frame boundary.
-    frame_bytes: int = 2**19
     # TCP_NOTSENT_LOWAT: the bytes in a socket that TCP has not sent and that nothing can overtake.
     unsent_bytes: int = 2**19
     # The unacknowledged bytes of a connection, in addition to its bandwidth-delay product. Equal
     # limits keep the link's queue short and give each peer an equal share. None is no limit.
     queued_bytes: int | None = QUEUED_BYTES
-    # SO_RCVLOWAT: wake when the rest of the frame has arrived, instead of for each packet.
-    wait_for_whole_frames: bool = True
     # TCP_CONGESTION. None keeps the choice of `configure_socket`, which was faster on links without
     # loss. Try "bbr" on a network that drops packets at random.
     congestion_control: str | None = None
-    # A sending and a receiving thread serve this many workers.
-    workers_per_thread: int = 4
-    # The nice value of the I/O threads, where the process may lower it. At the workers' priority, a
-    # thread waits for a core for longer than its sockets' buffers last.
-    thread_nice: int = -20
-
-
-def set_niceness(niceness: int) -> None:
-    """Set the nice value of the calling thread, if the process is allowed to."""
-    with contextlib.suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), niceness)
-
-
-# Absent from the socket module of conda-forge's Python.
-TCP_NOTSENT_LOWAT = 25
 
 
 def tune_connection(connection: socket.socket, tuning: MeshTuning) -> None:

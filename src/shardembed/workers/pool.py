@@ -25,10 +25,10 @@ from shardembed.config.job import Job
 from shardembed.errors import WorkerError
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.layout import ModelDescription
-from shardembed.system.arena import Arena
+from shardembed.system.arena import Arena, Scope
 from shardembed.system.linux import open_pidfd, send_pidfd_signal
-from shardembed.workers.task_protocol import SLOT_COUNT, get_task_slots
-from shardembed.workers.task_queue import SLOT_WORDS
+from shardembed.workers.calls import WorkerCall
+from shardembed.workers.serialization import serialize_value
 
 FORK_TIMEOUT_SECONDS = 20.0
 
@@ -45,12 +45,10 @@ class WorkerPool:
         self._model_error: Exception | None = None
         # A pidfd becomes readable when its process exits, and never refers to a reused PID.
         self.worker_descriptors: dict[int, int] = {}
-        self.task_socket: socket.socket | None = None
-        self._slot_offset = arena.allocate(8 * SLOT_COUNT * SLOT_WORDS)
-        self.task_slots = get_task_slots(arena, self._slot_offset)
-        self.task_slots.fill(0)
-        # The batches that were ever queued, and the unfinished ones. A scheduler updates them.
-        self.batch_count = self.running_batch_count = 0
+        self._worker_sockets: list[socket.socket] = []
+        self._call: WorkerCall | None = None
+        self._call_scope = Scope(arena)
+        self.arena_address = 0  # In the workers.
         # The template is killed when the thread that started it exits, so no caller's thread may.
         self._parent_thread = ThreadPoolExecutor(1, "template-parent")
         self._start_template()
@@ -59,7 +57,7 @@ class WorkerPool:
         """Wait until the workers are running, and return what they report about the model."""
         with self._lock:
             if self._description is None:
-                self._description, self._initial_values = self._receive()
+                self._description, self._initial_values, self.arena_address = self._receive()
             if not self.worker_descriptors:
                 self._fork_workers()
             return self._description
@@ -71,13 +69,38 @@ class WorkerPool:
     def get_worker_pids(self) -> list[int]:
         return list(self.worker_descriptors)
 
+    @property
+    def is_idle(self) -> bool:
+        return self._call is None or self._call.is_finished
+
+    def start_call(
+        self, function: Callable[..., object], descriptors: list[int], *arguments: object
+    ) -> WorkerCall:
+        """Run `function(context, descriptors, *arguments)` in every worker. All must be idle."""
+        with self._lock:
+            assert self.is_idle
+            if not self._worker_sockets:
+                raise WorkerError("the worker processes have exited")
+            self._call_scope.free()
+            call = self._call_scope.copy_bytes(serialize_value(self.arena, (function, arguments)))
+            self._call = WorkerCall(self._worker_sockets, self.worker_descriptors)
+            start = self.arena.get_offset(call)
+            self._call.send_call(start, start + len(call), descriptors)
+            return self._call
+
+    def end_call(self) -> None:
+        """Kill the workers if any still runs a call. The next fence replaces them."""
+        with self._lock:
+            if not self.is_idle:
+                self._kill_workers()
+
     def fence(self) -> None:
-        """Return when no worker runs a task or has one queued, and all workers are alive."""
+        """Return when no worker runs a call, and all workers are alive."""
         with self._lock:
             poller = select.poll()
             for descriptor in self.worker_descriptors.values():
                 poller.register(descriptor, select.POLLIN)
-            if self.running_batch_count or poller.poll(0):
+            if not self.is_idle or poller.poll(0):
                 self._kill_workers()
             try:
                 self.describe_model()
@@ -140,12 +163,14 @@ class WorkerPool:
         return reply
 
     def _fork_workers(self) -> None:
-        self.task_socket, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         try:
-            with worker_end:
-                self._connection.send((self.worker_count, self._slot_offset))
-                reduction.send_handle(self._connection, worker_end.fileno(), self._template.pid)
-            for pid in self._receive(FORK_TIMEOUT_SECONDS):
+            for index in range(self.worker_count):
+                own_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+                self._worker_sockets.append(own_end)
+                with worker_end:
+                    self._connection.send(index)
+                    reduction.send_handle(self._connection, worker_end.fileno(), self._template.pid)
+                pid = self._receive(FORK_TIMEOUT_SECONDS)
                 self.worker_descriptors[pid] = open_pidfd(pid)
                 self._on_worker_started(pid)
         except OSError as error:
@@ -162,7 +187,6 @@ class WorkerPool:
             poller.register(descriptor, select.POLLIN)
             poller.poll()
             os.close(descriptor)
-        if self.task_socket is not None:
-            self.task_socket.close()
-        self.task_slots.fill(0)
-        self.running_batch_count = 0
+        while self._worker_sockets:
+            self._worker_sockets.pop().close()
+        self._call = None

@@ -48,7 +48,7 @@ from shardembed.planner.cluster import LinkDescription
 from shardembed.training.host_trainer import HostTrainer
 from shardembed.transport.mesh import Mesh
 
-# The step driver shares the interpreter with reader, commit and control threads.
+# The thread that marks rows shares the interpreter with reader, commit and control threads.
 SWITCH_INTERVAL_SECONDS = 0.0005
 
 
@@ -116,6 +116,13 @@ class Session:
             counter += self._host.checkpointer.get_activity_counter()
         return counter
 
+    def list_pending_peers(self) -> list[int]:
+        """Return the hosts whose connection, message or receive window this host waits for."""
+        mesh, trainer = self.mesh, self.trainer
+        if trainer:
+            return trainer.list_pending_peers()
+        return mesh.get_unconnected_peers() if mesh else []
+
     @property
     def is_replacing_workers(self) -> bool:
         previous = self._previous
@@ -147,7 +154,7 @@ class Session:
             if self._owns_resources:
                 self._host.checkpointer.abort()
             if self.mesh:
-                self.mesh.close()
+                self.mesh.abort()
             self._commands.put(None)
 
     def fail(self, error: Exception) -> None:
@@ -180,14 +187,17 @@ class Session:
 
     def _release_resources(self) -> None:
         with self._lock:  # Wait for an `abort` in another thread.
-            trainer, self.trainer, self.mesh = self.trainer, None, None
+            trainer, mesh, self.trainer, self.mesh = self.trainer, self.mesh, None, None
         self._host.checkpointer.fence()
         if trainer:
             self._is_replacing_workers = True
-            # The old workers are gone in either case. The next generation starts new ones.
+            trainer.close()
+        if mesh:
+            mesh.close()
+        if trainer and self.has_unfinished_work:
+            # The old workers are gone in either case. The next generation tries again.
             with contextlib.suppress(WorkerError):
                 self._prepared.workers.pool.fence()
-            trainer.close()
 
     def _run_command(self, command: Command) -> object:
         match command:
@@ -227,8 +237,6 @@ class Session:
                 self.host_index,
                 self.addresses[:host_count],
                 routes,
-                self._host.settings.worker_count,
-                self._prepared.workers.arena,
             )
         mesh.connect(self._host.timeouts.progress)
         return mesh
@@ -237,8 +245,7 @@ class Session:
         if self.host_index >= host_count:
             return None
         mesh = self._connect_mesh("link", host_count, {"host"})
-        arena = self._prepared.workers.arena
-        return measure_link(mesh, arena, self.host_index, host_count, stream_seconds)
+        return measure_link(mesh, self._prepared.workers.pool, stream_seconds)
 
     def _restore_shards(self, command: Restore) -> RestoreResult:
         host, prepared, plan = self._host, self._prepared, command.plan
@@ -286,8 +293,8 @@ class Session:
         return RestoreResult(digest, warm_start.export_id, report, warm_start.adam_step_offsets)
 
     def _train_steps(self, command: Train) -> TrainResult:
-        host, trainer, mesh = self._host, self.trainer, self.mesh
-        assert trainer and mesh
+        host, trainer = self._host, self.trainer
+        assert trainer
         if not gc.get_freeze_count():
             gc.freeze()
         sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
@@ -309,9 +316,9 @@ class Session:
                 self._prepared.listing, command.progress, self._skipped_samples
             )
         finally:
-            counters = mesh.get_counters()
-            host.recorder.totals.exchange_bytes += counters.sent_bytes
-            host.recorder.totals.message_count += counters.sent_message_count
+            if counters := trainer.get_counters():
+                host.recorder.totals.exchange_bytes += counters.sent_bytes
+                host.recorder.totals.message_count += counters.sent_message_count
         host.checkpointer.expedite()
         return TrainResult(progress, self.hooks.commit_count)
 

@@ -64,9 +64,8 @@ class Watchdog:
         return None
 
     def _find_unreachable_peer(self, session: Session) -> Failure | None:
-        mesh = session.mesh
         # Without a pending exchange, the host may be waiting for a connection or a commit file.
-        peers = (mesh.get_pending_peers() if mesh else []) or list(range(len(session.addresses)))
+        peers = session.list_pending_peers() or list(range(len(session.addresses)))
         peers = random.sample(peers, min(len(peers), MAX_PINGED_PEER_COUNT))
         timeout = 0.75 * self._host.timeouts.host
         addresses = [session.addresses[index] for index in peers]

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from shardembed.calibration.links import describe_host
+from shardembed.calibration.host import describe_host
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
@@ -29,10 +29,8 @@ from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
 from shardembed.storage.shards import ShardStore
-from shardembed.system.arena import Arena
 from shardembed.telemetry.events import EventLog
-from shardembed.training.kernel_loading import load_index_kernels
-from shardembed.transport.io_loop import load_socket_kernels
+from shardembed.training.kernel_loading import load_agent_kernels
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
 
@@ -62,10 +60,9 @@ class PreparedJob:
         )
 
 
-def load_kernels(arena: Arena) -> None:
-    load_index_kernels(arena)
+def load_kernels() -> None:
+    load_agent_kernels()
     load_checkpoint_kernels()
-    load_socket_kernels()
 
 
 class Host:
@@ -106,7 +103,7 @@ class Host:
     def prepare_job(self, workers: Workers) -> PreparedJob:
         """Check the input and the output while the workers start."""
         job, settings = self.job, self.settings
-        kernels = start_task("kernels", load_kernels, workers.arena)
+        kernels = start_task("kernels", load_kernels)
         if output := settings.output:
             self.retry_storage(lambda: check_output(output))
         local_host_count = settings.min_host_count if settings.local_agent_count else 1

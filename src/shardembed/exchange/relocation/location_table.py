@@ -13,6 +13,7 @@ from shardembed.exchange.relocation.location_kernels import (
     USED_ROW_COLUMN_COUNT,
 )
 from shardembed.exchange.routing import Routing
+from shardembed.jit.records import define_record
 from shardembed.system.arena import Scope
 
 # Guests return at this multiple of a step's queries, which adds about a quarter to its traffic.
@@ -22,6 +23,11 @@ MAX_DRAIN_STEP_COUNT = 200
 # A stop returns a step's queries or this many guests per step. All at once would need message
 # buffers of three times the size of the guest pool.
 MIN_STOP_RETURN_COUNT = 2**15
+
+# In shared memory, since any worker may plan a step.
+DRAIN_STATE = define_record(
+    "is_commit_requested", "is_stop_requested", "is_for_deadline", "step_count", "is_last_return"
+)
 
 
 class RowDirectory:
@@ -38,23 +44,29 @@ class RowDirectory:
             entries=scope.create_array(np.int32, int(routing.entry_starts[-1]), 2),
             slot_entries=scope.create_array(np.int32, self._host_count, quota),
             free_slots=scope.create_array(np.int32, self._host_count, quota),
-            free_counts=np.full(self._host_count, quota),
-            counters=np.array([1, 0, 0]),
+            free_counts=scope.copy_array(np.full(self._host_count, quota)),
+            counters=scope.copy_array(np.array([1, 0, 0])),
         )
         self._directory.entries[:] = (AT_HOME, 0)
         self._directory.slot_entries.fill(-1)
         self._directory.free_slots[:] = np.arange(quota)[::-1]
-        self._is_draining_for_deadline = False
-        self._drain_step_count = 0
-        # Whether all remaining guests return in the latest planned step.
-        self.is_last_return = False
-        # Set by the step loop, from the votes of all hosts.
-        self.is_commit_requested = self.is_stop_requested = False
+        self._min_stop_return_count = MIN_STOP_RETURN_COUNT
+        self._drain = scope.create_zeros(DRAIN_STATE, 1)
+
+    @property
+    def is_last_return(self) -> bool:
+        """Whether all remaining guests return in the latest planned step."""
+        return bool(self._drain[0]["is_last_return"])
 
     @property
     def guest_count(self) -> int:
         """The rows of this home that other hosts hold after the latest planned step."""
         return self._directory.free_slots.size - int(self._directory.free_counts.sum())
+
+    def set_requests(self, is_commit_requested: bool, is_stop_requested: bool) -> None:
+        """Record what all hosts have agreed on, for the steps that are not planned yet."""
+        self._drain["is_commit_requested"] = is_commit_requested
+        self._drain["is_stop_requested"] = is_stop_requested
 
     def plan_step(
         self,
@@ -71,8 +83,8 @@ class RowDirectory:
         request_starts = np.concatenate([[0], np.cumsum(lengths // 4)])
         request_count = int(request_starts[-1])
         is_draining, return_count = self._choose_returns(request_count, deadline_step_count)
-        self.is_last_return = 0 < return_count == self.guest_count
-        with Scope(scope.arena) as temporary:
+        self._drain["is_last_return"] = 0 < return_count == self.guest_count
+        with scope.create_child() as temporary:
             capacity = request_count + return_count
             used_rows = temporary.create_array(np.int32, capacity, USED_ROW_COLUMN_COUNT)
             request_rows = temporary.create_array(np.int32, request_count)
@@ -98,13 +110,14 @@ class RowDirectory:
     def _choose_returns(self, request_count: int, deadline_step_count: int) -> tuple[bool, int]:
         """Return whether rows must stay at home, and how many guests return in this step."""
         guest_count, rate = self.guest_count, math.ceil(RETURN_RATE * request_count)
-        self._is_draining_for_deadline |= guest_count >= rate * (deadline_step_count - 1)
-        if not (self._is_draining_for_deadline or self.is_commit_requested):
-            self._drain_step_count = 0
+        drain = self._drain[0]
+        drain["is_for_deadline"] |= guest_count >= rate * (deadline_step_count - 1)
+        if not (drain["is_for_deadline"] or drain["is_commit_requested"]):
+            drain["step_count"] = 0
             return False, 0
-        self._is_draining_for_deadline &= deadline_step_count > 1
-        step_count = min(deadline_step_count, MAX_DRAIN_STEP_COUNT - self._drain_step_count)
-        if self.is_stop_requested:
-            rate = max(request_count, MIN_STOP_RETURN_COUNT)
-        self._drain_step_count += 1
+        drain["is_for_deadline"] &= deadline_step_count > 1
+        step_count = min(deadline_step_count, MAX_DRAIN_STEP_COUNT - int(drain["step_count"]))
+        if drain["is_stop_requested"]:
+            rate = max(request_count, self._min_stop_return_count)
+        drain["step_count"] += 1
         return True, min(guest_count, max(rate, -(-guest_count // max(step_count, 1))))

@@ -42,7 +42,7 @@ def list_queries(routing: Routing, batch: SampleBatch, scope: Scope) -> RowQueri
         scope.create_array(np.int32, int(lookup_counts.sum())),
         np.zeros(routing.host_count + 1, np.int64),
     )
-    with Scope(scope.arena) as temporary:
+    with scope.create_child() as temporary:
         hash_slots = create_hash_slots(temporary, int(lookup_counts.max()))
         move_kernels.list_queries(
             routing.routes, batch.offsets, batch.ids, batch.sample_count, hash_slots, queries
@@ -97,6 +97,7 @@ def read_locations(
         installs, keys = list_vectors(RECEIVE_EARLY + timing)
         references = scope.create_array(np.int64, len(installs.sums.widths))
         received = Incoming(references, installs.sums.widths, installs.group_starts)
-        return Moves(sent, received, installs, keys)
+        one_group = scope.copy_array(installs.group_starts[[0, -1]])
+        return Moves(sent, received, Outgoing(installs.sums, one_group), keys)
 
     return [list_moves(EARLY), list_moves(LATE)]

@@ -19,7 +19,6 @@ from shardembed.planner.cluster import (
 )
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import TablePlan
-from shardembed.transport.tuning import MeshTuning
 
 FloatArray = NDArray[np.float64]
 IntArray = NDArray[np.int64]
@@ -151,10 +150,9 @@ class Demand:
 
     @cached_property
     def link_rates(self) -> FloatArray:
-        """The bytes per second and direction that each host's link and I/O threads can carry."""
+        """The bytes per second and direction that each host's link and workers can carry."""
         link = self.cluster.link
-        thread_counts = np.ceil(self.worker_counts / MeshTuning().workers_per_thread)
-        return np.minimum(link.bytes_per_second, thread_counts / (2 * link.byte_cpu_seconds))
+        return np.minimum(link.bytes_per_second, self.worker_counts / (2 * link.byte_cpu_seconds))
 
     @cached_property
     def row_counts(self) -> IntArray:

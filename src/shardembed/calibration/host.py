@@ -1,0 +1,37 @@
+"""The memory, disk space and cores of this host, for the cost model."""
+
+import os
+import shutil
+from pathlib import Path
+
+import psutil
+
+from shardembed.planner.cluster import HostDescription
+from shardembed.system.linux import read_cpu_quota, read_memory_limit
+
+# Left to the kernel and other processes, which took 450 to 610 MiB on machines of 4 GiB.
+SYSTEM_MEMORY_DIVISOR = 8
+MAX_SYSTEM_BYTES = 2**31
+
+
+def describe_host(
+    worker_count: int,
+    state_directory: Path,
+    local_host_count: int = 1,
+    memory_bytes: int | None = None,
+) -> HostDescription:
+    """Measure this host. `local_host_count` agents share the machine's memory and disk equally."""
+    used_bytes = sum(path.stat().st_size for path in state_directory.glob("commits/*"))
+    physical_bytes = psutil.virtual_memory().total
+    system_bytes = min(physical_bytes // SYSTEM_MEMORY_DIVISOR, MAX_SYSTEM_BYTES)
+    job_bytes = min(read_memory_limit(), physical_bytes - system_bytes)
+    cores = os.sched_getaffinity(0)
+    # Agents that their launcher has not pinned share its cores.
+    shares_cores = local_host_count > 1 and cores == os.sched_getaffinity(os.getppid())
+    core_count = len(cores) / (local_host_count if shares_cores else 1)
+    return HostDescription(
+        worker_count=worker_count,
+        memory_bytes=memory_bytes or job_bytes // local_host_count,
+        disk_bytes=shutil.disk_usage(state_directory).free // local_host_count + used_bytes,
+        core_count=min(core_count, read_cpu_quota() / local_host_count),
+    )

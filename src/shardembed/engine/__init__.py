@@ -1,0 +1,1 @@
+"""Runs graphs of tasks and messages on the workers of all hosts."""

@@ -1,0 +1,263 @@
+"""Moves frames through non-blocking sockets. Any worker serves any connection.
+
+A frame for another host is forwarded, which is all that the grid route needs. Frames that are
+queued for one connection at the same time share a system call.
+"""
+
+import errno
+
+import numpy as np
+
+from shardembed.engine.kernels.frames import (
+    HEADER_BYTES,
+    MAX_PAYLOAD_BYTES,
+    allocate_frame,
+    hash_header,
+    hash_payload,
+    locate_header,
+    locate_payload,
+    pad_length,
+)
+from shardembed.engine.kernels.heap import free_block
+from shardembed.engine.kernels.queues import get_first_item, insert_item, remove_first_item
+from shardembed.engine.kernels.scheduler import deliver_frame
+from shardembed.engine.kernels.state import (
+    ENGINE,
+    FRAME,
+    INSTANCE,
+    PRIORITIES_PER_ITERATION,
+    SLOT,
+    get_connection,
+    get_node,
+)
+from shardembed.jit import simd
+from shardembed.jit.addresses import load_word
+from shardembed.jit.atomics import acquire_lock, add_atomically, release_lock
+from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.records import (
+    Record,
+    define_record,
+    locate_field,
+    locate_record,
+    view_element,
+    view_record,
+)
+from shardembed.jit.system_calls import call_mempcpy, call_readv, call_writev, get_errno
+
+IO_VECTOR = define_record("address", "length")  # struct iovec
+IO_VECTOR_COUNT = 256
+# Frames join one system call until it has this many bytes. A more urgent frame waits for them.
+BATCH_BYTES = 2**16
+# Receives what follows the current header or payload, so one call can return many small frames.
+STAGING_BYTES = 2**14
+
+END_OF_STREAM, WRONG_HEADER_CHECKSUM, WRONG_PAYLOAD_CHECKSUM, UNEXPECTED_FRAME = range(-1, -5, -1)
+ERROR_DESCRIPTIONS = {
+    END_OF_STREAM: "the peer closed the connection",
+    WRONG_HEADER_CHECKSUM: "a frame header is corrupt, or is from another job or generation",
+    WRONG_PAYLOAD_CHECKSUM: "the checksum of a frame is wrong",
+    UNEXPECTED_FRAME: "a frame does not match the plan",
+}
+EAGAIN, ENOMEM = errno.EAGAIN, errno.ENOMEM
+
+
+@inline_kernel
+def get_descriptor(worker: Record, host_index: int) -> int:
+    return load_word(worker.descriptors + 8 * host_index)
+
+
+@inline_kernel
+def fail_connection(engine: Record, connection: Record, error: int) -> None:
+    connection.error = connection.error or error
+    engine.failed_connection = engine.failed_connection or locate_record(connection)
+
+
+@inline_kernel
+def queue_frame(worker: Record, frame: Record, host_index: int, is_deferred: bool) -> None:
+    engine = view_record(worker.engine, ENGINE)
+    connection, node = get_connection(engine, host_index), get_node(engine, frame.node)
+    frame.priority = frame.iteration * PRIORITIES_PER_ITERATION + node.frame_priority
+    frame.sent_bytes = 0
+    add_atomically(locate_field(engine, "unsent_frame_count"), 1)
+    acquire_lock(connection.queue_lock)
+    insert_item(connection.queued_frames, locate_record(frame))
+    release_lock(connection.queue_lock)
+    if not (is_deferred or load_word(worker.is_unflushed + 8 * host_index)):
+        simd.store(worker.is_unflushed + 8 * host_index, np.int64(1))
+        simd.store(worker.unflushed_hosts + 8 * worker.unflushed_count, np.int64(host_index))
+        worker.unflushed_count += 1
+
+
+@kernel
+def send_frame(worker: Record, frame: Record, node_index: int, destination: int) -> bool:
+    """Send a frame to a node of the running task's iteration, on this host or another.
+
+    The caller has set the counts and the payload, and no longer owns the frame. Return False if a
+    node of this host did not expect it.
+    """
+    engine = view_record(worker.engine, ENGINE)
+    frame.iteration = view_record(view_record(worker.instance, INSTANCE).slot, SLOT).iteration
+    frame.node, frame.source, frame.destination = node_index, engine.host_index, destination
+    if destination == engine.host_index:
+        return deliver_frame(worker, frame)
+    simd.store(locate_payload(frame) + frame.byte_count, np.int64(0))
+    frame.header_checksum, frame.payload_checksum = hash_header(engine, frame), hash_payload(frame)
+    node = get_node(engine, node_index)
+    queue_frame(worker, frame, load_word(node.next_hops + 8 * destination), node.defers_frames != 0)
+    return True
+
+
+@inline_kernel
+def count_unsent_bytes(frame: Record) -> int:
+    return HEADER_BYTES + pad_length(frame.byte_count) - frame.sent_bytes
+
+
+@inline_kernel
+def take_queued_frames(connection: Record) -> None:
+    link, byte_count = locate_field(connection, "sending_frames"), 0
+    acquire_lock(connection.queue_lock)
+    for _ in range(IO_VECTOR_COUNT):
+        address = get_first_item(connection.queued_frames)
+        if not address or byte_count >= BATCH_BYTES:
+            break
+        remove_first_item(connection.queued_frames)
+        simd.store(link, address)
+        frame = view_record(address, FRAME)
+        link, byte_count = locate_field(frame, "next"), byte_count + count_unsent_bytes(frame)
+    release_lock(connection.queue_lock)
+    simd.store(link, np.int64(0))
+
+
+@inline_kernel
+def write_frames(worker: Record, connection: Record) -> None:
+    """Write until no frame is queued or the socket is full."""
+    engine = view_record(worker.engine, ENGINE)
+    while not connection.error:
+        if not connection.sending_frames:
+            take_queued_frames(connection)
+            if not connection.sending_frames:
+                return
+            connection.sent_message_count += 1
+        address, count = connection.sending_frames, 0
+        while address:
+            frame = view_record(address, FRAME)
+            vector = view_element(worker.io_vectors, count, IO_VECTOR)
+            vector.address = locate_header(frame) + frame.sent_bytes
+            vector.length = count_unsent_bytes(frame)
+            address, count = frame.next, count + 1
+        descriptor = get_descriptor(worker, connection.host_index)
+        byte_count = call_writev(descriptor, worker.io_vectors, count)
+        if byte_count < 0:
+            error = get_errno()
+            if error != EAGAIN:
+                fail_connection(engine, connection, error)
+            return
+        connection.sent_bytes += byte_count
+        while byte_count:
+            frame = view_record(connection.sending_frames, FRAME)
+            sent_bytes = min(byte_count, count_unsent_bytes(frame))
+            frame.sent_bytes += sent_bytes
+            byte_count -= sent_bytes
+            if not count_unsent_bytes(frame):
+                connection.sending_frames = frame.next
+                free_block(engine, locate_record(frame))
+                add_atomically(locate_field(engine, "unsent_frame_count"), -1)
+
+
+@inline_kernel
+def begin_payload(worker: Record, connection: Record) -> int:
+    """Allocate the frame of a complete header. Return an error, or 0."""
+    engine, header = view_record(worker.engine, ENGINE), view_record(connection.header, FRAME)
+    if header.header_checksum != hash_header(engine, header):
+        return WRONG_HEADER_CHECKSUM
+    if (
+        header.node >= engine.node_count
+        or max(header.source, header.destination) >= engine.host_count
+        or header.source == engine.host_index
+        or header.byte_count > MAX_PAYLOAD_BYTES
+    ):
+        return UNEXPECTED_FRAME
+    connection.frame = allocate_frame(worker, header.byte_count)
+    if not connection.frame:
+        return ENOMEM
+    frame = view_record(connection.frame, FRAME)
+    connection.cursor = call_mempcpy(locate_header(frame), locate_header(header), HEADER_BYTES)
+    connection.missing_bytes = pad_length(header.byte_count)
+    return 0
+
+
+@inline_kernel
+def end_payload(worker: Record, connection: Record) -> int:
+    """Deliver or forward a complete frame. Return an error, or 0."""
+    engine, frame = view_record(worker.engine, ENGINE), view_record(connection.frame, FRAME)
+    connection.frame, connection.missing_bytes = 0, HEADER_BYTES
+    connection.cursor = locate_header(view_record(connection.header, FRAME))
+    if frame.payload_checksum != hash_payload(frame):
+        return WRONG_PAYLOAD_CHECKSUM
+    if frame.destination == engine.host_index:
+        return 0 if deliver_frame(worker, frame) else UNEXPECTED_FRAME
+    if get_descriptor(worker, frame.destination) < 0:
+        return UNEXPECTED_FRAME
+    queue_frame(worker, frame, frame.destination, False)
+    return 0
+
+
+@inline_kernel
+def read_frames(worker: Record, connection: Record) -> None:
+    """Read until the socket is empty. A payload is received at its final address."""
+    engine = view_record(worker.engine, ENGINE)
+    target = view_element(worker.io_vectors, 0, IO_VECTOR)
+    staging = view_element(worker.io_vectors, 1, IO_VECTOR)
+    staging.address, staging.length = worker.staging, STAGING_BYTES
+    while not connection.error:
+        target.address, target.length = connection.cursor, connection.missing_bytes
+        byte_count = call_readv(get_descriptor(worker, connection.host_index), worker.io_vectors, 2)
+        if byte_count <= 0:
+            error = get_errno() if byte_count else END_OF_STREAM
+            if error != EAGAIN:
+                fail_connection(engine, connection, error)
+            return
+        connection.received_bytes += byte_count
+        count, source = min(byte_count, connection.missing_bytes), worker.staging
+        while True:
+            connection.cursor += count
+            connection.missing_bytes -= count
+            if connection.missing_bytes:
+                break
+            if connection.frame:
+                error = end_payload(worker, connection)
+            else:
+                error = begin_payload(worker, connection)
+            if error:
+                fail_connection(engine, connection, error)
+                return
+            byte_count -= count
+            count = min(byte_count, connection.missing_bytes)
+            call_mempcpy(connection.cursor, source, count)
+            source += count
+
+
+@kernel
+def serve_connection(worker: Record, connection: Record, is_sending: bool) -> None:
+    """Serve one direction, or make the worker that is serving it try once more."""
+    counter = locate_field(connection, "receive_request_count")
+    if is_sending:
+        counter = locate_field(connection, "send_request_count")
+    request_count = int(add_atomically(counter, 1) == 0)
+    while request_count:
+        if is_sending:
+            write_frames(worker, connection)
+        else:
+            read_frames(worker, connection)
+        request_count = add_atomically(counter, -request_count) - request_count
+
+
+@inline_kernel
+def flush_connections(worker: Record) -> None:
+    """Begin to send the frames that this worker has queued."""
+    engine = view_record(worker.engine, ENGINE)
+    for index in range(worker.unflushed_count):
+        host_index = load_word(worker.unflushed_hosts + 8 * index)
+        simd.store(worker.is_unflushed + 8 * host_index, np.int64(0))
+        serve_connection(worker, get_connection(engine, host_index), True)
+    worker.unflushed_count = 0

@@ -1,0 +1,53 @@
+"""The calls of Python tasks: messages of one frame, and changes to their iteration."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.engine.kernels.connections import send_frame
+from shardembed.engine.kernels.frames import locate_payload
+from shardembed.engine.kernels.state import ENGINE, FRAME, INSTANCE, WORKER
+from shardembed.engine.kernels.tasks import create_frame, get_engine
+from shardembed.jit.atomics import acquire_lock, add_atomically, release_lock
+from shardembed.jit.compilation import short_kernel
+from shardembed.jit.records import view_record
+from shardembed.jit.system_calls import call_mempcpy
+
+NO_MESSAGE = -1
+
+
+@short_kernel
+def send_ranges(
+    worker_address: int, node_index: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64]
+) -> None:
+    """Send a copy of one arena range to each host whose length is not NO_MESSAGE."""
+    worker = view_record(worker_address, WORKER)
+    for index in range(len(offsets)):
+        engine = view_record(worker.engine, ENGINE)
+        host = (engine.host_index + 1 + index) % len(offsets)
+        if lengths[host] != NO_MESSAGE:
+            frame = create_frame(worker, lengths[host], 0, 1)
+            call_mempcpy(locate_payload(frame), engine.base + offsets[host], lengths[host])
+            if not send_frame(worker, frame, node_index, host):
+                raise RuntimeError("a node did not expect a message from its own host")
+
+
+@short_kernel
+def list_ranges(
+    instance_address: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64]
+) -> None:
+    """Write the arena range of each source's message."""
+    address = view_record(instance_address, INSTANCE).frames if len(offsets) else 0
+    while address:
+        frame = view_record(address, FRAME)
+        offsets[frame.source] = locate_payload(frame) - get_engine(instance_address).base
+        lengths[frame.source], address = frame.byte_count, frame.next
+
+
+@short_kernel
+def add_to_field(engine_address: int, address: int, value: int) -> None:
+    """Add to a field of a slot or an instance."""
+    if value:
+        engine = view_record(engine_address, ENGINE)
+        acquire_lock(engine.scheduler_lock)
+        add_atomically(address, value)
+        release_lock(engine.scheduler_lock)

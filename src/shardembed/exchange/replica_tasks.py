@@ -1,0 +1,93 @@
+"""The task kernels that copy replicated rows from their owners to all hosts.
+
+The installing node is the one after the publishing node.
+"""
+
+import numpy as np
+
+from shardembed.engine.kernels.connections import send_frame
+from shardembed.engine.kernels.frames import locate_payload
+from shardembed.engine.kernels.state import FRAME, INSTANCE, TASK_FINISHED, WORKER
+from shardembed.engine.kernels.tasks import (
+    create_frame,
+    get_engine,
+    get_node_index,
+    locate_argument,
+    locate_settings,
+)
+from shardembed.exchange.replica_kernels import (
+    get_replica_message_size,
+    install_replica_message,
+    write_replica_message,
+)
+from shardembed.exchange.task_arguments import COPY_LIST, view_array
+from shardembed.jit.atomics import add_atomically
+from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.records import Record, define_record, view_record
+from shardembed.jit.system_calls import call_mempcpy
+
+# `replicas` and `running_checksum` are arena offsets.
+PUBLICATION = define_record("argument", "replicas", "replica_float_count", "running_checksum")
+FLOATS_PER_TASK = 2**15
+
+
+@inline_kernel
+def get_copy_list(instance: int) -> Record:
+    argument = view_record(locate_settings(instance), PUBLICATION).argument
+    return view_record(locate_argument(instance, argument), COPY_LIST)
+
+
+@kernel
+def count_publish_tasks(instance: int) -> int:
+    return 1 + get_copy_list(instance).float_count // FLOATS_PER_TASK
+
+
+@kernel
+def publish_replicas(worker_address: int) -> int:
+    """Send the current values of a range of the listed rows to every host, this one too."""
+    worker = view_record(worker_address, WORKER)
+    instance, engine = worker.instance, get_engine(worker.instance)
+    rows, task_count = get_copy_list(instance), view_record(instance, INSTANCE).task_count
+    start = rows.copy_count * worker.task // task_count
+    stop = rows.copy_count * (worker.task + 1) // task_count
+    sources = view_array(instance, rows.sources, np.int64)[start:stop]
+    copies = view_array(instance, rows.copies, np.int64)[start:stop]
+    byte_count, receiver = get_replica_message_size(copies), get_node_index(instance) + 1
+    own_frame = create_frame(worker, byte_count, worker.task, task_count)
+    write_replica_message(engine.base, sources, copies, locate_payload(own_frame) - engine.base)
+    for distance in range(1, engine.host_count):
+        frame = create_frame(worker, byte_count, worker.task, task_count)
+        call_mempcpy(locate_payload(frame), locate_payload(own_frame), byte_count)
+        send_frame(worker, frame, receiver, (engine.host_index + distance) % engine.host_count)
+    is_delivered = send_frame(worker, own_frame, receiver, engine.host_index)
+    return TASK_FINISHED if is_delivered else ~engine.host_index
+
+
+@kernel
+def count_install_tasks(instance: int) -> int:
+    address, byte_count = view_record(instance, INSTANCE).frames, 0
+    while address:
+        frame = view_record(address, FRAME)
+        address, byte_count = frame.next, byte_count + frame.byte_count
+    return min(1 + byte_count // (4 * FLOATS_PER_TASK), view_record(instance, INSTANCE).frame_count)
+
+
+@kernel
+def install_replicas(worker_address: int) -> int:
+    """Apply a range of the received frames. Fail with the host of an invalid one."""
+    worker = view_record(worker_address, WORKER)
+    instance, base = view_record(worker.instance, INSTANCE), get_engine(worker.instance).base
+    settings, address = view_record(locate_settings(worker.instance), PUBLICATION), instance.frames
+    replicas = view_array(worker.instance, settings.replicas, np.float32)
+    replicas = replicas[: settings.replica_float_count]
+    for index in range(instance.frame_count * (worker.task + 1) // instance.task_count):
+        frame = view_record(address, FRAME)
+        address = frame.next
+        if index >= instance.frame_count * worker.task // instance.task_count:
+            is_valid, checksum_change = install_replica_message(
+                locate_payload(frame), frame.byte_count, replicas
+            )
+            if not is_valid:
+                return ~int(np.int64(frame.source))
+            add_atomically(base + settings.running_checksum, np.int64(checksum_change))
+    return TASK_FINISHED

@@ -1,0 +1,144 @@
+"""The nodes of one attempt at a step's gradients.
+
+Model tasks and gradients of different rounds overlap. After the last micro-batch, a summary and the
+dense gradients overtake the queued embedding gradients. From the summaries all hosts learn whether
+the step's sums are exact, before any row is written.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.data.batch import SampleBatch
+from shardembed.engine.graph import Node
+from shardembed.engine.task import Task
+from shardembed.errors import NumericError
+from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer, gather_words
+from shardembed.models.layout import DenseLayout
+from shardembed.numerics.gradient_exponents import adapt_exponents
+from shardembed.training import priorities
+from shardembed.training.forward import ModelNodes
+from shardembed.training.indexing import IndexNodes
+from shardembed.training.micro_batches import GradientSums, compute_gradients
+from shardembed.training.samples import StepInput
+from shardembed.training.summary import FLAG_COUNT, StepSummary, encode_summary, merge_summaries
+
+
+class GradientState(NamedTuple):
+    """What the attempts of all steps share."""
+
+    indexing: IndexNodes
+    marked: Node  # Its result is the host's `Vote`.
+    dense_layout: DenseLayout
+    micro_batch_size: int
+    vector_buffer: int  # The model's inputs, and then their gradients.
+    exponents: NDArray[np.int64]  # For the next attempt.
+    sums: GradientSums
+    redo_flag: int
+    snapshot_flag: int
+
+
+class StepOutcome(NamedTuple):
+    loss_sum: float
+    exponents: tuple[int, ...]
+    must_redo: bool
+    is_snapshot_due: bool
+    requires_stop: bool
+
+
+class AttemptNodes:
+    """The result of `decided` is a StepOutcome."""
+
+    def __init__(
+        self, graph: ExchangeGraph, state: GradientState, started: Node, inputs: list[Dependencies]
+    ) -> None:
+        self._state, index = state, state.indexing
+        self._is_redo = started is not index.indexed
+        model = ModelNodes(
+            graph, "train_micro_batch", self._train_micro_batch, index, state.vector_buffer, inputs
+        )
+        self.model_finished = model.rounds[-1]
+        self.rounds: list[Transfer] = []
+        for round_index, finished in enumerate(model.rounds):
+            lists = ("gradients", index.gradients, round_index, priorities.GRADIENTS)
+            self.rounds.append(graph.add_round(*lists, started, [finished], self.rounds))
+        summarized = graph.add_node(
+            "send_summary", [self.model_finished, state.marked], self._send_summary
+        )
+        # The summary shares a system call with the first frame of the dense gradients.
+        messages = graph.expect_all_hosts(priorities.SUMMARY.frame, is_deferred=True)
+        self.decided = graph.add_node(
+            "decide_step", [summarized], self._decide_step, messages=messages
+        )
+        dense = ("dense_gradients", index.gradients, len(inputs), 0, priorities.DENSE_GRADIENTS)
+        self.dense = graph.add_all_to_all(*dense, started, [summarized])
+
+    def add_clearing(self, graph: ExchangeGraph, dependencies: Dependencies) -> Node:
+        return graph.add_node(
+            "clear_dense_sums",
+            dependencies,
+            self._clear_dense_sums,
+            priority=priorities.CLEAR_DENSE_SUMS,
+            task_count=graph.worker_count,
+        )
+
+    def _train_micro_batch(
+        self, task: Task, index: int, batch: SampleBatch, vectors: NDArray[np.float32]
+    ) -> None:
+        state = self._state
+        step_input: StepInput = task.get_result(state.indexing.input)
+        index += step_input.share.start // state.micro_batch_size
+        exponents = state.exponents.tolist()
+        compute_gradients(
+            task.context, batch, vectors, step_input.step, index, exponents, state.sums
+        )
+
+    def _clear_dense_sums(self, task: Task) -> None:
+        self._state.sums.dense_sums[task.index].view(np.uint8).fill(0)
+
+    def _send_summary(self, task: Task) -> None:
+        sums, relocation = self._state.sums, self._state.indexing.relocation
+        summary = StepSummary(
+            loss_sum=sums.loss_sums.sum(),
+            has_guests=relocation is not None and task.get_result(relocation.planned),
+            vote=task.get_result(self._state.marked),
+            magnitudes=sums.magnitudes.max(axis=0),
+        )
+        sums.magnitudes.fill(0)
+        sums.loss_sums.fill(0)
+        task.broadcast_array(self.decided, encode_summary(summary))
+
+    def _decide_step(self, task: Task) -> StepOutcome:
+        state = self._state
+        step_input: StepInput = task.get_result(state.indexing.input)
+        words = gather_words(task, self.decided, 2 + FLAG_COUNT + len(state.exponents), "summaries")
+        summary = merge_summaries(words.view(np.float64))
+        micro_batch_count = -(-step_input.sample_count // state.micro_batch_size)
+        must_redo, exponents = adapt_exponents(
+            state.exponents.tolist(),
+            summary.magnitudes,
+            micro_batch_count,
+            step_input.step,
+            state.dense_layout.tensor_names,
+        )
+        state.exponents[:] = exponents
+        if must_redo and self._is_redo:
+            raise NumericError(
+                f"step {step_input.step}: the model returned other gradients for the same input"
+            )
+        is_snapshot_due = not must_redo and self._decide_snapshot(step_input, summary)
+        task.set_flag(state.redo_flag * must_redo | state.snapshot_flag * is_snapshot_due)
+        requires_stop = summary.vote.requires_stop
+        return StepOutcome(summary.loss_sum, exponents, must_redo, is_snapshot_due, requires_stop)
+
+    def _decide_snapshot(self, step_input: StepInput, summary: StepSummary) -> bool:
+        """Return whether a snapshot follows the step. A requested one waits for all guests."""
+        vote, is_scheduled = summary.vote, step_input.snapshot_distance == 1
+        is_requested = vote.requires_stop or (vote.requests_commit and not vote.is_commit_running)
+        if is_scheduled and summary.has_guests:
+            raise RuntimeError(f"rows are away from their owner after step {step_input.step}")
+        if relocation := self._state.indexing.relocation:
+            is_waiting = is_requested and summary.has_guests
+            relocation.locations.set_requests(is_waiting, vote.requires_stop)
+        return (is_scheduled or is_requested) and not summary.has_guests

@@ -1,0 +1,49 @@
+"""The nodes that scale a step's summed dense gradient by its norm."""
+
+import numpy as np
+
+from shardembed.engine.graph import Node
+from shardembed.engine.task import Task
+from shardembed.exchange.dense_norm import sum_owned_squares
+from shardembed.exchange.graph import Dependencies, ExchangeGraph, gather_words
+from shardembed.numerics.clipping import LIMB_COUNT, compute_clipped_divisor
+from shardembed.training import priorities
+from shardembed.training.update_state import UpdateState
+
+
+class ClippingNodes:
+    def __init__(
+        self,
+        graph: ExchangeGraph,
+        state: UpdateState,
+        step_input: Node,
+        max_norm: float,
+        dependencies: Dependencies,
+    ) -> None:
+        self._state, self._input, self._max_norm = state, step_input, max_norm
+        self.scales = graph.scope.copy_array(state.scales)  # For the dense rows.
+        self._group = graph.routing.round_count
+        self._task_limbs = graph.scope.create_array(np.int64, graph.worker_count, LIMB_COUNT)
+        summed = graph.add_node(
+            "sum_dense_squares",
+            dependencies,
+            self._sum_dense_squares,
+            priority=priorities.GRADIENT_NORM.task,
+            task_count=graph.worker_count,
+        )
+        graph.add_node("send_norm", [summed], self._send_norm)
+        messages = graph.expect_all_hosts(priorities.GRADIENT_NORM.frame)
+        self.clipped = graph.add_node("clip_gradients", [], self._clip_gradients, messages=messages)
+
+    def _sum_dense_squares(self, task: Task) -> None:
+        sums = self._state.select_sums(task, self._group, len(self._task_limbs))
+        sum_owned_squares(*sums, self._state.rules, self._task_limbs[task.index])
+
+    def _send_norm(self, task: Task) -> None:
+        task.broadcast_array(self.clipped, self._task_limbs.sum(axis=0))
+
+    def _clip_gradients(self, task: Task) -> None:
+        limbs = gather_words(task, self.clipped, LIMB_COUNT, "gradient norms").sum(axis=0)
+        sample_count = task.get_result(self._input).sample_count
+        divisor = compute_clipped_divisor(limbs, sample_count, float(self._max_norm))
+        self.scales[:] = 1 / divisor, self._state.scales[1]

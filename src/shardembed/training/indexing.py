@@ -1,0 +1,119 @@
+"""The nodes that turn a step's samples into lists of vectors, several steps before it runs."""
+
+import numpy as np
+
+from shardembed.config.job import Job
+from shardembed.data.batch import SampleBatch
+from shardembed.data.pieces import PieceCodec
+from shardembed.engine.graph import Messages, Node
+from shardembed.engine.task import Ranges, Task
+from shardembed.exchange.graph import ExchangeGraph, set_copy_list, set_vector_lists
+from shardembed.exchange.owner import OwnerIndex, build_owner_index
+from shardembed.exchange.replicas import list_copies
+from shardembed.exchange.requester import NO_QUERIES, RequestBuilder, RequesterIndex
+from shardembed.training import priorities
+from shardembed.training.relocation import RelocationNodes
+from shardembed.training.samples import StepInput
+
+# The steps whose samples have been read: the running one, and those after it.
+OPEN_STEP_COUNT = 9
+INDEX_LOOKAHEAD_STEPS = 3
+
+
+class IndexNodes:
+    """`indexed` sets all four arguments. `relocation` is given if rows move."""
+
+    def __init__(
+        self,
+        graph: ExchangeGraph,
+        job: Job,
+        builder: RequestBuilder,
+        queue_name: str,
+        is_training: bool,
+    ) -> None:
+        routing = self._routing = graph.routing
+        self._builder, self._is_training, self._codec = builder, is_training, PieceCodec(job)
+        self.replies, self.gradients = graph.create_argument(), graph.create_argument()
+        self.updates, self.replicated_rows = graph.create_argument(), graph.create_argument()
+        # Each of these nodes gets one task per micro-batch of its round.
+        self.model_nodes: list[tuple[int, Node]] = []
+        self.input = graph.add_node("read_samples", action=queue_name)
+        self.input.add_dependencies(self.input.get_earlier())
+        sent = graph.add_node(
+            "send_samples", [self.input], self._send_samples, priority=priorities.SAMPLES.task
+        )
+        self.batch = graph.add_node(
+            "assemble_batch",
+            [sent],
+            self._assemble_batch,
+            priority=priorities.ASSEMBLY.task,
+            messages=Messages(0, routing.plan.control_route, priorities.SAMPLES.frame),
+        )
+        is_relocating = is_training and routing.guest_pool is not None
+        self.relocation = RelocationNodes(graph, self.input, self.batch) if is_relocating else None
+        self.requester = graph.add_node(
+            "index_requests",
+            [self.relocation.located if self.relocation else self.batch],
+            self._index_requests,
+            priority=priorities.REQUESTS.task,
+        )
+        self._requests = [
+            graph.add_node(
+                "receive_requests",
+                messages=Messages(routing.host_count, route, priorities.REQUESTS.frame),
+            )
+            for route in routing.route_names
+        ]
+        self.indexed = graph.add_node(
+            "index_owned_rows",
+            [self.requester, *self._requests],
+            self._index_owned_rows,
+            priority=priorities.OWNER_INDEX,
+        )
+
+    def limit_lookahead(self, step_ended: Node) -> None:
+        """Bound the memory of indices, and the delay until a commit request affects relocation."""
+        self.batch.add_dependencies(step_ended.get_earlier(INDEX_LOOKAHEAD_STEPS + 2))
+        first = self.relocation.planned if self.relocation else self.requester
+        first.add_dependencies(step_ended.get_earlier(INDEX_LOOKAHEAD_STEPS + 1))
+
+    def _send_samples(self, task: Task) -> None:
+        step_input: StepInput = task.get_result(self.input)
+        task.expect_messages(self.batch, step_input.source_count)
+        task.send_messages(self.batch, step_input.decoded)
+
+    def _assemble_batch(self, task: Task) -> SampleBatch:
+        (offsets, lengths), scope = task.get_messages(self.batch), task.scope
+        memory = task.arena.memory
+        contents = [memory[offsets[host] :][: lengths[host]] for host in np.flatnonzero(lengths)]
+        share = task.get_result(self.input).share
+        batch = share.assemble_batch(self._codec, contents, scope.create_array)
+        labels, sample_weights, dense = map(scope.copy_array, batch[:3])
+        return batch._replace(labels=labels, sample_weights=sample_weights, dense=dense)
+
+    def _index_requests(self, task: Task) -> RequesterIndex:
+        queries = self.relocation.get_queries(task) if self.relocation else NO_QUERIES
+        batch = task.get_result(self.batch)
+        requester = self._builder.build_index(batch, self._is_training, queries, task.scope)
+        route_ranges = requester.message_ranges.reshape(len(self._requests), -1, 2)
+        for node, (starts, stops) in zip(self._requests, route_ranges.swapaxes(1, 2), strict=True):
+            task.send_messages(node, Ranges(starts.copy(), stops - starts))
+        task_counts = np.diff(requester.round_starts).tolist()
+        for round_index, node in self.model_nodes:
+            task.add_tasks(node, task_counts[round_index])
+        return requester
+
+    def _index_owned_rows(self, task: Task) -> OwnerIndex:
+        routing, requester = self._routing, task.get_result(self.requester)
+        offsets, lengths = np.hstack([task.get_messages(node) for node in self._requests])
+        owner = build_owner_index(routing, offsets, lengths, requester.local_gradients, task.scope)
+        set_vector_lists(task, self.replies, owner.replies, requester.replies)
+        if self._is_training:
+            set_vector_lists(task, self.gradients, requester.gradients, owner.gradients)
+            set_vector_lists(task, self.updates, owner.updates, owner.gradients)
+            keys = owner.row_keys
+            if not routing.has_replicated_embeddings:
+                start, stop = owner.updates.group_starts[routing.round_count :][:2]
+                keys = keys[start:stop]
+            set_copy_list(task, self.replicated_rows, list_copies(routing, keys, task.scope))
+        return owner

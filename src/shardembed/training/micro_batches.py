@@ -1,0 +1,62 @@
+"""A worker's model, and the gradients of one micro-batch."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import MAX_EMBEDDING_DIM
+from shardembed.data.batch import SampleBatch
+from shardembed.faults import reach_fault_point
+from shardembed.numerics.codec import allocate_scratch
+from shardembed.numerics.gradient_exponents import round_loss
+from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
+from shardembed.system.arena import Arena
+
+if TYPE_CHECKING:  # The agent imports this module, but not torch.
+    from shardembed.models.runner import DenseRunner
+
+
+class WorkerContext:
+    def __init__(self, arena: Arena, runner: DenseRunner) -> None:
+        self.arena, self.runner = arena, runner
+        self.worker_index = -1
+        self.features = build_feature_arrays(runner.job)
+        self._scratch_array = allocate_scratch(MAX_EMBEDDING_DIM)
+        self.scratch = self._scratch_array.ctypes.data
+        self.bound_dense_offset = -1
+
+
+class GradientSums(NamedTuple):
+    """What the micro-batches of a step add up. Each array has one row per worker."""
+
+    dense_sums: NDArray[np.float64]
+    magnitudes: NDArray[np.float64]
+    loss_sums: NDArray[np.float64]
+
+
+def compute_gradients(
+    context: WorkerContext,
+    batch: SampleBatch,
+    vectors: NDArray[np.float32],
+    step: int,
+    micro_batch_index: int,
+    exponents: list[int],
+    sums: GradientSums,
+) -> None:
+    """Replace `vectors` by their rounded gradients. The index is that in the global batch."""
+    runner, features, exponent = context.runner, context.features, exponents[0]
+    rounding = (exponent, features.gradient_bit_count)
+    result = runner.train_micro_batch(batch, vectors, step, micro_batch_index, vectors, rounding)
+    reach_fault_point("worker.gradients", step=step, gradients=vectors)
+    magnitudes = sums.magnitudes[context.worker_index]
+    magnitude = round_vector_gradients(
+        vectors, batch.offsets, batch.sample_count, features, exponent, result.vector_magnitudes
+    )
+    magnitudes[0] = max(magnitudes[0], magnitude)
+    runner.accumulate_dense_gradients(
+        result, exponents[1:], sums.dense_sums[context.worker_index], magnitudes[1:]
+    )
+    sums.loss_sums[context.worker_index] += round_loss(result.loss_sum)

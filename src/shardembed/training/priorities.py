@@ -1,0 +1,29 @@
+"""The order of a step's tasks on a host, and of its frames on a connection. Lower goes first.
+
+Work that feeds a link precedes the model. Nodes with several rounds add the round's index. Work for
+a later step fills idle time, and becomes urgent a fixed number of steps before it is needed.
+"""
+
+from shardembed.engine.graph import URGENT_PRIORITY, advance_priority
+from shardembed.exchange.graph import Priorities
+
+REPLICAS = Priorities(task=0, frame=10)
+LATE_MOVES = Priorities(task=10, frame=20)
+REPLIES = Priorities(task=100, frame=100)
+SUMMARY = Priorities(task=URGENT_PRIORITY, frame=190)
+DENSE_GRADIENTS = Priorities(task=200, frame=200)
+GRADIENT_NORM = Priorities(task=210, frame=210)
+GRADIENTS = Priorities(task=300, frame=300)
+BLOCK_SUMS = Priorities(task=350, frame=350)
+EARLY_MOVES = Priorities(task=advance_priority(400, 1), frame=15)
+MODEL = 500
+EARLY_REPLIES = Priorities(task=advance_priority(550, 1), frame=30)
+DENSE_UPDATE = 250
+ROW_UPDATE = 700
+CLEAR_DENSE_SUMS = 600
+
+SAMPLES = Priorities(task=advance_priority(800, 8), frame=advance_priority(800, 6))
+ASSEMBLY = Priorities(task=advance_priority(840, 4), frame=advance_priority(60, 4))
+LOCATIONS = Priorities(task=advance_priority(830, 3), frame=advance_priority(55, 3))
+REQUESTS = Priorities(task=advance_priority(820, 3), frame=advance_priority(50, 3))
+OWNER_INDEX = advance_priority(810, 2)

@@ -1,0 +1,70 @@
+"""The agent's thread that passes decoded samples to a graph, several steps ahead."""
+
+import threading
+import time
+from typing import NamedTuple
+
+import numpy as np
+
+from shardembed.data.feed import HostFeed, HostShare
+from shardembed.engine.engine import Engine, Request
+from shardembed.engine.kernels.messages import NO_MESSAGE
+from shardembed.engine.task import Ranges
+from shardembed.errors import AbortedError
+
+
+class StepInput(NamedTuple):
+    step: int
+    sample_count: int  # Of the global batch.
+    # The steps until the next scheduled snapshot, this one included.
+    snapshot_distance: int
+    share: HostShare
+    source_count: int  # The hosts that have samples for this one.
+    decoded: Ranges  # The samples that this host has for each host.
+
+
+class SampleForwarder:
+    """Answers one request of `queue_name` for each of `steps`, until `feed` is closed."""
+
+    def __init__(
+        self,
+        engine: Engine,
+        queue_name: str,
+        feed: HostFeed,
+        steps: range,
+        commit_interval_steps: int | None = None,
+    ) -> None:
+        self._engine, self._queue_name, self._feed = engine, queue_name, feed
+        self._steps, self._commit_interval_steps = steps, commit_interval_steps
+        self.read_seconds = 0.0  # The total time spent waiting for this host's own reader.
+        self.thread = threading.Thread(target=self._forward_samples, name="samples", daemon=True)
+        self.thread.start()
+
+    def _forward_samples(self) -> None:
+        try:
+            for step in self._steps:
+                request = self._engine.take_request(self._queue_name)
+                self._engine.finish_request(request, self._read_step(step, request))
+        except AbortedError:
+            pass
+        except Exception as error:
+            self._engine.set_failure(error)
+
+    def _read_step(self, step: int, request: Request) -> StepInput:
+        feed, start_time = self._feed, time.monotonic()
+        decoded = feed.read_pieces(step)
+        self.read_seconds += time.monotonic() - start_time
+        ranges = Ranges(*np.full((2, feed.host_count), NO_MESSAGE))
+        for host, content in decoded.items():
+            copy = request.scope.copy_bytes(content)
+            ranges.offsets[host] = request.scope.arena.get_offset(copy)
+            ranges.lengths[host] = len(copy)
+        distance, interval = self._steps.stop - step, self._commit_interval_steps
+        return StepInput(
+            step=step,
+            sample_count=feed.schedule.get_sample_count(step),
+            snapshot_distance=min(distance, interval - step % interval) if interval else distance,
+            share=feed.get_share(step),
+            source_count=len(feed.get_source_hosts(step)),
+            decoded=ranges,
+        )

@@ -1,0 +1,118 @@
+"""The graph of a training step on one host. docs/architecture.md has a diagram."""
+
+import numpy as np
+
+from shardembed.config.job import Job
+from shardembed.config.progress import TrainingProgress
+from shardembed.config.tables import DENSE_ROW_WIDTH
+from shardembed.engine.graph import Dependency, Node
+from shardembed.exchange.graph import Dependencies, ExchangeGraph
+from shardembed.exchange.requester import RequestBuilder
+from shardembed.models.layout import DenseLayout
+from shardembed.numerics.gradient_exponents import get_initial_exponents
+from shardembed.system.arena import GrowingBuffer
+from shardembed.training.backward import AttemptNodes, GradientState
+from shardembed.training.early_replies import EarlyReplyNodes
+from shardembed.training.forward import add_replies
+from shardembed.training.indexing import IndexNodes
+from shardembed.training.micro_batches import GradientSums
+from shardembed.training.updates import UpdateNodes
+
+SAMPLE_QUEUE = "training samples"
+STEP_QUEUE = "training steps"
+
+
+class StepGraph:
+    """The agent serves `marked` and `finished`. The next step waits for it only at a snapshot."""
+
+    def __init__(
+        self,
+        graph: ExchangeGraph,
+        job: Job,
+        dense_layout: DenseLayout,
+        progress: TrainingProgress,
+        vectors: GrowingBuffer,
+    ) -> None:
+        self.graph, scope, worker_count = graph, graph.scope, graph.worker_count
+        exponents = progress.gradient_exponents or get_initial_exponents(len(dense_layout.tensors))
+        dense_shape = (worker_count, dense_layout.constant_row_start, DENSE_ROW_WIDTH)
+        sums = GradientSums(
+            scope.create_zeros(np.float64, *dense_shape),
+            scope.create_zeros(np.float64, worker_count, len(exponents)),
+            scope.create_zeros(np.float64, worker_count),
+        )
+        builder = RequestBuilder(
+            graph.routing,
+            job.training.micro_batch_size,
+            vectors,
+            np.array([scope.arena.get_offset(worker_sums) for worker_sums in sums.dense_sums]),
+            dense_layout.constant_row_start,
+        )
+        self.index = index = IndexNodes(graph, job, builder, SAMPLE_QUEUE, is_training=True)
+        # Its rows may be read by the next step.
+        self._ended = graph.add_join("step_ended")
+        self.model_finished = graph.add_node("model_finished")
+        self._model_reusable = graph.add_node("model_reusable")
+        self.finished = graph.add_node("finish_step", action=STEP_QUEUE)
+        self.marked = graph.add_node(
+            "mark_rows", [index.indexed, self.finished.get_earlier()], STEP_QUEUE
+        )
+        index.limit_lookahead(self._ended)
+        state = GradientState(
+            indexing=index,
+            marked=self.marked,
+            dense_layout=dense_layout,
+            micro_batch_size=job.training.micro_batch_size,
+            vector_buffer=vectors.offset,
+            exponents=scope.copy_array(np.array(exponents)),
+            sums=sums,
+            redo_flag=graph.create_flag(),
+            snapshot_flag=graph.create_flag(),
+        )
+        first = AttemptNodes(graph, state, index.indexed, self._add_model_inputs(job))
+        self.model_finished.add_dependencies(first.model_finished)
+        second, redone = self._add_redo(state, first)
+        self.decisions = [first.decided, second.decided]
+        accepted = graph.add_join(
+            "gradients_accepted", first.decided.get_branch(state.redo_flag, False), redone
+        )
+        updates = UpdateNodes(graph, job, dense_layout, progress, index, first, accepted)
+        cleared = first.add_clearing(graph, [updates.dense_updated, first.dense.sent])
+        self._model_reusable.add_dependencies(
+            cleared, first.rounds[-1].sent, updates.replicas_installed, self._ended
+        )
+        self.finished.add_dependencies(updates.updated, updates.replicas_installed)
+        self._ended.add_dependencies(
+            updates.updated.get_branch(state.snapshot_flag, False),
+            self.finished.get_branch(state.snapshot_flag, True),
+        )
+
+    def _add_model_inputs(self, job: Job) -> list[Dependencies]:
+        """Add the moves and replies, and return what the micro-batches of each round wait for."""
+        graph, index = self.graph, self.index
+        readable: list[Node | Dependency] = [self._ended.get_earlier()]
+        inputs: list[list[Node | Dependency]] = [
+            [self._model_reusable.get_earlier()] for _ in range(graph.routing.round_count)
+        ]
+        indexed = index.indexed
+        if index.relocation:
+            moved_rows = index.relocation.add_moves(graph, self._ended, STEP_QUEUE)
+            readable.append(moved_rows.servable)
+            for dependencies in inputs:
+                dependencies.append(moved_rows.finished)
+        elif job.plan.early_replies and graph.routing.host_count > 1:
+            early_replies = EarlyReplyNodes(graph, index, self.model_finished)
+            indexed = early_replies.split
+            for dependencies, transfer in zip(inputs, early_replies.rounds, strict=True):
+                dependencies.append(transfer.received)
+        replies = add_replies(graph, index.replies, indexed, readable)
+        return [[*others, each.received] for others, each in zip(inputs, replies, strict=True)]
+
+    def _add_redo(self, state: GradientState, first: AttemptNodes) -> tuple[AttemptNodes, Node]:
+        """Add the attempt that runs only if the first one's sums were inexact or too coarse."""
+        graph = self.graph
+        rejected = first.decided.get_branch(state.redo_flag, True)
+        cleared = first.add_clearing(graph, [rejected, *first.rounds[-1], *first.dense])
+        second = AttemptNodes(graph, state, cleared, [[cleared]] * len(first.rounds))
+        ends = [second.decided, *second.rounds[-1], *second.dense]
+        return second, graph.add_node("step_redone", ends)

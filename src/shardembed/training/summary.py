@@ -1,0 +1,31 @@
+"""What each host tells all others after its last micro-batch of a step."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from shardembed.training.hooks import Vote
+
+FLAG_COUNT = len(structs.fields(Vote))
+
+
+class StepSummary(NamedTuple):
+    loss_sum: float
+    has_guests: bool  # Whether a relocated row is away from its owner after the step.
+    vote: Vote
+    magnitudes: NDArray[np.float64]  # The largest of each gradient grid.
+
+
+def encode_summary(summary: StepSummary) -> NDArray[np.float64]:
+    scalars = [summary.loss_sum, summary.has_guests, *structs.astuple(summary.vote)]
+    return np.concatenate([scalars, summary.magnitudes])
+
+
+def merge_summaries(encoded: NDArray[np.float64]) -> StepSummary:
+    """Return the summary of the whole step from one result of `encode_summary` per host."""
+    maxima = encoded[:, 1:].max(axis=0)
+    has_guests, *flags = map(bool, maxima[: 1 + FLAG_COUNT])
+    return StepSummary(math.fsum(encoded[:, 0]), has_guests, Vote(*flags), maxima[1 + FLAG_COUNT :])

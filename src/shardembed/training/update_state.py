@@ -1,0 +1,42 @@
+"""What the nodes that read a step's summed gradients share."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.engine.graph import Node
+from shardembed.engine.task import Task
+from shardembed.exchange.owner import OwnerIndex
+from shardembed.exchange.sums import SumList, get_task_range
+
+
+class TaskSums(NamedTuple):
+    """The leading arguments of the kernels that sum a range of a list."""
+
+    base: int
+    scratch: int
+    sums: SumList
+    references: NDArray[np.int64]
+    start: int
+    stop: int
+
+
+class UpdateState(NamedTuple):
+    indexed: Node
+    rules: NDArray[Any]
+    # The factors of the summed gradients, and of the summed changes of module buffers.
+    scales: NDArray[np.float64]
+
+    def get_owner_index(self, task: Task) -> OwnerIndex:
+        return task.get_result(self.indexed)
+
+    def select_sums(self, task: Task, group: int, task_count: int) -> TaskSums:
+        """Return the share of `task` in a group of updated rows."""
+        owner = self.get_owner_index(task)
+        sums, group_starts = owner.updates
+        bounds = get_task_range(
+            sums.starts, group_starts[group], group_starts[group + 1], task.index, task_count
+        )
+        references = owner.gradients.references
+        return TaskSums(task.arena.address, task.context.scratch, sums, references, *bounds)

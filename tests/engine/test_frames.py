@@ -1,0 +1,175 @@
+"""An engine whose peer is a plain socket."""
+
+import contextlib
+import os
+import random
+import socket
+
+import numpy as np
+import pytest
+
+from shardembed.engine.engine import Engine
+from shardembed.engine.graph import Graph, Messages
+from shardembed.engine.kernels.frames import HEADER_BYTES, hash_header, hash_words
+from shardembed.engine.kernels.state import ENGINE, FRAME
+from shardembed.errors import PeerError
+from shardembed.system.arena import Scope
+from shardembed.transport.frames import compute_stream_id
+from shardembed.transport.handshake import Handshake, Hello
+from shardembed.transport.mesh import Mesh
+from shardembed.transport.sockets import parse_address
+from tests.support.engines import MessageGraph, fork_pools
+from tests.support.mesh import JOB_ID, TIMEOUT_SECONDS, TOKEN, start_servers
+
+RECEIVER_INDEX = 2
+
+
+def hash_bytes(content):
+    words = np.frombuffer(content, np.uint64)
+    return hash_words(words.ctypes.data, words.nbytes)
+
+
+def encode_frame(payload=b"", job_id=JOB_ID, generation="1", **fields):
+    engine, frame = np.zeros(1, ENGINE)[0], np.zeros(1, FRAME)[0]
+    engine["stream_id"] = compute_stream_id(job_id, generation) >> 1
+    defaults = {"node": RECEIVER_INDEX, "destination": 1, "frame_count": 1}
+    for name, value in (defaults | {"byte_count": len(payload)} | fields).items():
+        frame[name] = value
+    payload += bytes(-len(payload) % 8)
+    frame["header_checksum"] = hash_header(engine, frame)
+    frame["payload_checksum"] = hash_bytes(payload)
+    return frame.tobytes()[-HEADER_BYTES:] + payload
+
+
+@contextlib.contextmanager
+def connect_raw_peer(graph):
+    """Yield the engine of host 1, and a plain socket that has authenticated as host 0."""
+    with fork_pools(1, 1) as (pool,), start_servers(1) as (server,):
+        mesh = Mesh(server, "1", 1, [server.address] * 2, {"host"})
+        address = parse_address(server.address)
+        with contextlib.closing(mesh), socket.create_connection(address) as peer:
+            peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            Handshake(peer, TOKEN, TIMEOUT_SECONDS).request_connection(Hello(JOB_ID, "1", 0, 1, 2))
+            mesh.connect(TIMEOUT_SECONDS)
+            with contextlib.closing(Engine([graph], pool, mesh, Scope(pool.arena))) as engine:
+                yield engine, peer
+
+
+def draw_stream(generator, first_iteration=0):
+    payloads = [generator.randbytes(generator.choice([0, 1, 50, 3000, 40_000])) for _ in range(5)]
+    frames = (encode_frame(each, iteration=i) for i, each in enumerate(payloads, first_iteration))
+    return payloads, bytearray().join(frames)
+
+
+def receive_payload(graph, engine):
+    graph.start_exchange(engine, [None, None], 1)
+    return graph.finish_exchange(engine)[0]
+
+
+def test_messages_survive_any_fragmentation():
+    generator, graph = random.Random(4), MessageGraph()
+    with connect_raw_peer(graph) as (engine, peer):
+        for iteration in range(0, 100, 5):
+            payloads, stream = draw_stream(generator, iteration)
+            while stream:
+                del stream[: peer.send(stream[: generator.choice([1, 7, 40, 41, 1000, 20_000])])]
+                os.sched_yield()
+            assert [receive_payload(graph, engine) for _ in payloads] == payloads
+
+
+def test_corrupted_stream_never_delivers_wrong_bytes():
+    generator = random.Random(2)
+    for _ in range(60):
+        (payloads, stream), graph = draw_stream(generator), MessageGraph()
+        start = generator.randrange(generator.choice([HEADER_BYTES, len(stream)]))
+        stop = start + generator.randrange(1, 100)
+        if (mutation := generator.choice(["flip", "delete", "insert"])) == "flip":
+            stream[start] ^= 1 << generator.randrange(8)
+        else:
+            stream[start:stop] = b"" if mutation == "delete" else generator.randbytes(200)
+        with connect_raw_peer(graph) as (engine, peer):
+            peer.sendall(stream)
+            peer.close()
+            with pytest.raises(PeerError, match="frame" if mutation == "flip" else "failed"):
+                for payload in [*payloads, None]:
+                    assert receive_payload(graph, engine) == payload
+
+
+@pytest.mark.parametrize(
+    ("create_stream", "reason"),
+    [
+        (lambda: bytes(100), "header is corrupt"),
+        (lambda: encode_frame(b"data")[:-1] + b"?", "checksum of a frame"),
+        (lambda: encode_frame(generation="0"), "another job or generation"),
+        (lambda: encode_frame(job_id="other"), "another job or generation"),
+        (lambda: encode_frame(byte_count=2**32 - 1), "does not match"),
+        (lambda: encode_frame(node=5), "does not match"),
+        (lambda: encode_frame(source=1), "does not match"),
+        (lambda: encode_frame(source=2), "does not match"),
+        (lambda: encode_frame(destination=2), "does not match"),
+        (lambda: encode_frame(iteration=32), "does not match"),
+        (lambda: encode_frame(node=0), "does not match"),
+        (lambda: encode_frame(b"data", frame_count=2), "closed the connection"),
+        (lambda: encode_frame(b"data")[:-3], "closed the connection"),
+    ],
+)
+def test_invalid_stream_fails_the_engine(create_stream, reason):
+    graph = MessageGraph()
+    with connect_raw_peer(graph) as (engine, peer):
+        graph.start_exchange(engine, [None, None], 1)
+        peer.sendall(create_stream())
+        peer.close()
+        with pytest.raises(PeerError, match=reason) as raised:
+            graph.finish_exchange(engine)
+    assert raised.value.host_index == 0
+
+
+class PriorityGraph(Graph):
+    """Queues large messages, and then an urgent one."""
+
+    def __init__(self):
+        super().__init__(open_iteration_count=1)
+        self.large = self.add_node("send_large", [], self.send_large_messages)
+        self.large.add_dependencies(self.large.get_earlier())
+        started = self.add_node("start", [self.large], "start")
+        self.add_node("sent", [self.add_node("send", [started], self.send_urgent_message)], "sent")
+        self.receivers = [self.add_node("", messages=Messages(2, "host", 5)) for _ in range(40)]
+        self.urgent = self.add_node("urgent", messages=Messages(2, "host", 1))
+
+    def send_large_messages(self, task):
+        for node in self.receivers:
+            task.broadcast_array(node, np.zeros(2**20, np.uint8))
+
+    def send_urgent_message(self, task):
+        task.broadcast_array(self.urgent, np.zeros(8, np.uint8))
+
+
+def test_urgent_message_overtakes_queued_messages():
+    graph, node_indices = PriorityGraph(), []
+    with connect_raw_peer(graph) as (engine, peer), peer.makefile("rb") as file:
+        file.peek(1)
+        engine.finish_request(engine.take_request("start"))
+        engine.take_request("sent")
+        for _ in range(41):
+            (header,) = np.frombuffer(file.read(HEADER_BYTES).rjust(FRAME.itemsize), FRAME)
+            file.read(header["byte_count"])
+            node_indices.append(header["node"])
+    assert 0 < node_indices.index(graph.urgent.index) < 20
+
+
+@pytest.mark.parametrize("high", [1, 256])
+def test_every_flipped_bit_has_its_own_checksum(high):
+    content = np.random.default_rng(0).integers(high, size=704, dtype=np.uint8)
+    checksums = [hash_bytes(content)]
+    for bit in range(8 * len(content)):
+        changed = content.copy()
+        changed[bit // 8] ^= 1 << bit % 8
+        checksums.append(hash_bytes(changed))
+    assert len(set(checksums)) == len(checksums)
+
+
+@pytest.mark.parametrize("block_bytes", [8, 128, 4096])
+def test_reordered_blocks_change_the_checksum(block_bytes):
+    rng = np.random.default_rng(0)
+    blocks = rng.integers(256, size=(64, block_bytes), dtype=np.uint8)
+    assert len({hash_bytes(rng.permutation(blocks)) for _ in range(100)}) == 100
