@@ -9,8 +9,8 @@ from pathlib import Path
 
 import typer
 
-from benchmarks.campaign.record import Record, check_record
-from benchmarks.campaign.workload import compute_reference
+from tests.fault_injection.record import Record, check_record
+from tests.fault_injection.workload import compute_reference
 
 
 def check_events(job_path: Path, directory: Path):

@@ -15,7 +15,7 @@ run_stage() {
 }
 
 run_campaign() {
-    run_stage "$1" benchmarks.fault_campaign "$directory/$1" \
+    run_stage "$1" tests.fault_injection.__main__ "$directory/$1" \
         --parallel-job-count "$parallel_job_count" "${@:2}"
 }
 

@@ -127,7 +127,7 @@ class Host:
         for index, local in enumerate(self.store.shards[:TABLES_PER_HOST]):
             self.checkpointer.prepare_update(index << ROW_KEY_BITS | np.arange(self.row_count))
             units = self.rng.integers(-(2**21), 2**21, WIDTH)
-            local.weights[...] += (units * local.layout.weight_grid).astype(np.float32)
+            local.weights[...] += (units * local.layout.weight_quantization_step).astype(np.float32)
             local.state[...] += 1
 
     def draw_keys(self) -> np.ndarray:

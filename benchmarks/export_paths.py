@@ -49,7 +49,7 @@ def prepare_write(directory):
     rng, sources = np.random.default_rng(0), []
     for index, layout in enumerate(layouts):
         weights = rng.random((layout.row_count, layout.width), np.float32)
-        weights = weights / 128 if layout.weight_grid else runner.get_initial_values()
+        weights = weights / 128 if layout.weight_quantization_step else runner.get_initial_values()
         state = np.ones((layout.row_count, layout.get_state_width(layout.width)), np.float32)
         sources.append(build_array_source(get_table_region(index, layout), weights, state))
     url, progress = str(directory / "model"), TrainingProgress()

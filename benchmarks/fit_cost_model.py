@@ -23,7 +23,7 @@ FITTED_SUFFIXES = ("_factor", "_operations", "_exponent")
 ENCODE_SPANS = ("encode_vectors", "install_rows")
 MODEL_SPANS = ("train_micro_batch",)
 UPDATE_SPANS = ("update_rows", "write_block_squares", "clear_dense_sums")
-INDEX_SPANS = ("build_index", "build_owner_index", "read_pieces", "_assemble_batch")
+INDEX_SPANS = ("build_index", "build_owner_index", "read_messages", "_assemble_batch")
 RELOCATION_SPANS = ("plan_step", "list_queries", "read_locations")
 # Of the logarithmic errors of the parts of a step, and of the distance from the current constants.
 PART_WEIGHT = 0.3
@@ -35,12 +35,12 @@ DIFFERENCE_STEP = 0.02
 
 def change_constants(model: CostModel, constants: ModelConstants) -> CostModel:
     """Keep the cached properties of the demand, none of which depends on the constants."""
-    demand = object.__new__(type(model.demand))
-    vars(demand).update(
-        vars(model.demand), cluster=replace(model.demand.cluster, constants=constants)
+    profile = object.__new__(type(model.profile))
+    vars(profile).update(
+        vars(model.profile), cluster=replace(model.profile.cluster, constants=constants)
     )
-    loads = compute_shard_loads(demand, model.shapes, model.plan.is_packed)
-    return CostModel(demand, model.plan, model.shard_hosts, model.shapes, loads)
+    loads = compute_shard_loads(profile, model.shapes, model.plan.is_packed)
+    return CostModel(profile, model.plan, model.shard_hosts, model.shapes, loads)
 
 
 def compute_errors(record: Record, model: CostModel) -> list[float]:
@@ -76,7 +76,7 @@ def compute_errors(record: Record, model: CostModel) -> list[float]:
 
 def fit_constants(records: list[Record]) -> ModelConstants:
     """Minimize the squared errors over the logarithms of the constants, by Gauss-Newton steps."""
-    models = [build_cost_model(record.build_demand(), record.plan) for record in records]
+    models = [build_cost_model(record.build_access_profile(), record.plan) for record in records]
     defaults = asdict(ModelConstants())
     names = [name for name in defaults if name.endswith(FITTED_SUFFIXES)]
 

@@ -86,7 +86,7 @@ def list_alternatives(case: Case, record: Record) -> list[Case]:
     if case.bandwidth == "none":
         texts.append("scheme=pooled")
     elif case.workload in RELOCATABLE_WORKLOADS:
-        texts.append(f"relocation={not plan.guest_row_count}".lower())
+        texts.append(f"relocation={not plan.relocation_pool_row_count}".lower())
     return force_plans(case, *texts)
 
 
@@ -150,7 +150,7 @@ def format_row(case: Case, record: Record) -> str:
     choices = [f"{plan.round_count}", "packed" * plan.is_packed]
     cells = [
         case.name,
-        " ".join(filter(None, [*choices, "relocated" * bool(plan.guest_row_count)])),
+        " ".join(filter(None, [*choices, "relocated" * bool(plan.relocation_pool_row_count)])),
         format_comparison(measured_bytes, estimate.exchange_bytes_per_sample, 1e3, 1),
         format_comparison(float(np.median(record.step_seconds)), step_seconds, 1e-3, 1),
         format_comparison(max(record.peak_memory_bytes), estimate.max_host_memory_bytes, 2**30, 2),

@@ -19,9 +19,10 @@ import numpy as np
 import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
+from shardembed.workers.trace import TRACE_DIRECTORY_VARIABLE
 
 from shardembed.checkpoint.reader import open_commit
-from shardembed.cluster.coordinator.planning import Attachment
+from shardembed.cluster.coordinator.planning import ClusterState
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.synthetic import ROW_GROUP_SIZE, generate_workload
@@ -31,12 +32,11 @@ from shardembed.planner.cluster import (
     LinkDescription,
     ModelConstants,
 )
-from shardembed.planner.cost.access_profile import Demand
+from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.cost.estimate import Estimate
 from shardembed.planner.exchange_settings import estimate_plan
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
-from shardembed.workers.trace import TRACE_DIRECTORY_VARIABLE
 
 POLL_SECONDS = 0.05
 MEMORY_POLL_SECONDS = 1.0
@@ -90,12 +90,12 @@ class Record(msgspec.Struct):
 
     def predict(self, constants: ModelConstants | None = None) -> Estimate:
         """Return the prediction from what the job measured before its first step."""
-        return estimate_plan(self.build_demand(constants), self.plan)
+        return estimate_plan(self.build_access_profile(constants), self.plan)
 
-    def build_demand(self, constants: ModelConstants | None = None) -> Demand:
+    def build_access_profile(self, constants: ModelConstants | None = None) -> AccessProfile:
         cluster = ClusterDescription(self.hosts, self.link, constants or ModelConstants())
         layouts = build_table_layouts(self.job, self.dense_row_count)
-        return Demand(self.job, layouts, self.statistics, cluster)
+        return AccessProfile(self.job, layouts, self.statistics, cluster)
 
 
 def read_sent_bytes(pid: int) -> int:
@@ -255,7 +255,7 @@ def measure_case(directory: Path, case: Case) -> Record:
     with open_commit([str(state_directory)]) as commit:
         manifest = commit.manifest
     shutil.rmtree(state_directory)
-    attachment = msgspec.msgpack.decode(manifest.attachment, type=Attachment)
+    attachment = msgspec.msgpack.decode(manifest.attachment, type=ClusterState)
     host = HostDescription(case.worker_count, core_count=events["plan_chosen"]["core_count"])
     times = map(attachment.kernel_times.get, attachment.disk_ids)
     return Record(

@@ -17,13 +17,13 @@ from typing import Annotated
 
 import typer
 
-from benchmarks.campaign.disks import PlainDisk
-from benchmarks.campaign.record import check_generations, check_restored_steps
-from benchmarks.campaign.scenarios import Scenarios
-from benchmarks.campaign.testbed import create_testbed, send_signal
 from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME
 from shardembed.cluster.agent.state_directory import IDENTITY_FILE_NAME
 from shardembed.planner.cluster import parse_bandwidth
+from tests.fault_injection.disks import PlainDisk
+from tests.fault_injection.record import check_generations, check_restored_steps
+from tests.fault_injection.scenarios import Scenarios
+from tests.fault_injection.testbed import create_testbed, send_signal
 
 FAULT_KINDS = (
     "worker_crash",

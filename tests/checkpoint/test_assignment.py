@@ -51,5 +51,7 @@ def test_per_host_work_does_not_grow_with_1000_hosts():
     manifest = build_manifest(job, build_row_wise_plan(layouts, 1000))
     assert max(map(len, assign_segments(manifest, build_row_wise_plan(layouts, 999)))) <= 3
     addresses = [str(index) for index in range(1000)]
-    holders = [address for index in range(1000) for address in list_candidates(addresses, index)]
-    assert set(np.unique(holders, return_counts=True)[1]) == {16}
+    storage_hosts = [
+        address for index in range(1000) for address in list_candidates(addresses, index)
+    ]
+    assert set(np.unique(storage_hosts, return_counts=True)[1]) == {16}

@@ -142,49 +142,49 @@ def test_restore_waits_for_a_slow_host_that_has_the_only_copy(cluster, monkeypat
     assert is_repeated.is_set()
 
 
-DAMAGES = {
+CORRUPTIONS = {
     "deleted": lambda path: path.unlink(),
     "truncated": lambda path: path.write_bytes(path.read_bytes()[:100]),
     "corrupt": lambda path: flip_byte(path, 50),
 }
 
 
-@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("damage", CORRUPTIONS)
 @pytest.mark.parametrize("pattern", ["*-h0-*.full", "*-h0-*.parity", "*manifest*.full"])
-def test_verification_finds_damage_and_commits_repair_it(cluster, damage, pattern):
+def test_verification_finds_corruption_and_commits_repair_it(cluster, corruption, pattern):
     cluster.begin_generation(range(4))
     cluster.train()
     assert not cluster.needs_commit
-    DAMAGES[damage](cluster.list_files(pattern)[0])
+    CORRUPTIONS[corruption](cluster.list_files(pattern)[0])
     for host in cluster.members:
         host.checkpointer.maintainer.verify_files()
     assert cluster.needs_commit
     cluster.commit()
-    if cluster.needs_commit:  # The first commit told the owner of the rows about the damage.
+    if cluster.needs_commit:  # The first commit told the owner of the rows about the corruption.
         cluster.commit()
     assert not cluster.needs_commit
     check_two_host_tolerance(cluster, range(4))
 
 
-@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("damage", CORRUPTIONS)
 @pytest.mark.parametrize("stripe", ["1of2", "2of2", "parity"])
-def test_restore_reads_around_two_damaged_pieces(cluster, damage, stripe):
+def test_restore_reads_around_two_corrupt_pieces(cluster, corruption, stripe):
     cluster.begin_generation(range(4))
     cluster.train()
     cluster.stop_hosts(*range(4))
     for suffix in ("full", stripe):
-        DAMAGES[damage](cluster.list_files(f"*-h0-*.{suffix}")[0])
+        CORRUPTIONS[corruption](cluster.list_files(f"*-h0-*.{suffix}")[0])
     cluster.begin_generation(range(4))
     assert cluster.needs_commit
 
 
-@pytest.mark.parametrize("damage", DAMAGES)
-def test_damage_without_another_copy_names_the_file(cluster, damage):
+@pytest.mark.parametrize("damage", CORRUPTIONS)
+def test_corruption_without_another_copy_names_the_file(cluster, corruption):
     cluster.begin_generation([0])
     cluster.train()
     cluster.stop_hosts(0)
     (path,) = cluster.list_files("*-h0-*")
-    DAMAGES[damage](path)
+    CORRUPTIONS[corruption](path)
     with pytest.raises(CommitUnavailableError, match=path.name):
         cluster.begin_generation([0])
 

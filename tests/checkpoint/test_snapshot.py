@@ -97,7 +97,7 @@ def test_update_waits_for_a_full_buffer_until_aborted(
     cluster.begin_generation([0], is_full=True)
 
 
-def test_snapshot_expedites_and_awaits_the_previous_commit(
+def test_snapshot_removes_the_rate_limit_and_awaits_the_previous_commit(
     tmp_path, monkeypatch, executor, has_waited
 ):
     monkeypatch.setattr(distribution, "MIN_BYTES_PER_SECOND", 1)
@@ -111,7 +111,7 @@ def test_snapshot_expedites_and_awaits_the_previous_commit(
         has_waited.wait()
         cluster.futures[0].result()
         assert not cluster.futures[1].done()
-        second.expedite()
+        second.remove_rate_limit()
         cluster.swap_head()
         assert not next_snapshot.done()
         cluster.coordinator.confirm_commit(cluster.head)
@@ -156,7 +156,7 @@ def test_paused_sweep_resumes_when_training_needs_it(tmp_path, monkeypatch, reas
         assert not cluster.futures[0].done()
         if reason == "full buffer":
             cluster.update_rows(1.0)
-        cluster.members[0].checkpointer.expedite()
+        cluster.members[0].checkpointer.remove_rate_limit()
         cluster.finish_commit()
         cluster.begin_generation([0])
         assert cluster.step == 1

@@ -170,7 +170,7 @@ def test_loss_of_the_etcd_leader_causes_no_recovery(harness, tmp_path):
 
 
 @pytest.mark.parametrize("damage", ["emptied", "restored", "deleted keys"])
-def test_etcd_that_loses_its_records_loses_no_commit(harness, etcd, tmp_path, damage):
+def test_etcd_that_loses_its_records_loses_no_commit(harness, etcd, tmp_path, corruption):
     agents = start_slow_job(harness, etcd, 3)
     data_directory, backup_directory = etcd.directory / "member0", tmp_path / "backup"
     etcd.kill_member(0)
@@ -178,13 +178,13 @@ def test_etcd_that_loses_its_records_loses_no_commit(harness, etcd, tmp_path, da
     etcd.start_member(0)
     harness.wait_for_event("step_committed", step=12)
     start = get_latest_start(harness)
-    if damage == "deleted keys":
+    if corruption == "deleted keys":
         with contextlib.closing(EtcdStore(etcd.urls)) as store:
             store.transact({}, {}, list(store.list_prefix(JobMetadata(store, JOB_ID).prefix)))
     else:
         etcd.kill_member(0)
         shutil.rmtree(data_directory)
-        if damage == "restored":
+        if corruption == "restored":
             backup_directory.rename(data_directory)
         etcd.start_member(0)
     assert wait_for_next_generation(harness, start, 3)["step"] >= 12

@@ -10,8 +10,8 @@ from shardembed.cluster.common import commit_interval
 from shardembed.cluster.common.commit_interval import DurationStatistics
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Envelope, Export, Failure, Heartbeat
-from shardembed.cluster.common.rpc import BROADCAST_FANOUT, Messenger
-from shardembed.cluster.coordinator.agent_registry import MAX_PROBE_TARGET_COUNT, Roster
+from shardembed.cluster.common.rpc import BROADCAST_FANOUT, ControlRpcClient
+from shardembed.cluster.coordinator.agent_registry import MAX_PROBE_TARGET_COUNT, AgentRegistry
 from shardembed.config.deadline import parse_deadline
 from shardembed.errors import InvalidJobError, PeerError
 
@@ -22,11 +22,11 @@ class InMemoryNetwork:
     def __init__(self, host_count):
         self.handlers, self.blocked_pairs = {}, set()
         self.calls = collections.defaultdict(list)
-        self.messengers = {
-            address: self._create_messenger(address) for address in map(str, range(host_count))
+        self.control_clients = {
+            address: self._create_control_rpc(address) for address in map(str, range(host_count))
         }
 
-    def _create_messenger(self, source):
+    def _create_control_rpc(self, source):
         def register_method(name, handler):
             self.handlers[source, name] = handler
 
@@ -37,7 +37,7 @@ class InMemoryNetwork:
             return self.handlers[target, name](header, memoryview(payload))
 
         endpoint = types.SimpleNamespace(register_method=register_method, call=call)
-        return Messenger(endpoint, endpoint)
+        return ControlRpcClient(endpoint, endpoint)
 
 
 def create_heartbeat(address, **fields):
@@ -47,25 +47,27 @@ def create_heartbeat(address, **fields):
 
 def test_command_reaches_1000_hosts_with_a_bounded_fanout():
     network, received = InMemoryNetwork(1000), []
-    for address, messenger in network.messengers.items():
-        messenger.register_command_handler(
+    for address, control_rpc in network.control_clients.items():
+        control_rpc.register_command_handler(
             lambda *message, address=address: received.append((address, *message)), 1
         )
-    addresses = tuple(network.messengers)
-    network.messengers["500"].broadcast_command(Envelope("id", addresses), Export("out"), 1)
+    addresses = tuple(network.control_clients)
+    network.control_clients["500"].broadcast_command(Envelope("id", addresses), Export("out"), 1)
     assert sorted(received) == sorted((address, "id", Export("out")) for address in addresses)
     assert max(map(len, network.calls.values())) <= 2 * BROADCAST_FANOUT
 
 
 def test_probes_of_1000_hosts_are_bounded_and_include_reported_pairs():
     network = InMemoryNetwork(1000)
-    roster = Roster(types.SimpleNamespace(get_time=lambda: 0.0), network.messengers["0"])
-    for address in network.messengers:
-        roster.record_heartbeat(create_heartbeat(address))
+    registry = AgentRegistry(
+        types.SimpleNamespace(get_time=lambda: 0.0), network.control_clients["0"]
+    )
+    for address in network.control_clients:
+        registry.record_heartbeat(create_heartbeat(address))
     network.blocked_pairs |= {("700", "30"), ("0", "999")}
     failure = Failure(kind="peer", message="timeout", peer_address="700")
-    roster.record_heartbeat(create_heartbeat("30", failure=failure))
-    result = roster.probe_agents(list(network.messengers), 1)
+    registry.record_heartbeat(create_heartbeat("30", failure=failure))
+    result = registry.probe_agents(list(network.control_clients), 1)
     assert ("700", "30") in result.broken_pairs
     assert result.failed_ids == {"999"}
     assert all(
@@ -75,13 +77,13 @@ def test_probes_of_1000_hosts_are_bounded_and_include_reported_pairs():
 
 def test_backoff_doubles_and_is_bounded():
     clock = types.SimpleNamespace(get_time=lambda: clock.time, time=0.0)
-    roster = Roster(clock, None)
-    roster.record_heartbeat(create_heartbeat("a"))
+    registry = AgentRegistry(clock, None)
+    registry.record_heartbeat(create_heartbeat("a"))
     durations = []
     for _ in range(8):
         start_time = clock.time
-        roster.record_offense("a", free_offense_count=1)
-        while roster.build_views(())[0].is_backing_off:
+        registry.count_failure("a", tolerated_failure_count=1)
+        while registry.build_views(())[0].is_backing_off:
             clock.time += 1
         durations.append(clock.time - start_time)
     assert durations == [0, 1, 2, 4, 8, 16, 30, 30]

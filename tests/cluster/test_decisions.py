@@ -10,11 +10,11 @@ from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.decisions import (
     AgentView,
-    Blocker,
     GenerationView,
     Observation,
     Policy,
     ProbeResult,
+    RetryState,
     decide_action,
     find_excluded,
 )
@@ -37,19 +37,19 @@ def observe(names="abcd", changes=None, has_trained=True, **fields):
 
 def test_healthy_generation_continues_although_a_host_is_slow():
     generation = GenerationView(IDS, stalled_seconds=60)
-    observation = observe(changes={"b": {"silent_seconds": 3.9}}, generation=generation)
+    observation = observe(changes={"b": {"heartbeat_age_seconds": 3.9}}, generation=generation)
     assert decide_action(observation, POLICY) == decisions.Continue()
 
 
 @pytest.mark.parametrize(
     ("change", "expected_type"),
     [
-        ({"silent_seconds": 4.0}, decisions.Pause),
-        ({"silent_seconds": 2.0, "is_registered": False}, decisions.Pause),
+        ({"heartbeat_age_seconds": 4.0}, decisions.Pause),
+        ({"heartbeat_age_seconds": 2.0, "is_registered": False}, decisions.Pause),
         ({"is_registered": False}, decisions.Continue),
     ],
 )
-def test_host_is_lost_only_if_it_is_silent(change, expected_type):
+def test_host_is_lost_only_without_heartbeats(change, expected_type):
     observation = observe(changes={"b": change}, generation=GenerationView(IDS))
     assert isinstance(decide_action(observation, POLICY), expected_type)
 
@@ -90,7 +90,7 @@ def test_remaining_members_have_no_broken_pair(seed):
     assert len(excluded) <= 1 + len(random_pairs)
 
 
-def test_offender_waits_and_too_few_hosts_wait_until_the_timeout():
+def test_failing_host_backs_off_and_too_few_hosts_wait_until_the_timeout():
     observation = observe(changes={"b": {"is_backing_off": True}}, probe=CLEAN_PROBE)
     assert decide_action(observation, POLICY) == decisions.Start(("a", "c", "d"), False)
     observation = observe("abc", {"b": {"is_backing_off": True}}, probe=CLEAN_PROBE)
@@ -128,7 +128,11 @@ def test_latecomer_joins_at_a_commit_unless_it_is_a_spare():
 
 
 def test_spare_fills_only_a_vacancy():
-    changes = {"a": {"has_trained": False}, "b": {"has_trained": False}, "c": {"silent_seconds": 9}}
+    changes = {
+        "a": {"has_trained": False},
+        "b": {"has_trained": False},
+        "c": {"heartbeat_age_seconds": 9},
+    }
     observation = observe("abcde", changes, probe=CLEAN_PROBE)
     decision = decide_action(observation, replace(POLICY, max_host_count=3))
     assert decision == decisions.Start(("a", "d", "e"), False)
@@ -143,12 +147,12 @@ def test_hosts_that_have_trained_define_the_job():
 
 
 def test_coordinator_in_a_minority_resigns():
-    observation = observe(changes={name: {"silent_seconds": 5} for name in "bcd"})
+    observation = observe(changes={name: {"heartbeat_age_seconds": 5} for name in "bcd"})
     assert isinstance(decide_action(observation, POLICY), decisions.Resign)
 
 
 def test_coordinator_that_agents_are_still_connecting_to_does_not_resign():
-    observation = observe(changes={"d": {"age_seconds": 1}}, unheard_count=996)
+    observation = observe(changes={"d": {"age_seconds": 1}}, unconnected_agent_count=996)
     assert isinstance(decide_action(observation, POLICY), decisions.Wait)
 
 
@@ -161,25 +165,29 @@ def test_coordinator_whose_workers_are_starting_resigns():
 def test_signal_ends_the_job_only_if_every_live_host_has_one():
     changes = {name: {"is_leaving": True} for name in IDS}
     assert decide_action(observe(changes=changes), POLICY).stop_reason == "signal"
-    changes["d"] = {"silent_seconds": 5}
+    changes["d"] = {"heartbeat_age_seconds": 5}
     assert isinstance(decide_action(observe(changes=changes), POLICY), decisions.Resign)
     assert isinstance(decide_action(observe(""), POLICY), decisions.Wait)
 
 
 def test_blocked_job_waits_for_another_agent_or_ends_if_none_can_come():
-    blocker = Blocker("files are missing", 1, frozenset(IDS), 3, is_retry_due=False)
-    observation = observe(blocker=blocker, probe=CLEAN_PROBE)
+    retry_state = RetryState("files are missing", 1, frozenset(IDS), 3, is_retry_due=False)
+    observation = observe(retry_state=retry_state, probe=CLEAN_PROBE)
     assert decide_action(observation, POLICY) == decisions.Wait("files are missing")
     fixed_policy = replace(POLICY, fixed_agent_count=4)
     assert decide_action(observation, fixed_policy) == decisions.End(1, "files are missing")
-    observation = observe("abcde", {"e": {"worker_count": 0}}, blocker=blocker, probe=CLEAN_PROBE)
+    observation = observe(
+        "abcde", {"e": {"worker_count": 0}}, retry_state=retry_state, probe=CLEAN_PROBE
+    )
     assert decide_action(observation, POLICY) == decisions.Start(IDS, False)
 
 
 def test_generation_waits_until_agents_stop_connecting():
     def decide(age_seconds):
         changes = {"d": {"age_seconds": age_seconds}}
-        return decide_action(observe(changes=changes, unheard_count=1, probe=CLEAN_PROBE), POLICY)
+        return decide_action(
+            observe(changes=changes, unconnected_agent_count=1, probe=CLEAN_PROBE), POLICY
+        )
 
     assert isinstance(decide(1), decisions.Wait)
     assert isinstance(decide(3), decisions.Start)

@@ -9,6 +9,6 @@ def test_only_a_commit_ends_a_repeated_storage_failure():
         history.record_failure(failure, 4, frozenset("abc"), 0.0)
         history.record_training()
         assert history.is_storage_blocked == expected
-    assert "working disk on host1:7700" in history.get_blocker(0.0).message
+    assert "working disk on host1:7700" in history.get_retry_state(0.0).message
     history.record_commit()
     assert not history.is_storage_blocked

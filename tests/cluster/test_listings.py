@@ -35,7 +35,7 @@ def test_invalid_and_unknown_groups_are_assigned_to_every_host():
         assert queue.handle_request(GroupRequest([key], is_idle=True), 0).assigned_key == key
 
 
-def test_cache_deletes_damaged_and_obsolete_results(tmp_path):
+def test_cache_deletes_corrupt_and_obsolete_results(tmp_path):
     cache = ListingCache(tmp_path)
     for key in ("intact", "truncated", "obsolete"):
         cache.save_result(key, b"files")

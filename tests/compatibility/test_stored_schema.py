@@ -14,7 +14,7 @@ from msgspec import inspect
 from shardembed.checkpoint.format.records import CommitHead, Manifest
 from shardembed.cluster.agent.state_directory import DiskIdentity
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
-from shardembed.cluster.coordinator.planning import Attachment
+from shardembed.cluster.coordinator.planning import ClusterState
 from shardembed.config import stored_job
 from shardembed.config.job import Job
 from shardembed.export.index import ExportIndex
@@ -24,7 +24,7 @@ RECORD_TYPES = {
     "job": Job,
     "head": CommitHead,
     "manifest": Manifest,
-    "attachment": Attachment,
+    "attachment": ClusterState,
     "export": ExportIndex,
     "member": MemberRecord,
     "generation": GenerationRecord,

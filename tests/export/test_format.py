@@ -97,16 +97,16 @@ def test_description_has_no_credentials(tmp_path):
 
 
 @pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
-def test_damage_to_any_file_is_named(tmp_path, damage):
+def test_corruption_to_any_file_is_named(tmp_path, corruption):
     directory, rng = tmp_path / "model", np.random.default_rng(0)
     write_sharded_export(directory, create_job(tmp_path))
     for path in sorted(directory.glob("*.safetensors")):
         content = path.read_bytes()
         for offset in (9, len(content) - 1, *rng.integers(len(content), size=3)):
-            damaged = bytearray(content)
-            damaged[offset] ^= 1
-            path.write_bytes(damaged if damage == "flip" else content[:offset])
-            if damage == "delete":
+            corrupt = bytearray(content)
+            corrupt[offset] ^= 1
+            path.write_bytes(corrupt if corruption == "flip" else content[:offset])
+            if corruption == "delete":
                 path.unlink()
             with pytest.raises(InvalidExportError, match=path.name):
                 verify_export(directory)

@@ -6,8 +6,8 @@ from shardembed.planner.drift import TrafficCounters, has_traffic_drifted, propo
 from shardembed.planner.migration import compute_moved_bytes
 from tests.support.planning import (
     DENSE_ROW_COUNT,
+    build_access_profile,
     build_cluster,
-    build_demand,
     build_job,
     check_plan,
     create_checked_plan,
@@ -23,7 +23,9 @@ def change_members(job, statistics, old_count, indices):
     new = create_checked_plan(job, statistics, cluster, old.plan, indices)
     best = create_checked_plan(job, statistics, cluster)
     assert new.estimate.step_seconds < 1.06 * best.estimate.step_seconds
-    moved = compute_moved_bytes(build_demand(job, statistics, cluster), new.plan, old.plan, indices)
+    moved = compute_moved_bytes(
+        build_access_profile(job, statistics, cluster), new.plan, old.plan, indices
+    )
     return old.plan, new.plan, sum(moved) / sum(host.shard_bytes for host in old.estimate.hosts)
 
 

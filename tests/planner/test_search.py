@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from shardembed.config.job import CommitConfig, FeatureConfig, OptimizerConfig, OptimizersConfig
 from shardembed.data.workloads import SyntheticTable
 from shardembed.planner.cluster import ClusterDescription, HostDescription
-from shardembed.planner.cost.access_profile import Demand
+from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.options import get_sharding
 from shardembed.planner.statistics import compute_statistics
 from tests.support.planning import (
@@ -196,7 +196,7 @@ def list_relocated_tables(job, tables=SMALL_TABLES, gigabits=1):
     cluster = build_cluster(4, gigabits=gigabits)
     plan = create_checked_plan(job, draw_statistics(tables), cluster).plan
     indices = [index for index, table in enumerate(plan.tables) if table.is_relocated]
-    assert bool(indices) == bool(plan.guest_row_count)
+    assert bool(indices) == bool(plan.relocation_pool_row_count)
     return indices
 
 
@@ -219,15 +219,17 @@ def test_forced_relocation_skips_the_tables_that_do_not_support_it():
 
 
 @pytest.mark.parametrize(("row_count", "expected_count"), [(3 * 10**9, 2**30 - 1), (5 * 10**9, 0)])
-def test_guest_pools_respect_the_limits_of_the_directory(monkeypatch, row_count, expected_count):
-    monkeypatch.setattr(Demand, "count_required_guests", lambda *_: row_count / 2)
+def test_relocated_row_pools_respect_the_limits_of_the_directory(
+    monkeypatch, row_count, expected_count
+):
+    monkeypatch.setattr(AccessProfile, "count_required_guests", lambda *_: row_count / 2)
     tables = (SyntheticTable("item", row_count),)
     job = force_settings(
         build_job(tables, width=4), relocation=True, scheme="dedup", hot_rows=0, sharding="row_wise"
     )
     cluster = build_cluster(2, memory_bytes=1024 * GIB)
     plan = create_checked_plan(job, draw_statistics(tables), cluster).plan
-    assert plan.guest_row_count == expected_count
+    assert plan.relocation_pool_row_count == expected_count
 
 
 def test_a_table_whose_rows_are_used_once_between_commits_is_not_relocated():
@@ -237,4 +239,4 @@ def test_a_table_whose_rows_are_used_once_between_commits_is_not_relocated():
     statistics, cluster = draw_statistics(tables, exponent=0.1), build_cluster(4, gigabits=0.2)
     plan = create_checked_plan(job, statistics, cluster).plan
     assert [table.is_relocated for table in plan.tables[:-1]] == [True] * 24 + [False]
-    assert plan.guest_row_count < 24 * 50_000 / 4
+    assert plan.relocation_pool_row_count < 24 * 50_000 / 4

@@ -8,8 +8,8 @@ from shardembed.planner.statistics import Statistics, collect_statistics, comput
 from tests.support.jobs import create_job
 from tests.support.planning import (
     SMALL_TABLES,
+    build_access_profile,
     build_cluster,
-    build_demand,
     build_job,
     draw_batch,
     force_settings,
@@ -87,9 +87,9 @@ def test_start_step_samples_only_the_following_steps(tmp_path):
 def test_distinct_rows_are_extrapolated_beyond_the_sample(exponent, tolerance, row_count):
     tables = (SyntheticTable("item", row_count),)
     job, batch = build_job(tables), draw_batch(tables, 4096, exponent)
-    demand = build_demand(job, compute_statistics(job, batch, 10**6), build_cluster(1))
+    profile = build_access_profile(job, compute_statistics(job, batch, 10**6), build_cluster(1))
     expected = len(np.unique(draw_batch(tables, 32768, exponent, seed=1).ids))
-    estimated = demand.estimate_distinct_rows(np.array([32768.0]))[0]
+    estimated = profile.estimate_distinct_rows(np.array([32768.0]))[0]
     assert estimated == pytest.approx(expected, rel=tolerance)
 
 

@@ -5,8 +5,8 @@ from shardembed.planner.cluster import HostDescription, KernelTimes, RowTimes
 from shardembed.planner.exchange_settings import estimate_plan
 from tests.support.planning import (
     SMALL_TABLES,
+    build_access_profile,
     build_cluster,
-    build_demand,
     build_job,
     create_checked_plan,
     draw_statistics,
@@ -32,7 +32,7 @@ def predict_step_seconds(cluster):
     """Use one plan for all clusters of four hosts."""
     statistics = draw_statistics(SMALL_TABLES)
     plan = create_checked_plan(JOB, statistics, build_cluster(4)).plan
-    return estimate_plan(build_demand(JOB, statistics, cluster), plan).step_seconds
+    return estimate_plan(build_access_profile(JOB, statistics, cluster), plan).step_seconds
 
 
 def test_slower_cores_matter_only_where_the_link_is_not_the_limit():

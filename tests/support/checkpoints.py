@@ -71,7 +71,9 @@ def build_row_wise_plan(layouts, host_count):
                 position_boundaries=tuple(layout.row_count * i // count for i in range(count + 1)),
                 column_boundaries=(0, layout.width),
                 hosts=tuple(range(count)),
-                row_multiplier=choose_row_multiplier(layout.row_count) if layout.weight_grid else 1,
+                row_multiplier=choose_row_multiplier(layout.row_count)
+                if layout.weight_quantization_step
+                else 1,
             )
         )
     return Plan(host_count=host_count, tables=tuple(tables))
@@ -239,7 +241,7 @@ class CheckpointCluster:
         for index, layout in enumerate(self.layouts):
             row_ids = np.flatnonzero(self.rng.random(layout.row_count) < fraction)
             units = self.rng.integers(-(2**25), 2**25, (len(row_ids), layout.width))
-            self.model.weights[index][row_ids] = units * (layout.weight_grid or 1e-9)
+            self.model.weights[index][row_ids] = units * (layout.weight_quantization_step or 1e-9)
             state = self.model.state[index]
             state[row_ids] = self.rng.random((len(row_ids), state.shape[1]))
             changed.append(row_ids)

@@ -23,35 +23,35 @@ from shardembed.reference.trainer import ReferenceTrainer
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.shards import ShardStore
 from shardembed.system.arena import Arena
-from shardembed.training.hooks import Vote
+from shardembed.training.hooks import CommitFlags
 from shardembed.training.host_trainer import HostTrainer
 from shardembed.workers.pool import WorkerPool
 from tests.support.mesh import connect_meshes
 
 ROUTES = ("host", "direct", "grid")
-ANNOUNCED = 1
+MARKED = 1
 
 
 class RecordingHooks:
     """Records each snapshot's digest, and checks that only announced rows changed before it."""
 
-    def __init__(self, store, choose_vote):
-        self.store, self.choose_vote = store, choose_vote
+    def __init__(self, store, choose_commit_flags):
+        self.store, self.choose_commit_flags = store, choose_commit_flags
         self.snapshots, self.reports = {}, []
         self.row_hashes = hash_store(store)
 
-    def get_vote(self):
-        return self.choose_vote(len(self.reports), max(self.snapshots, default=0))
+    def get_commit_flags(self):
+        return self.choose_commit_flags(len(self.reports), max(self.snapshots, default=0))
 
     def prepare_update(self, row_keys):
         assert len(np.unique(row_keys)) == len(row_keys)
         for index, hashes in enumerate(self.row_hashes):
-            hashes[row_keys[row_keys >> ROW_KEY_BITS == index] & ROW_MASK] = ANNOUNCED
+            hashes[row_keys[row_keys >> ROW_KEY_BITS == index] & ROW_MASK] = MARKED
 
     def take_snapshot(self, progress):
         previous_hashes, self.row_hashes = self.row_hashes, hash_store(self.store)
         for previous, current in zip(previous_hashes, self.row_hashes, strict=True):
-            assert ((previous == current) | (previous == ANNOUNCED)).all()
+            assert ((previous == current) | (previous == MARKED)).all()
         self.snapshots[progress.step] = sum(int(hashes.sum()) for hashes in self.row_hashes)
 
     def report_step(self, report):
@@ -91,7 +91,7 @@ class ThreadCluster:
         for pool in self.pools:
             pool.close()
 
-    def train(self, plan, choose_vote=lambda step, snapshot_step: Vote()):
+    def train(self, plan, choose_commit_flags=lambda step, snapshot_step: CommitFlags()):
         """Train from the initial values. Return the digest, the progress and the evaluation."""
         hosts = range(plan.host_count)
         dense_values = self.pools[0].get_initial_dense_values()
@@ -103,7 +103,7 @@ class ThreadCluster:
                 if local.layout is self.layouts[-1]:
                     start, stop = local.shard.position_start, local.shard.position_stop
                     local.weights[:] = dense_values[start:stop]
-        self.hooks = [RecordingHooks(self.stores[host], choose_vote) for host in hosts]
+        self.hooks = [RecordingHooks(self.stores[host], choose_commit_flags) for host in hosts]
         with ExitStack() as stack, connect_meshes(len(hosts), list_routes(plan)) as meshes:
             trainers = [self.create_trainer(plan, host, meshes[host]) for host in hosts]
             for trainer in trainers:
@@ -235,7 +235,7 @@ def draw_plan(rng, layouts, host_count):
     return Plan(
         host_count=host_count,
         tables=(*tables, dense_plan),
-        guest_row_count=int(rng.choice([0, 5, 2000, 2000])),
+        relocation_pool_row_count=int(rng.choice([0, 5, 2000, 2000])),
         round_count=int(rng.integers(1, 5)),
         is_packed=bool(rng.integers(4)),
         control_route=control_route,

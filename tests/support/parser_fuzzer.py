@@ -16,13 +16,13 @@ from msgspec.structs import replace
 from shardembed.config.tables import ROW_KEY_BITS, build_table_layouts
 from shardembed.data.batch import allocate_array
 from shardembed.data.listing import list_dataset
-from shardembed.data.pieces import PieceCodec
 from shardembed.data.reader import iterate_batches
+from shardembed.data.sample_messages import SampleCodec
 from shardembed.engine.task import Ranges
 from shardembed.errors import PeerError
 from shardembed.exchange.block_sums import BlockSumLayout
 from shardembed.exchange.owner import build_owner_index, check_message
-from shardembed.exchange.relocation.location_table import RowDirectory
+from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.moves import list_queries, read_locations
 from shardembed.exchange.replica_kernels import (
     get_replica_message_size,
@@ -88,7 +88,7 @@ class ParserFixture:
         self.arena, layouts = Arena(), build_table_layouts(job, 1)
         self.scope = Scope(self.arena)
         plan = build_plan(
-            layouts, 2, 2, 2, {"scheme": "pooled", "hot_rows": (0,)}, guest_row_count=5
+            layouts, 2, 2, 2, {"scheme": "pooled", "hot_rows": (0,)}, relocation_pool_row_count=5
         )
         plan = replace(plan, tables=(relocate_table(plan.tables[0], "host"), *plan.tables[1:]))
         self.receiver, self.sender = (self.create_routing(layouts, plan, host) for host in range(2))
@@ -110,41 +110,43 @@ class ParserFixture:
         return offsets, lengths
 
     def create_samples_case(self):
-        codec, count = PieceCodec(self.job), self.batch.sample_count
+        codec, count = SampleCodec(self.job), self.batch.sample_count
 
         def parse_samples(message, scope):
-            piece = self.arena.memory[self.store_messages(b"", message)[0][1] : self.guard_offset]
-            batch = codec.decode_pieces([piece], 0, count, allocate_array)
+            sample_message = self.arena.memory[
+                self.store_messages(b"", message)[0][1] : self.guard_offset
+            ]
+            batch = codec.decode_messages([sample_message], 0, count, allocate_array)
             lengths = np.diff(batch.offsets).reshape(-1, count)
             assert lengths.min() >= 0 and lengths[1].max() <= TABLES[1]["max_length"]
             row_counts = np.repeat([table["num_embeddings"] for table in TABLES], lengths.sum(1))
             assert ((batch.ids >= 0) & (batch.ids < row_counts)).all()
 
-        return codec.encode_fragment(self.batch, 0, count, 0), parse_samples
+        return codec.encode_sample_range(self.batch, 0, count, 0), parse_samples
 
     def create_queries_case(self):
         queries = list_queries(self.sender, self.batch, self.scope)
 
         def parse_queries(message, scope):
-            directory = RowDirectory(self.receiver, scope)
+            directory = RowLocationTable(self.receiver, scope)
             messages, bounds = directory.plan_step(*self.store_messages(b"", message), 100, scope)
             assert bounds[-1] <= len(messages)
 
-        return queries.entries[: queries.home_starts[1]], parse_queries
+        return queries.entries[: queries.owner_starts[1]], parse_queries
 
     def create_locations_case(self):
         queries, messages = list_queries(self.receiver, self.batch, self.scope), []
-        for home, routing in enumerate([self.receiver, self.sender]):
-            entries = bytes(queries.entries[slice(*queries.home_starts[home : home + 2])])
-            directory = RowDirectory(routing, self.scope)
+        for owner, routing in enumerate([self.receiver, self.sender]):
+            entries = bytes(queries.entries[slice(*queries.owner_starts[owner : owner + 2])])
+            directory = RowLocationTable(routing, self.scope)
             words, bounds = directory.plan_step(*self.store_messages(entries, b""), 100, self.scope)
             messages.append(bytes(words[: bounds[1]]))
         plan = self.receiver.plan
         row_counts = [shard.row_count for _, shard in plan.iterate_shards()]
-        row_counts = np.array(row_counts + [plan.guest_row_count] * 2)
+        row_counts = np.array(row_counts + [plan.relocation_pool_row_count] * 2)
 
         def parse_locations(message, scope):
-            resolved = queries._replace(keys=queries.keys[: queries.home_starts[-1]].copy())
+            resolved = queries._replace(keys=queries.keys[: queries.owner_starts[-1]].copy())
             ranges = self.store_messages(messages[0], message)
             for moves in read_locations(self.receiver, resolved, *ranges, scope):
                 check_row_keys(moves.received_keys, self.receiver.owned_shards["row_count"])
@@ -234,8 +236,6 @@ def count_rejections(fixture, name):
                 parse_message(mutate_message(rng, message), scope)
             except PeerError as error:
                 assert error.host_index in (1, None)
-                rejection_count += 1
-            except ProtocolError:  # The mesh converts it to a PeerError.
                 rejection_count += 1
     return rejection_count
 

@@ -21,7 +21,7 @@ from shardembed.data.synthetic import draw_samples
 from shardembed.data.workloads import WORKLOADS, SyntheticTable, solve_skew_exponent
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.planner.cluster import ClusterDescription, HostDescription, LinkDescription
-from shardembed.planner.cost.access_profile import Demand
+from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.search import create_plan
 from shardembed.planner.statistics import compute_statistics
 
@@ -79,8 +79,8 @@ def build_cluster(host_count, worker_count=4, memory_bytes=64 * GIB, gigabits=5,
     return ClusterDescription((host,) * host_count, LinkDescription(gigabits * 1e9 / 8))
 
 
-def build_demand(job, statistics, cluster):
-    return Demand(job, build_table_layouts(job, DENSE_ROW_COUNT), statistics, cluster)
+def build_access_profile(job, statistics, cluster):
+    return AccessProfile(job, build_table_layouts(job, DENSE_ROW_COUNT), statistics, cluster)
 
 
 def force_settings(job, **settings):

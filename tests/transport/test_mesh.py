@@ -37,8 +37,11 @@ def test_peer_may_connect_before_the_local_mesh_exists(monkeypatch):
     with start_servers(2) as servers, ThreadPoolExecutor(1) as executor:
         addresses = [server.address for server in servers]
         was_dialed = threading.Event()
-        judge_hello = servers[1]._judge_hello
-        servers[1]._judge_hello = lambda *arguments: (judge_hello(*arguments), was_dialed.set())[0]
+        validate_hello = servers[1]._validate_hello
+        servers[1]._validate_hello = lambda *arguments: (
+            validate_hello(*arguments),
+            was_dialed.set(),
+        )[0]
         first = Mesh(servers[0], "2", 0, addresses, {"host"})
         connecting = executor.submit(first.connect, TIMEOUT_SECONDS)
         assert was_dialed.wait(TIMEOUT_SECONDS)

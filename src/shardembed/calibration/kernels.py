@@ -170,11 +170,13 @@ def time_worker(
     return np.median(results[1:], axis=0).tolist()
 
 
-def create_probe_memory(scope: Scope, worker_count: int, weight_grid: float) -> ProbeMemory:
+def create_probe_memory(
+    scope: Scope, worker_count: int, weight_quantization_step: float
+) -> ProbeMemory:
     table = scope.create_array(np.float32, TABLE_BYTES // 4)
     # Non-negative, since a part of the table serves as optimizer state.
     values = np.random.default_rng(0).integers(2 ** (WEIGHT_BIT_COUNT - 1), size=VECTOR_COUNT)
-    table.reshape(-1, VECTOR_COUNT)[:] = (values * weight_grid).astype(np.float32)
+    table.reshape(-1, VECTOR_COUNT)[:] = (values * weight_quantization_step).astype(np.float32)
     value_count = VECTOR_COUNT * (REFERENCE_WIDTH + 1)
     # A message must outlast the use of the next buffer.
     buffer_count = max(BUFFER_BYTES // (4 * value_count * worker_count), 2)
@@ -194,8 +196,10 @@ def measure_kernels(
     `check_aborted` may raise an error to end the measurement.
     """
     with Scope(pool.arena) as scope:
-        weight_grid = build_embedding_layout(job, job.tables[0]).weight_grid
-        memory = create_probe_memory(scope, pool.worker_count, weight_grid)
+        weight_quantization_step = build_embedding_layout(
+            job, job.tables[0]
+        ).weight_quantization_step
+        memory = create_probe_memory(scope, pool.worker_count, weight_quantization_step)
         try:
             call = pool.start_call(time_worker, [], memory, vector_rates)
             while not call.is_finished:

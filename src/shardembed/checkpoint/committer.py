@@ -16,13 +16,13 @@ from shardembed.checkpoint.format.records import HostCommit, HostView, Segment, 
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
-from shardembed.checkpoint.redundancy.writer import Pace, RedundantWriter
+from shardembed.checkpoint.redundancy.writer import RateLimit, RedundantWriter
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
 from shardembed.system.linux import get_core_count
 
-# The sweep of a paced commit uses at most this fraction of the host's cores, unless the snapshot
-# buffer is low.
+# The sweep of a rate-limited commit uses at most this fraction of the host's cores, unless the
+# snapshot buffer is low.
 MAX_SWEEP_CPU_FRACTION = 0.1
 MIN_PAUSE_SECONDS = 0.02
 
@@ -49,7 +49,7 @@ class HostCommitter:
         self._create_writer = create_writer
         self._maintainer = maintainer
         self._cancellation = cancellation
-        self._pace = Pace()
+        self._rate_limit = RateLimit()
         self._writer: RedundantWriter | None = None
         self._copy_seconds = 0.0
         self._written_commit: HostCommit | None = None
@@ -63,19 +63,19 @@ class HostCommitter:
     def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
         start_time = time.perf_counter()
         if self._writer:
-            self._writer.handoff.close()
+            self._writer.byte_queue.close()
         self.tracker.mark_rows(row_keys)
         self._copy_seconds += time.perf_counter() - start_time
 
-    def expedite(self) -> None:
-        self._pace.duration_seconds = 0
+    def remove_rate_limit(self) -> None:
+        self._rate_limit.duration_seconds = 0
         self._cancellation.notify()
 
     def take_snapshot(
         self, progress: TrainingProgress, duration_seconds: float
     ) -> Future[HostCommit]:
         start_time = time.perf_counter()
-        self.expedite()
+        self.remove_rate_limit()
         self._cancellation.wait_until(lambda: not self.is_commit_running)
         self.is_commit_running = True
         self._maintainer.check_sizes()
@@ -83,7 +83,7 @@ class HostCommitter:
         retired = select_retired_segments(self._get_usages(live_bytes), dirty_bytes)
         self.tracker.begin_snapshot(retired)
         row_bytes = dirty_bytes + sum(live_bytes.pop(name) for name in retired)
-        self._pace = Pace(duration_seconds, row_bytes)
+        self._rate_limit = RateLimit(duration_seconds, row_bytes)
         sequence = get_next_sequence(self.view.head)
         name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
         writer = self._writer = self._create_writer(name)
@@ -104,7 +104,7 @@ class HostCommitter:
                 digest=self.tracker.digest,
                 segment=segment,
                 live_bytes=live_bytes,
-                damaged_files=self._maintainer.collect_damage(),
+                corrupt_files=self._maintainer.collect_corruption(),
                 written_bytes=sum(
                     get_piece_size(segment.file, i) for i in piece_indices if segment
                 ),
@@ -131,30 +131,30 @@ class HostCommitter:
         self._cancellation.notify()
 
     def _get_usages(self, live_bytes: dict[str, int]) -> list[SegmentUsage]:
-        damaged_files = self._maintainer.damaged_files
+        corrupt_files = self._maintainer.corrupt_files
         usages = []
         for segment in self.view.segments:
             if own_bytes := live_bytes.get(segment.name):
                 other_bytes = max(0, segment.live_bytes - self._committed_live_bytes[segment.name])
                 live_fraction = min(1.0, (own_bytes + other_bytes) / segment.row_bytes)
                 is_degraded = segment.name in self.view.degraded_segments or any(
-                    piece.name in damaged_files for piece in segment.file.pieces
+                    piece.name in corrupt_files for piece in segment.file.pieces
                 )
                 usages.append(SegmentUsage(segment.name, own_bytes, live_fraction, is_degraded))
         return usages
 
     def _limit_cpu_share(self, chunks: Iterator[ChunkEntry]) -> Iterator[ChunkEntry]:
         """Pause the sweep between `chunks`, unless training waits for it or is about to."""
-        pace, core_share = self._pace, MAX_SWEEP_CPU_FRACTION * get_core_count()
+        rate_limit, core_share = self._rate_limit, MAX_SWEEP_CPU_FRACTION * get_core_count()
         start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
 
         def is_urgent() -> bool:
-            return not pace.duration_seconds or self.tracker.is_buffer_low()
+            return not rate_limit.duration_seconds or self.tracker.is_buffer_low()
 
         for entry in chunks:
             yield entry
             cpu_seconds = time.thread_time() - start_cpu_seconds
-            delay = min(cpu_seconds / core_share, pace.duration_seconds / 2)
+            delay = min(cpu_seconds / core_share, rate_limit.duration_seconds / 2)
             if (timeout := start_time + delay - time.monotonic()) > MIN_PAUSE_SECONDS:
                 self._cancellation.wait_until(is_urgent, timeout)
 
@@ -171,7 +171,7 @@ class HostCommitter:
             self.tracker.end_snapshot()
             stream.append(encode_index(entries))
 
-        file = writer.write_file(write_chunks, self._pace)
+        file = writer.write_file(write_chunks, self._rate_limit)
         index = encode_index(entries)
         return Segment(
             file=file,

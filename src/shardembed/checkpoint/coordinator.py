@@ -45,7 +45,7 @@ from shardembed.checkpoint.redundancy.retention import (
     select_job_files,
     write_head,
 )
-from shardembed.checkpoint.redundancy.writer import Pace
+from shardembed.checkpoint.redundancy.writer import RateLimit
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
 from shardembed.errors import PeerError
@@ -89,7 +89,7 @@ class CommitCoordinator:
             raise CommitUnavailableError(
                 f"found no commit, but a state directory is unreadable: {errors[0]}"
             )
-        self._damaged_files = set().union(*(item.damaged_files for item in inventories))
+        self._corrupt_files = set().union(*(item.corrupt_files for item in inventories))
         self._manifest_file: StoredFile | None = None
         self._proposal: tuple[CommitHead, Manifest, list[list[Segment]]] | None = None
         if head:
@@ -99,8 +99,8 @@ class CommitCoordinator:
             future = start_thread(lambda: read_manifest(reader, head, file), "commit-manifest")
             self.manifest = index.locate_segments(checkpointer.cancellation.get_result(future))
             check_readable(head, self._list_files())
-            self._damaged_files |= index.find_truncated_pieces(self._list_files())
-            self._damaged_files |= checkpointer.maintainer.damaged_files
+            self._corrupt_files |= index.find_truncated_pieces(self._list_files())
+            self._corrupt_files |= checkpointer.maintainer.corrupt_files
 
     def begin_generation(
         self, generation: int, plan: Plan, member_addresses: Sequence[str]
@@ -162,12 +162,12 @@ class CommitCoordinator:
             segments=tuple(segments),
             attachment=attachment,
         )
-        self._damaged_files.update(*(commit.damaged_files for commit in commits))
+        self._corrupt_files.update(*(commit.corrupt_files for commit in commits))
         shared_sizes = self._checkpointer.list_shared_files()
         self._check_head_is_latest({SHARED_ADDRESS: shared_sizes})  # Another run may use the URL.
         for name, size in group_pieces(item.file for item in segments)[SHARED_ADDRESS].items():
             if shared_sizes.get(name) != size:
-                self._damaged_files.add(name)
+                self._corrupt_files.add(name)
         head = CommitHead(
             job_id=self._checkpointer.job_id,
             sequence=sequence,
@@ -212,7 +212,7 @@ class CommitCoordinator:
         host_index = self._members.index(address) if address in self._member_set else 0
         candidates = list_candidates(self._members, host_index)
         writer = checkpointer.create_writer(name, candidates, checkpointer.cancellation)
-        return writer.write_file(lambda stream: stream.append(content), Pace())
+        return writer.write_file(lambda stream: stream.append(content), RateLimit())
 
     def _complete_head(self, head: CommitHead, failures: dict[str, str]) -> None:
         """Make `head` as durable as its files, given the agents that could not store it."""
@@ -232,14 +232,14 @@ class CommitCoordinator:
 
     def _is_degraded(self, file: StoredFile) -> bool:
         is_intact = [
-            not (item.is_missing or item.name in self._damaged_files) for item in file.pieces
+            not (item.is_missing or item.name in self._corrupt_files) for item in file.pieces
         ]
         return not has_full_redundancy(file, is_intact, self._member_set, bool(self._shared_store))
 
     def _send_views(self, assignments: Sequence[Sequence[Segment]]) -> None:
         files = self._list_files()
         referenced = group_pieces(files)
-        self._damaged_files &= {piece.name for file in files for piece in file.pieces}
+        self._corrupt_files &= {piece.name for file in files for piece in file.pieces}
         degraded = {file.name for file in files if self._is_degraded(file)}
         allows_deletion = not any(
             piece.is_missing for file in files if file.name in degraded for piece in file.pieces
@@ -257,7 +257,9 @@ class CommitCoordinator:
                 segments=segments,
                 degraded_segments=frozenset(degraded.intersection(item.name for item in segments)),
                 is_manifest_degraded=bool(files) and files[0].name in degraded,
-                holder_addresses=() if index is None else list_candidates(self._members, index),
+                storage_host_addresses=()
+                if index is None
+                else list_candidates(self._members, index),
             )
 
         is_own_head = self.head and self.head.generation not in self._other_generations

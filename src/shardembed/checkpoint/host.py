@@ -110,7 +110,9 @@ class HostCheckpointer:
     def needs_commit(self) -> bool:
         """Whether a file has lost redundancy, which the next commit restores."""
         committer = self._committer
-        return bool(committer and (committer.is_degraded or self.maintainer.has_unreported_damage))
+        return bool(
+            committer and (committer.is_degraded or self.maintainer.has_unreported_corruption)
+        )
 
     def get_activity_counter(self) -> int:
         """Return a number that rises with each block that is read, written or served."""
@@ -134,7 +136,7 @@ class HostCheckpointer:
             generation=max([self._generation, *(name.generation for name in names.values())]),
             head=head,
             files={name: sizes[name] for name in names},
-            damaged_files=self.maintainer.damaged_files,
+            corrupt_files=self.maintainer.corrupt_files,
             read_error=read_error,
         )
 
@@ -199,7 +201,7 @@ class HostCheckpointer:
             view,
             host_index,
             self.job_tag,
-            lambda name: self.create_writer(name, view.holder_addresses, cancellation),
+            lambda name: self.create_writer(name, view.storage_host_addresses, cancellation),
             self.maintainer,
             cancellation,
         )
@@ -240,10 +242,10 @@ class HostCheckpointer:
         """
         return self._get_committer().take_snapshot(progress, duration_seconds)
 
-    def expedite(self) -> None:
+    def remove_rate_limit(self) -> None:
         """Send the rest of the running commit at full speed."""
         if committer := self._committer:
-            committer.expedite()
+            committer.remove_rate_limit()
 
     def abort(self) -> None:
         """Make running calls, and later calls until `fence`, raise AbortedError."""
@@ -266,7 +268,10 @@ class HostCheckpointer:
             locations.get_store, read_timeout=FAST_READ_TIMEOUT_SECONDS
         )
         return FileReader(
-            locations.get_store, locations.address, self.maintainer.report_damage, get_fast_store
+            locations.get_store,
+            locations.address,
+            self.maintainer.report_corruption,
+            get_fast_store,
         )
 
     def create_writer(

@@ -145,7 +145,8 @@ class RowLoader:
         split = {i for i in self._retained if shards[i].shard.table_index in split_tables}
         self._process_ranges(self._reset_range, split)
         self._retained -= split
-        # The chunks of one commit are disjoint. Interleaving its segments uses all their holders.
+        # The chunks of one commit are disjoint. Interleaving its segments uses all their storage
+        # hosts.
         groups = []
         for _, group in itertools.groupby(pairs, key=lambda pair: pair[0].sequence):
             tasks = itertools.zip_longest(*(self._iterate_tasks(*pair) for pair in group))

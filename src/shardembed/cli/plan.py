@@ -51,7 +51,7 @@ def run_plan(
     from shardembed.data.dense_vectors import load_expanded_job
     from shardembed.data.listing import list_dataset
     from shardembed.planner import cluster as descriptions
-    from shardembed.planner.cost.access_profile import Demand
+    from shardembed.planner.cost.access_profile import AccessProfile
     from shardembed.planner.explanation import explain_tables, list_alternatives
     from shardembed.planner.search import search_best_plan
     from shardembed.planner.statistics import collect_statistics, list_vector_rates
@@ -77,9 +77,9 @@ def run_plan(
         times = measure_new_workers(job, worker_count, list_vector_rates(job, statistics))
         host = msgspec.structs.replace(host, kernel_times=times)
     cluster = descriptions.ClusterDescription((host,) * hosts, link)
-    demand = Demand(job, layouts, statistics, cluster)
-    result = search_best_plan(demand)
-    tables, alternatives = explain_tables(demand, result), list_alternatives(demand, result)
+    profile = AccessProfile(job, layouts, statistics, cluster)
+    result = search_best_plan(profile)
+    tables, alternatives = explain_tables(profile, result), list_alternatives(profile, result)
     if not prints_json:
         output_console.print(render_plan(result, tables, alternatives, lists_all))
         return
@@ -90,7 +90,7 @@ def run_plan(
             "round_count": result.plan.round_count,
             "is_packed": result.plan.is_packed,
             "control_route": result.plan.control_route,
-            "guest_row_count": result.plan.guest_row_count,
+            "guest_row_count": result.plan.relocation_pool_row_count,
             "tables": tables,
             "alternatives": alternatives,
         }

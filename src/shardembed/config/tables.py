@@ -36,12 +36,15 @@ class TableLayout(Struct, frozen=True):
     initializer_scale: float
     initializer_key: int
     # Weights are multiples of this power of two. 0.0 means that they are not rounded.
-    weight_grid: float
+    weight_quantization_step: float
 
     @property
     def weight_limit(self) -> float:
         """The magnitude below which a sum of MAX_POOLED_BAG_LENGTH rows is exact."""
-        return self.weight_grid * 2.0**FLOAT64_PRECISION / MAX_POOLED_BAG_LENGTH or math.inf
+        return (
+            self.weight_quantization_step * 2.0**FLOAT64_PRECISION / MAX_POOLED_BAG_LENGTH
+            or math.inf
+        )
 
     def get_state_width(self, column_count: int) -> int:
         """Return the floats of optimizer state per row of a shard with `column_count` columns.
@@ -59,7 +62,11 @@ def get_relocation_class(layout: TableLayout) -> tuple[int, float, float] | None
     Return None if a row's optimizer state is so large that a move costs more than it saves.
     """
     is_movable = layout.optimizer.name in ("sgd", "rowwise_adagrad")
-    return (layout.width, layout.learning_rate, layout.weight_grid) if is_movable else None
+    return (
+        (layout.width, layout.learning_rate, layout.weight_quantization_step)
+        if is_movable
+        else None
+    )
 
 
 def get_gradient_bit_count(job: Job) -> int:
@@ -87,7 +94,7 @@ def build_embedding_layout(job: Job, table: TableConfig) -> TableLayout:
         initializer=table.initializer,
         initializer_scale=table.initializer_scale,
         initializer_key=xxhash.xxh3_64_intdigest(f"{job.seed}/{table.name}".encode()) >> 1,
-        weight_grid=compute_weight_grid(table.initializer_scale),
+        weight_quantization_step=compute_weight_grid(table.initializer_scale),
     )
 
 
@@ -106,6 +113,6 @@ def build_table_layouts(job: Job, dense_row_count: int) -> tuple[TableLayout, ..
         initializer="constant",
         initializer_scale=0.0,
         initializer_key=0,
-        weight_grid=0.0,
+        weight_quantization_step=0.0,
     )
     return (*(build_embedding_layout(job, table) for table in job.tables), dense_layout)

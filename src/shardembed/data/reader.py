@@ -7,9 +7,9 @@ from collections.abc import Iterator, Sequence
 from shardembed.config.job import Job
 from shardembed.config.loader import resolve_path
 from shardembed.data.batch import SampleBatch, rebatch_samples
-from shardembed.data.feed import HostFeed
 from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing, Split, list_files
+from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.segments import FileReader
 
 
@@ -21,8 +21,8 @@ def iterate_batches(
     skipped_samples: SkippedSampleQueue | None = None,
 ) -> Iterator[SampleBatch]:
     """Yield the global batch of each step from `start_step` on. A thread decodes ahead."""
-    yield from iterate_feed(
-        HostFeed(
+    yield from iterate_loader(
+        SampleLoader(
             job,
             listing,
             split,
@@ -34,13 +34,13 @@ def iterate_batches(
     )
 
 
-def iterate_feed(feed: HostFeed) -> Iterator[SampleBatch]:
+def iterate_loader(loader: SampleLoader) -> Iterator[SampleBatch]:
     """Yield the batches of the feed of a single host, and close it."""
     try:
-        for step in range(feed.start_step, feed.schedule.step_count):
-            yield feed.assemble_batch(step, feed.read_pieces(step))
+        for step in range(loader.start_step, loader.schedule.step_count):
+            yield loader.assemble_batch(step, loader.read_messages(step))
     finally:
-        feed.close()
+        loader.close()
 
 
 def iterate_file_batches(

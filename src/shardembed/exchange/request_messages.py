@@ -124,11 +124,11 @@ def arrange_replies(
     channel_count: int,
     replies: Incoming,
     reply_indices: NDArray[np.int64],
-    piece_sources: NDArray[np.int64],
+    input_slice_sources: NDArray[np.int64],
     source_starts: NDArray[np.int64],
     source_stops: NDArray[np.int64],
 ) -> None:
-    """Fill in `replies`, and replace each source `~request` of a piece by `~reply_index`."""
+    """Fill in `replies`, and replace each source `~request` of an input slice by `~reply_index`."""
     requests, group_starts, widths = request_list.requests, replies.group_starts, replies.widths
     for index in range(request_list.counts[0]):
         request = requests[index]
@@ -145,8 +145,8 @@ def arrange_replies(
             cursors[group] += 1
     for micro_batch in range(len(source_starts)):
         for index in range(source_starts[micro_batch], source_stops[micro_batch]):
-            if piece_sources[index] < 0:
-                piece_sources[index] = ~reply_indices[~piece_sources[index]]
+            if input_slice_sources[index] < 0:
+                input_slice_sources[index] = ~reply_indices[~input_slice_sources[index]]
 
 
 @inline_kernel

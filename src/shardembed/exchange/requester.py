@@ -27,8 +27,8 @@ class MicroBatchInput(NamedTuple):
     """How to assemble the model input of one micro-batch."""
 
     round_index: int
-    piece_start: int
-    piece_stop: int
+    input_slice_start: int
+    input_slice_stop: int
     float_start: int  # In the host's vector buffer.
     float_stop: int
 
@@ -37,7 +37,7 @@ class MicroBatchInput(NamedTuple):
 class RequesterIndex:
     micro_batches: list[MicroBatchInput]
     round_starts: list[int]  # The first micro-batch of each round, and then their count.
-    pieces: SumList
+    input_slices: SumList
     message_ranges: NDArray[np.int64]  # Per channel, the arena range of the request message.
     replies: Incoming
     gradients: Outgoing
@@ -91,7 +91,7 @@ class RequestBuilder:
         """Index `batch`. The result's arrays belong to `scope`."""
         routing, shards = self.routing, self.routing.routes.shards
         with scope.create_child() as temporary:
-            micro_batches, pieces, source_ranges, request_list = self._list_requests(
+            micro_batches, input_slices, source_ranges, request_list = self._list_requests(
                 batch, is_training, queries, scope, temporary
             )
             request_count, row_count, use_count = request_list.counts.tolist()
@@ -113,7 +113,7 @@ class RequestBuilder:
                 channel_count,
                 replies,
                 scratch,
-                pieces.sources,
+                input_slices.sources,
                 *source_ranges,
             )
             group_count = (round_count + 1) * channel_count
@@ -126,7 +126,7 @@ class RequestBuilder:
         return RequesterIndex(
             micro_batches,
             np.searchsorted(rounds, range(round_count + 1)).tolist(),
-            pieces,
+            input_slices,
             message_ranges,
             replies,
             gradients,
@@ -145,23 +145,26 @@ class RequestBuilder:
         routing, worker_count = self.routing, len(self.dense_accumulators)
         count = -(-batch.sample_count // self.micro_batch_size)
         float_counts = np.empty((count, len(routing.features.widths)), np.int64)
-        piece_counts, source_counts = np.zeros((2, count), np.int64)
+        input_slice_counts, source_counts = np.zeros((2, count), np.int64)
         shape = (batch.sample_count, self.micro_batch_size)
-        largest_lookup_count = requester_kernels.count_pieces(
+        largest_lookup_count = requester_kernels.count_input_slices(
             routing.routes,
             routing.features,
             batch.offsets,
             *shape,
             float_counts,
-            piece_counts,
+            input_slice_counts,
             source_counts,
         )
         vector_sizes = float_counts.sum(axis=1)
         aligned_sizes = vector_sizes + -vector_sizes % LANE_COUNT
         vector_starts = get_starts(aligned_sizes)
         self.vector_buffer.grow(4 * int(aligned_sizes.sum()))
-        piece_starts, source_count = get_starts(piece_counts + 1), int(source_counts.sum())
-        pieces = create_sum_list(scope, int(piece_counts.sum()) + count, source_count)
+        input_slice_starts, source_count = (
+            get_starts(input_slice_counts + 1),
+            int(source_counts.sum()),
+        )
+        input_slices = create_sum_list(scope, int(input_slice_counts.sum()) + count, source_count)
         source_ranges = np.tile(get_starts(source_counts), (2, 1))
         has_dense_gradients = is_training and count > 0
         capacity = source_count + has_dense_gradients * self.trained_dense_row_count * worker_count
@@ -186,10 +189,10 @@ class RequestBuilder:
             queries.lookup_queries,
             queries.keys,
             np.cumsum(float_counts, axis=1) - float_counts + vector_starts[:, None],
-            piece_starts.copy(),
+            input_slice_starts.copy(),
             source_ranges[1],
             create_hash_slots(temporary, largest_lookup_count),
-            pieces,
+            input_slices,
             request_list,
         )
         if has_dense_gradients:
@@ -200,6 +203,6 @@ class RequestBuilder:
                 routing.round_count,
                 request_list,
             )
-        columns = (piece_starts, piece_starts + piece_counts, vector_starts)
+        columns = (input_slice_starts, input_slice_starts + input_slice_counts, vector_starts)
         rows = np.stack([rounds, *columns, vector_starts + vector_sizes], axis=1).tolist()
-        return [MicroBatchInput(*row) for row in rows], pieces, source_ranges, request_list
+        return [MicroBatchInput(*row) for row in rows], input_slices, source_ranges, request_list

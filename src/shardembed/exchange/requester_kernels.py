@@ -4,7 +4,7 @@ A request asks one shard for the sum of some of its rows, and returns one gradie
 `pooled` makes a request per bag and shard; `dedup` makes one per distinct row, which all bags of
 the host share. A request for local or replicated rows needs no reply, and only carries a gradient.
 A bag of more than MAX_POOLED_BAG_LENGTH IDs always uses `dedup`, which keeps the order of its rows.
-A piece is the part of a model input vector that lies in one column block.
+An input slice is the part of a model input vector that lies in one column block.
 """
 
 from typing import Any, NamedTuple
@@ -24,7 +24,7 @@ from shardembed.numerics.rows import multiply_modulo
 NO_ROUND = 15
 POSITION_BITS = 40
 
-TABLE_ROUTE = np.dtype(
+TABLE_DESCRIPTOR = np.dtype(
     [
         (name, np.int64)
         for name in (
@@ -49,7 +49,7 @@ TABLE_ROUTE = np.dtype(
     ]
 )
 
-SHARD_ROUTE = np.dtype(
+SHARD_DESCRIPTOR = np.dtype(
     [
         (name, np.int64)
         for name in (
@@ -58,7 +58,7 @@ SHARD_ROUTE = np.dtype(
             "column_start",
             "column_count",
             "weights",  # The arena offset if this host is the owner, or -1.
-            "entry_start",  # Of a relocated shard, in the directory of its home.
+            "entry_start",  # Of a relocated shard, in the directory of its owner.
         )
     ]
 )
@@ -77,8 +77,10 @@ REQUEST = np.dtype(
 class Routes(NamedTuple):
     """The plan as arrays, for one host."""
 
-    tables: NDArray[Any]  # TABLE_ROUTE
-    shards: NDArray[Any]  # SHARD_ROUTE, as in `Plan.iterate_shards`, then any guest pools.
+    tables: NDArray[Any]  # TABLE_DESCRIPTOR
+    shards: NDArray[
+        Any
+    ]  # SHARD_DESCRIPTOR, as in `Plan.iterate_shards`, then any relocation pools.
     positions: NDArray[np.int64]  # Each table's row block boundaries and sorted hot positions.
 
 
@@ -93,17 +95,17 @@ class RequestList(NamedTuple):
 
 
 @kernel
-def count_pieces(
+def count_input_slices(
     routes: Routes,
     features: FeatureArrays,
     offsets: NDArray[np.int32],
     sample_count: int,
     micro_batch_size: int,
     float_counts: NDArray[np.int64],
-    piece_counts: NDArray[np.int64],
+    input_slice_counts: NDArray[np.int64],
     source_counts: NDArray[np.int64],
 ) -> int:
-    """Count the model input floats per micro-batch and feature, and the pieces and their lookups
+    """Count the input floats per micro-batch and feature, and the input slices and their lookups
     per micro-batch. Return the most lookups that any table deduplicates."""
     largest_lookup_count = 0
     for table_index in range(len(routes.tables)):
@@ -112,7 +114,7 @@ def count_pieces(
         is_per_id = features.is_per_id[table.feature_start : table.feature_stop]
         is_deduplicated = not table.is_pooled or table.replica >= 0 or is_per_id.any()
         for feature in range(table.feature_start, table.feature_stop):
-            for micro_batch in range(len(piece_counts)):
+            for micro_batch in range(len(input_slice_counts)):
                 start = feature * sample_count + micro_batch * micro_batch_size
                 stop = min(start + micro_batch_size, (feature + 1) * sample_count)
                 bag_offsets = offsets[start : stop + 1]
@@ -124,7 +126,7 @@ def count_pieces(
                     is_deduplicated |= bag_length > MAX_POOLED_BAG_LENGTH
                 vector_count = lookup_count if features.is_per_id[feature] else bag_count
                 float_counts[micro_batch, feature] = vector_count * table.width
-                piece_counts[micro_batch] += vector_count * table.column_block_count
+                input_slice_counts[micro_batch] += vector_count * table.column_block_count
                 source_counts[micro_batch] += lookup_count * table.column_block_count
         if is_deduplicated:
             largest_lookup_count = max(largest_lookup_count, offsets[last_bag] - offsets[first_bag])
@@ -175,13 +177,13 @@ def list_embedding_requests(
     lookup_queries: NDArray[np.int32],
     relocated_keys: NDArray[np.int64],
     float_starts: NDArray[np.int64],
-    piece_cursors: NDArray[np.int64],
+    input_slice_cursors: NDArray[np.int64],
     source_cursors: NDArray[np.int64],
     hash_slots: NDArray[np.int64],
-    pieces: SumList,
+    input_slices: SumList,
     output: RequestList,
 ) -> None:
-    """Fill in `output`, and `pieces` with the source `~request` for each reply.
+    """Fill in `output`, and `input_slices` with the source `~request` for each reply.
 
     `rounds`, `workers` and the cursors have one element per micro-batch. The gradient of each
     vector replaces the vector in `vector_buffer`. In training, a lookup in a relocated table goes
@@ -189,7 +191,7 @@ def list_embedding_requests(
     """
     tables, shards, positions = routes
     requests, rows, use_requests, use_gradients, counts = output
-    starts, sources, widths, targets = pieces
+    starts, sources, widths, targets = input_slices
     request_count = row_count = use_count = 0
     bag_requests = np.full(len(shards), -1)  # Per shard, the request of the latest pooled bag.
     for table_index in range(len(tables) - 1):
@@ -208,7 +210,10 @@ def list_embedding_requests(
                     round_index = rounds[micro_batch]
                     gradient_round = round_index if has_gradient else NO_ROUND
                     scope = workers[micro_batch] << POSITION_BITS if table.is_per_worker else 0
-                    piece, source = piece_cursors[micro_batch], source_cursors[micro_batch]
+                    input_slice, source = (
+                        input_slice_cursors[micro_batch],
+                        source_cursors[micro_batch],
+                    )
                     target = float_starts[micro_batch, feature] + column_start - table.width
                     bag = feature * sample_count + micro_batch * micro_batch_size
                     bag_stop = min(bag + micro_batch_size, (feature + 1) * sample_count)
@@ -220,8 +225,12 @@ def list_embedding_requests(
                             bag_end, first_bag_request = offsets[bag], request_count
                             is_pooled = can_pool and bag_end - lookup <= MAX_POOLED_BAG_LENGTH
                             target += table.width
-                            starts[piece], widths[piece], targets[piece] = source, width, target
-                            piece += 1
+                            starts[input_slice], widths[input_slice], targets[input_slice] = (
+                                source,
+                                width,
+                                target,
+                            )
+                            input_slice += 1
                         position, shard, row = locate_row(table, positions, ids[lookup])
                         shard += column_block
                         if is_relocated:
@@ -273,8 +282,11 @@ def list_embedding_requests(
                                 use_gradients[use_count] = gradient | FLOAT32_HEADER
                                 request.use_count += 1
                                 use_count += 1
-                    starts[piece] = source
-                    piece_cursors[micro_batch], source_cursors[micro_batch] = piece, source
+                    starts[input_slice] = source
+                    input_slice_cursors[micro_batch], source_cursors[micro_batch] = (
+                        input_slice,
+                        source,
+                    )
     counts[0], counts[1], counts[2] = request_count, row_count, use_count
 
 

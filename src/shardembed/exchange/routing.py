@@ -9,7 +9,7 @@ from shardembed.config.job import Job, Route
 from shardembed.config.tables import get_relocation_class
 from shardembed.errors import PeerError
 from shardembed.exchange.owner_kernels import OWNED_SHARD
-from shardembed.exchange.requester_kernels import SHARD_ROUTE, TABLE_ROUTE, Routes
+from shardembed.exchange.requester_kernels import SHARD_DESCRIPTOR, TABLE_DESCRIPTOR, Routes
 from shardembed.numerics.gradients import build_feature_arrays
 from shardembed.numerics.rows import permute_rows
 from shardembed.storage.plan import (
@@ -17,7 +17,7 @@ from shardembed.storage.plan import (
     MAX_ROUND_COUNT,
     Plan,
     Shard,
-    get_max_guest_quota,
+    get_max_pool_quota,
 )
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.system.arena import Scope
@@ -28,23 +28,23 @@ def list_routes(plan: Plan) -> list[Route]:
     return list(dict.fromkeys([plan.control_route, *(table.route for table in plan.tables[:-1])]))
 
 
-def check_directory_limits(plan: Plan) -> None:
+def check_location_limits(plan: Plan) -> None:
     """Refuse a coordinator's plan whose directory entries or locations overflow an int32."""
-    quota = plan.guest_row_count // (plan.host_count - 1)
+    quota = plan.relocation_pool_row_count // (plan.host_count - 1)
     for name, count, limit in (
-        ("guest slots per home", quota, get_max_guest_quota(plan.host_count)),
+        ("guest slots per home", quota, get_max_pool_quota(plan.host_count)),
         ("relocated rows on one host", max(plan.count_relocated_rows()), MAX_ENTRY_COUNT),
     ):
         if count > limit:
             raise PeerError(f"the plan has {count} {name}, more than the limit of {limit}")
 
 
-def create_guest_pool(plan: Plan, store: ShardStore, scope: Scope) -> LocalShard | None:
+def create_relocation_pool(plan: Plan, store: ShardStore, scope: Scope) -> LocalShard | None:
     """Return the slots for other hosts' rows, as a shard of the first relocated table."""
     indices = [index for index, table in enumerate(plan.tables) if table.is_relocated]
-    if not indices or not 0 < plan.host_count - 1 <= plan.guest_row_count:
+    if not indices or not 0 < plan.host_count - 1 <= plan.relocation_pool_row_count:
         return None
-    check_directory_limits(plan)
+    check_location_limits(plan)
     first = store.layouts[indices[0]]
     for index in indices:
         table, layout = plan.tables[index], store.layouts[index]
@@ -56,7 +56,9 @@ def create_guest_pool(plan: Plan, store: ShardStore, scope: Scope) -> LocalShard
             or get_relocation_class(layout) is None
         ):
             raise ValueError(f"the plan cannot relocate the rows of table {layout.name!r}")
-    pool = store.allocate_shard(Shard(indices[0], 0, plan.guest_row_count, 0, first.width, 1))
+    pool = store.allocate_shard(
+        Shard(indices[0], 0, plan.relocation_pool_row_count, 0, first.width, 1)
+    )
     scope.adopt([store.arena.get_offset(pool.weights)])
     store.populate_shard(pool)
     return pool
@@ -83,18 +85,22 @@ class Routing:
         self.running_checksum = scope.create_zeros(np.uint64, 1)
         self.replica_offset = store.arena.get_offset(self.replicas)
         self.has_replicated_embeddings = any(replica_sizes[:-1])
-        self.guest_pool = create_guest_pool(plan, store, scope)
+        self.relocation_pool = create_relocation_pool(plan, store, scope)
         # The shards that this host serves and updates. Commits know only those of `store`.
-        self.held_shards = [*store.shards, *filter(None, [self.guest_pool])]
-        self.guest_quota = plan.guest_row_count // (plan.host_count - 1) if self.guest_pool else 0
-        self.guest_slot_bits = self.guest_quota.bit_length()
+        self.held_shards = [*store.shards, *filter(None, [self.relocation_pool])]
+        self.pool_quota = (
+            plan.relocation_pool_row_count // (plan.host_count - 1) if self.relocation_pool else 0
+        )
+        self.pool_slot_bits = self.pool_quota.bit_length()
         tables, positions = self._build_table_routes(replica_sizes)
         self.routes = Routes(tables, self._build_shard_routes(), positions)
         self.owned_shards = np.array(
             [self._describe_owned_shard(local) for local in self.held_shards], OWNED_SHARD
         )
-        homes = self.owned_shards[: len(store.shards)]
-        entry_counts = homes["row_count"] * tables["is_relocated"][homes["table_index"]]
+        owned_shards = self.owned_shards[: len(store.shards)]
+        entry_counts = (
+            owned_shards["row_count"] * tables["is_relocated"][owned_shards["table_index"]]
+        )
         self.entry_starts = np.concatenate([[0], np.cumsum(entry_counts)])
 
     def needs_block_sums(self, table_index: int) -> bool:
@@ -112,7 +118,7 @@ class Routing:
     def _build_table_routes(
         self, replica_sizes: list[int]
     ) -> tuple[NDArray[Any], NDArray[np.int64]]:
-        records, positions = np.zeros(len(replica_sizes), TABLE_ROUTE), list[int]()
+        records, positions = np.zeros(len(replica_sizes), TABLE_DESCRIPTOR), list[int]()
         table_indices = np.arange(len(records))
         records["feature_start"] = np.searchsorted(self.features.table_indices, table_indices)
         records["feature_stop"] = np.searchsorted(self.features.table_indices, table_indices + 1)
@@ -136,7 +142,7 @@ class Routing:
             replica_stop -= 4 * replica_sizes[index]
             record["replica"] = replica_stop if replica_sizes[index] else -1
             record["is_replicated"] = table.is_replicated
-            record["is_relocated"] = is_relocated = table.is_relocated and self.guest_quota > 0
+            record["is_relocated"] = is_relocated = table.is_relocated and self.pool_quota > 0
             # Local rows are never deduplicated, and one request per bag is cheaper to index.
             is_local = set(table.hosts) == {self.host_index} and not is_relocated
             record["is_pooled"] = table.scheme == "pooled" or is_local
@@ -158,13 +164,13 @@ class Routing:
             columns = (shard.column_start, shard.column_count)
             records.append((channel, local_index, *columns, weights, entry_counts[host]))
             entry_counts[host] += shard.row_count * self.plan.tables[shard.table_index].is_relocated
-        if pool := self.guest_pool:
+        if pool := self.relocation_pool:
             for host, local_index in enumerate(shard_counts):
                 weights = (
                     self.store.arena.get_offset(pool.weights) if host == self.host_index else -1
                 )
                 records.append((host, local_index, 0, pool.shard.column_count, weights, 0))
-        return np.array(records, SHARD_ROUTE)
+        return np.array(records, SHARD_DESCRIPTOR)
 
     def _describe_owned_shard(self, local: LocalShard) -> tuple[int, ...]:
         shard, table = local.shard, self.plan.tables[local.shard.table_index]

@@ -41,10 +41,10 @@ class FileInfo(Struct, frozen=True):
 class StoredTensor(Struct, frozen=True):
     name: str
     offset: NonNegativeInt  # In bytes, from the beginning of the file.
-    checksums: tuple[str, ...]  # One for each `Piece.block_row_count` rows.
+    checksums: tuple[str, ...]  # One for each `TensorSlice.block_row_count` rows.
 
 
-class Piece(Struct, frozen=True):
+class TensorSlice(Struct, frozen=True):
     """A region of a table. Row `i` of its tensors has the position `position_start + i`."""
 
     table_index: NonNegativeInt
@@ -71,7 +71,7 @@ class PartInfo(Struct, frozen=True):
 
     weight_file: FileInfo
     state_file: FileInfo | None
-    pieces: tuple[Piece, ...]
+    pieces: tuple[TensorSlice, ...]
 
 
 class FormatHeader(Struct, frozen=True):
@@ -98,9 +98,11 @@ def get_part_files(parts: Sequence[PartInfo]) -> list[FileInfo]:
     return [file for part in parts for file in (part.weight_file, part.state_file) if file]
 
 
-def group_pieces(parts: Sequence[PartInfo], table_count: int) -> list[list[tuple[PartInfo, Piece]]]:
+def group_pieces(
+    parts: Sequence[PartInfo], table_count: int
+) -> list[list[tuple[PartInfo, TensorSlice]]]:
     """Return the pieces of each table, ordered by first column and then by first position."""
-    tables: list[list[tuple[PartInfo, Piece]]] = [[] for _ in range(table_count)]
+    tables: list[list[tuple[PartInfo, TensorSlice]]] = [[] for _ in range(table_count)]
     for part in parts:
         for piece in part.pieces:
             tables[piece.table_index].append((part, piece))
@@ -138,7 +140,7 @@ def find_inconsistency(layouts: Sequence[TableLayout], parts: Sequence[PartInfo]
     return None
 
 
-def is_piece_inside_files(layout: TableLayout, part: PartInfo, piece: Piece) -> bool:
+def is_piece_inside_files(layout: TableLayout, part: PartInfo, piece: TensorSlice) -> bool:
     block_count = -(-piece.row_count // piece.block_row_count)
     return all(
         tensor is not None

@@ -14,8 +14,8 @@ from shardembed.export.index import (
     VALUE_BYTES,
     FileInfo,
     PartInfo,
-    Piece,
     StoredTensor,
+    TensorSlice,
     compute_checksum,
 )
 from shardembed.export.rows import Rows, RowSource
@@ -145,7 +145,7 @@ def write_segment(
     weight_stream: TensorStream,
     state_stream: TensorStream | None,
     on_progress: Callable[[int], None],
-) -> Piece:
+) -> TensorSlice:
     block_row_count = get_block_row_count(segment.layout)
     for start in range(segment.start, segment.stop, block_row_count):
         weights, state = segment.source.read_range(
@@ -156,7 +156,7 @@ def write_segment(
             state_stream.write_block(state)
         on_progress(weights.nbytes + state.nbytes)
     region = segment.source.region
-    return Piece(
+    return TensorSlice(
         region.table_index,
         region.position_start + segment.start,
         region.position_start + segment.stop,

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import TableLayout
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import VALUE_BYTES, PartInfo, Piece, group_pieces
+from shardembed.export.index import VALUE_BYTES, PartInfo, TensorSlice, group_pieces
 from shardembed.export.rows import Rows
 from shardembed.numerics.rows import permute_rows
 
@@ -17,7 +17,7 @@ def read_block(
     directory: ExportDirectory,
     layout: TableLayout,
     part: PartInfo,
-    piece: Piece,
+    piece: TensorSlice,
     block_index: int,
     is_state: bool,
 ) -> Rows:
@@ -44,13 +44,13 @@ class TableReader:
         self,
         directory: ExportDirectory,
         layout: TableLayout,
-        pieces: list[tuple[PartInfo, Piece]],
+        pieces: list[tuple[PartInfo, TensorSlice]],
     ) -> None:
         self.directory = directory
         self.layout = layout
         self.row_multiplier = pieces[0][1].row_multiplier
         # The pieces of each range of columns, ordered by position.
-        self.column_groups: dict[tuple[int, int], list[tuple[PartInfo, Piece]]] = {}
+        self.column_groups: dict[tuple[int, int], list[tuple[PartInfo, TensorSlice]]] = {}
         for part, piece in pieces:
             columns = (piece.column_start, piece.column_stop)
             self.column_groups.setdefault(columns, []).append((part, piece))
@@ -96,7 +96,7 @@ class TableReader:
         return rows[np.argsort(self.get_row_ids(0, self.layout.row_count))]
 
     def _iterate_blocks(
-        self, pieces: list[tuple[PartInfo, Piece]], start: int, stop: int, is_state: bool
+        self, pieces: list[tuple[PartInfo, TensorSlice]], start: int, stop: int, is_state: bool
     ) -> Iterator[tuple[int, Rows]]:
         """Yield the first position and the values of consecutive runs that cover the range."""
         while start < stop:

@@ -36,7 +36,7 @@ def round_chunk(layout: TableLayout, chunk: RowChunk, source: str) -> NDArray[np
     seeded = np.empty_like(chunk.weights)
     initialize_rows(layout, chunk.row_ids, chunk.column_start, seeded)
     flags = round_loaded_rows(
-        chunk.weights, chunk.state, seeded, layout.weight_grid, layout.weight_limit
+        chunk.weights, chunk.state, seeded, layout.weight_quantization_step, layout.weight_limit
     )
     if flags[index := flags.argmin()] < 0:
         raise InvalidJobError(

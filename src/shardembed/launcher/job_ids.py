@@ -26,7 +26,7 @@ from shardembed.checkpoint.redundancy.retention import get_proven_sequence, sele
 from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID
 from shardembed.cluster.common.identity import hash_value
 from shardembed.cluster.common.resume import check_same_warm_start, get_resumed_arithmetic
-from shardembed.cluster.coordinator.planning import decode_attachment
+from shardembed.cluster.coordinator.planning import decode_cluster_state
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.data.listing import check_same_listing, list_dataset
@@ -53,7 +53,7 @@ def list_latest_heads(stores: list[ManagedFileStore]) -> dict[str, CommitHead]:
 def find_difference(job: Job, stores: list[ManagedFileStore], head: CommitHead) -> str | None:
     """Return why `job` trains another model than the job of `head`."""
     manifest = StoredCommit(stores, head).manifest
-    attachment = decode_attachment(manifest)
+    attachment = decode_cluster_state(manifest)
     identity = attachment.identity
     try:
         check_same_arithmetic(get_resumed_arithmetic(identity, job), describe_arithmetic(job))

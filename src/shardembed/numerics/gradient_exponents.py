@@ -26,7 +26,7 @@ INITIAL_EXPONENT = -36
 # Every nonzero multiple of the finest grid is a normal float32 value.
 MIN_EXPONENT = -100
 
-LOSS_GRID = 2.0**-20
+LOSS_QUANTIZATION_STEP = 2.0**-20
 LOSS_AVERAGE_STEP_COUNT = 50
 
 
@@ -82,7 +82,7 @@ def check_finite_magnitudes(
 
 def round_loss(loss_sum: float) -> float:
     """Round the loss of one micro-batch, so that sums below 2**33 do not depend on their order."""
-    return float(np.rint(loss_sum / LOSS_GRID)) * LOSS_GRID
+    return float(np.rint(loss_sum / LOSS_QUANTIZATION_STEP)) * LOSS_QUANTIZATION_STEP
 
 
 def advance_progress(

@@ -63,7 +63,7 @@ def build_update_rule(
         *(weights, state, column_count, layout.get_state_width(column_count), layout.width),
         *(OPTIMIZER_CODES[optimizer.name], buffer_row_start, layout.name == DENSE_TABLE_NAME),
         *(adam_step_offset, layout.learning_rate, optimizer.eps, *optimizer.betas),
-        *(layout.weight_grid, layout.weight_limit, 0.0, 0.0),
+        *(layout.weight_quantization_step, layout.weight_limit, 0.0, 0.0),
     )
 
 
@@ -187,10 +187,12 @@ def update_row(
     )
 
 
-def build_range_error(layout: TableLayout, step: int, is_guest: bool = False) -> NumericError:
+def build_range_error(layout: TableLayout, step: int, is_relocated: bool = False) -> NumericError:
     subject = "the dense model" if layout.name == DENSE_TABLE_NAME else f"table {layout.name!r}"
-    subject += " or of another relocated table" * is_guest
-    limit = f", or a weight of magnitude {layout.weight_limit:g} or more" * bool(layout.weight_grid)
+    subject += " or of another relocated table" * is_relocated
+    limit = f", or a weight of magnitude {layout.weight_limit:g} or more" * bool(
+        layout.weight_quantization_step
+    )
     return NumericError(
         f"step {step}: the update of {subject} produced NaN or infinity{limit}; "
         "lower the learning rate or normalize the dense features, and then train in a new "

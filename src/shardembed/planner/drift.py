@@ -8,7 +8,7 @@ from msgspec import Struct
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
-from shardembed.planner.cost.access_profile import Demand
+from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.cost.estimate import COUNTER_NAMES, Estimate, compute_imbalance
 from shardembed.planner.exchange_settings import PlanResult, estimate_plan
 from shardembed.planner.feasibility import InfeasiblePlanError
@@ -93,11 +93,14 @@ def propose_plan(
 
     That is `plan` itself, with a new estimate, unless a change pays for itself.
     """
-    demand = Demand(job, tuple(layouts), statistics, cluster)
+    profile = AccessProfile(job, tuple(layouts), statistics, cluster)
     host_indices = range(plan.host_count)
-    current = PlanResult(plan, estimate_plan(demand, plan))
+    current = PlanResult(plan, estimate_plan(profile, plan))
     try:
-        candidates = [*list_incremental_plans(demand, plan, host_indices), search_best_plan(demand)]
+        candidates = [
+            *list_incremental_plans(profile, plan, host_indices),
+            search_best_plan(profile),
+        ]
     except InfeasiblePlanError:
         return current
 
@@ -105,7 +108,7 @@ def propose_plan(
         seconds = result.estimate.step_seconds * remaining_step_count
         if result is current:
             return seconds * (1 - MIN_RELATIVE_GAIN)
-        moved_bytes = max(compute_moved_bytes(demand, result.plan, plan, host_indices))
+        moved_bytes = max(compute_moved_bytes(profile, result.plan, plan, host_indices))
         move_seconds = GENERATION_CHANGE_SECONDS + moved_bytes / cluster.link.bytes_per_second
         return seconds + MIN_PAYOFF_FACTOR * move_seconds
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shardembed.config.job import Route
-from shardembed.planner.cost.access_profile import Demand, get_plan_setting
+from shardembed.planner.cost.access_profile import AccessProfile, get_plan_setting
 from shardembed.planner.cost.estimate import CostModel, Estimate
 from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
 from shardembed.planner.options import divide_range
@@ -25,66 +25,66 @@ class PlanResult(NamedTuple):
     estimate: Estimate
 
 
-def build_dense_table(demand: Demand, route: Route) -> TablePlan:
-    layout = demand.layouts[-1]
-    block_count = min(demand.host_count, layout.row_count)
+def build_dense_table(profile: AccessProfile, route: Route) -> TablePlan:
+    layout = profile.layouts[-1]
+    block_count = min(profile.host_count, layout.row_count)
     return TablePlan(
         position_boundaries=divide_range(layout.row_count, block_count),
         column_boundaries=(0, layout.width),
-        hosts=divide_range(demand.host_count, block_count)[:-1],
+        hosts=divide_range(profile.host_count, block_count)[:-1],
         route=route,
         is_replicated=True,
     )
 
 
-def list_routes(demand: Demand) -> list[tuple[Route, Route]]:
+def list_routes(profile: AccessProfile) -> list[tuple[Route, Route]]:
     """Return the candidate pairs of the default route of tables and the control route."""
-    route = demand.job.plan.route
+    route = profile.job.plan.route
     if route != "auto":
         return [(route, route)]
-    if demand.host_count < MIN_GRID_HOST_COUNT:
+    if profile.host_count < MIN_GRID_HOST_COUNT:
         return [("host", "host")]
     return [("host", "host"), ("host", "grid"), ("grid", "grid")]
 
 
 def iterate_cost_models(
-    demand: Demand, tables: Sequence[TablePlan], guest_row_count: int
+    profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int
 ) -> Iterator[CostModel]:
-    job = demand.job
+    job = profile.job
     shapes, shard_hosts = (
-        build_shard_shapes(demand, tables, guest_row_count),
+        build_shard_shapes(profile, tables, relocation_pool_row_count),
         get_shard_hosts(tables),
     )
     forced_routes = [get_plan_setting(job, table, "route") for table in job.tables]
     for is_packed in (True, False) if job.plan.packing == "auto" else (job.plan.packing,):
-        loads = compute_shard_loads(demand, shapes, is_packed)
-        for table_route, control_route in list_routes(demand):
-            if guest_row_count and table_route != control_route:
+        loads = compute_shard_loads(profile, shapes, is_packed)
+        for table_route, control_route in list_routes(profile):
+            if relocation_pool_row_count and table_route != control_route:
                 continue
             routed_tables = (
                 replace(table, route=table_route if route == "auto" else route)
                 for table, route in zip(tables, forced_routes, strict=True)
             )
             plan = Plan(
-                host_count=demand.host_count,
-                tables=(*routed_tables, build_dense_table(demand, control_route)),
+                host_count=profile.host_count,
+                tables=(*routed_tables, build_dense_table(profile, control_route)),
                 is_packed=is_packed,
                 control_route=control_route,
-                guest_row_count=guest_row_count,
+                relocation_pool_row_count=relocation_pool_row_count,
             )
-            yield CostModel(demand, plan, shard_hosts, shapes, loads)
+            yield CostModel(profile, plan, shard_hosts, shapes, loads)
 
 
 def choose_exchange_settings(
-    demand: Demand, tables: Sequence[TablePlan], guest_row_count: int = 0
+    profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int = 0
 ) -> PlanResult:
     """Return the fastest complete plan with the embedding shards of `tables`."""
     round_counts = [
-        count for count in ROUND_COUNTS if count <= demand.host_micro_batch_counts.max()
+        count for count in ROUND_COUNTS if count <= profile.host_micro_batch_counts.max()
     ]
-    if demand.job.plan.round_count != "auto":
-        round_counts = [min(demand.job.plan.round_count, MAX_ROUND_COUNT)]
-    message_limit = MESSAGE_LIMIT * max(1, demand.host_count / MESSAGE_LIMIT_HOST_COUNT) ** 2
+    if profile.job.plan.round_count != "auto":
+        round_counts = [min(profile.job.plan.round_count, MAX_ROUND_COUNT)]
+    message_limit = MESSAGE_LIMIT * max(1, profile.host_count / MESSAGE_LIMIT_HOST_COUNT) ** 2
 
     def get_rank(candidate: tuple[CostModel, int]) -> tuple[bool, float]:
         step_time = candidate[0].compute_step_time(candidate[1])
@@ -93,7 +93,7 @@ def choose_exchange_settings(
     model, round_count = min(
         (
             (model, count)
-            for model in iterate_cost_models(demand, tables, guest_row_count)
+            for model in iterate_cost_models(profile, tables, relocation_pool_row_count)
             for count in round_counts
         ),
         key=get_rank,
@@ -103,13 +103,13 @@ def choose_exchange_settings(
     )
 
 
-def build_cost_model(demand: Demand, plan: Plan) -> CostModel:
+def build_cost_model(profile: AccessProfile, plan: Plan) -> CostModel:
     tables = plan.tables[:-1]
-    shapes = build_shard_shapes(demand, tables, plan.guest_row_count)
-    loads = compute_shard_loads(demand, shapes, plan.is_packed)
-    return CostModel(demand, plan, get_shard_hosts(tables), shapes, loads)
+    shapes = build_shard_shapes(profile, tables, plan.relocation_pool_row_count)
+    loads = compute_shard_loads(profile, shapes, plan.is_packed)
+    return CostModel(profile, plan, get_shard_hosts(tables), shapes, loads)
 
 
-def estimate_plan(demand: Demand, plan: Plan) -> Estimate:
+def estimate_plan(profile: AccessProfile, plan: Plan) -> Estimate:
     """Predict the cost of any valid plan."""
-    return build_cost_model(demand, plan).build_estimate(plan.round_count)
+    return build_cost_model(profile, plan).build_estimate(plan.round_count)

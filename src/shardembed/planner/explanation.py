@@ -10,7 +10,12 @@ from msgspec.structs import replace
 from shardembed.config.job import Route, Scheme, Sharding
 from shardembed.errors import InvalidJobError
 from shardembed.planner.cluster import format_byte_count
-from shardembed.planner.cost.access_profile import LOOKUPS, REQUESTS, Demand, get_plan_setting
+from shardembed.planner.cost.access_profile import (
+    LOOKUPS,
+    REQUESTS,
+    AccessProfile,
+    get_plan_setting,
+)
 from shardembed.planner.cost.memory import compute_shard_capacities
 from shardembed.planner.exchange_settings import (
     PlanResult,
@@ -66,11 +71,11 @@ class Alternative(Struct, frozen=True):
 
 
 def list_reasons(
-    demand: Demand, table_index: int, table: TablePlan, exceeds_host_memory: bool
+    profile: AccessProfile, table_index: int, table: TablePlan, exceeds_host_memory: bool
 ) -> Iterator[str]:
-    config = demand.job.tables[table_index]
+    config = profile.job.tables[table_index]
     settings = {
-        name: get_plan_setting(demand.job, config, name)
+        name: get_plan_setting(profile.job, config, name)
         for name in ("sharding", "scheme", "route", "hot_rows")
     }
     yield from (f"{name} is forced" for name, value in settings.items() if value != "auto")
@@ -80,9 +85,9 @@ def list_reasons(
         elif len(table.hosts) > 1:
             yield "larger than a host" if exceeds_host_memory else "split to balance the hosts"
     if settings["scheme"] == "auto" and not table.is_replicated:
-        bag_count = demand.bag_counts[table_index].sum()
-        has_fewer_bags = bag_count < demand.access_counts[table_index, REQUESTS]
-        if demand.per_id_fractions[table_index] == 1:
+        bag_count = profile.bag_counts[table_index].sum()
+        has_fewer_bags = bag_count < profile.access_counts[table_index, REQUESTS]
+        if profile.per_id_fractions[table_index] == 1:
             yield "the model needs one vector per ID"
         elif table.scheme == "pooled":
             yield "fewer bags than distinct rows" if has_fewer_bags else "pooling is less work"
@@ -90,25 +95,25 @@ def list_reasons(
             yield (
                 "pooling gains too little" if has_fewer_bags else "no more distinct rows than bags"
             )
-    if table.is_relocated and demand.job.plan.relocation == "auto":
+    if table.is_relocated and profile.job.plan.relocation == "auto":
         yield "most rows have one user per step"
     if settings["hot_rows"] == "auto" and table.hot_rows:
         yield "most hosts use its hot rows in every step"
 
 
-def explain_tables(demand: Demand, result: PlanResult) -> list[TableExplanation]:
-    model = build_cost_model(demand, result.plan)
+def explain_tables(profile: AccessProfile, result: PlanResult) -> list[TableExplanation]:
+    model = build_cost_model(profile, result.plan)
     loads, table_indices = model.loads, model.shapes.table_indices
     link_bytes = loads.id_bytes + loads.reply_bytes + loads.gradient_bytes
-    link_bytes *= 1 - demand.sample_shares[model.shard_hosts]
+    link_bytes *= 1 - profile.sample_shares[model.shard_hosts]
     link_bytes += loads.relocated_bytes
-    link_bytes += loads.replica_update_bytes * (demand.host_count - 1) + loads.block_sum_bytes
-    table_link_bytes = np.bincount(table_indices, link_bytes) / demand.batch_size
+    link_bytes += loads.replica_update_bytes * (profile.host_count - 1) + loads.block_sum_bytes
+    table_link_bytes = np.bincount(table_indices, link_bytes) / profile.batch_size
     table_bytes = np.bincount(table_indices, loads.stored_bytes)
-    capacity = compute_shard_capacities(demand, loads, 0).max()
+    capacity = compute_shard_capacities(profile, loads, 0).max()
     return [
         TableExplanation(
-            name=demand.layouts[index].name,
+            name=profile.layouts[index].name,
             sharding=get_sharding(table),
             scheme=table.scheme,
             route=table.route,
@@ -118,31 +123,33 @@ def explain_tables(demand: Demand, result: PlanResult) -> list[TableExplanation]
             is_relocated=table.is_relocated,
             hosts=table.hosts,
             memory_bytes=int(table_bytes[index]),
-            lookup_rate=float(demand.access_counts[index, LOOKUPS]) / demand.batch_size,
-            bag_rate=float(demand.bag_counts[index].sum()) / demand.batch_size,
-            distinct_row_rate=float(demand.access_counts[index, REQUESTS]) / demand.batch_size,
+            lookup_rate=float(profile.access_counts[index, LOOKUPS]) / profile.batch_size,
+            bag_rate=float(profile.bag_counts[index].sum()) / profile.batch_size,
+            distinct_row_rate=float(profile.access_counts[index, REQUESTS]) / profile.batch_size,
             exchange_bytes_per_sample=float(table_link_bytes[index]),
-            reasons=tuple(list_reasons(demand, index, table, table_bytes[index] > capacity)),
+            reasons=tuple(list_reasons(profile, index, table, table_bytes[index] > capacity)),
         )
         for index, table in enumerate(result.plan.tables[:-1])
     ]
 
 
-def evaluate_alternative(demand: Demand, result: PlanResult, name: str, value: Any) -> Alternative:
+def evaluate_alternative(
+    profile: AccessProfile, result: PlanResult, name: str, value: Any
+) -> Alternative:
     setting = f"{name} = {str(value).lower()}"
     plan = result.plan
     if name == "round_count":
-        estimate = estimate_plan(demand, replace(plan, round_count=value))
+        estimate = estimate_plan(profile, replace(plan, round_count=value))
     else:
-        job = replace(demand.job, plan=replace(demand.job.plan, **{name: value}))
-        forced_demand = Demand(job, demand.layouts, demand.statistics, demand.cluster)
+        job = replace(profile.job, plan=replace(profile.job.plan, **{name: value}))
+        forced_profile = AccessProfile(job, profile.layouts, profile.statistics, profile.cluster)
         try:
             if name in ("route", "packing") and value != "direct":
                 estimate = choose_exchange_settings(
-                    forced_demand, plan.tables[:-1], plan.guest_row_count
+                    forced_profile, plan.tables[:-1], plan.relocation_pool_row_count
                 ).estimate
             else:
-                estimate = search_best_plan(forced_demand, is_quick=True).estimate
+                estimate = search_best_plan(forced_profile, is_quick=True).estimate
         except InfeasiblePlanError as error:
             shortfall = format_byte_count(error.shortfall_bytes)
             return Alternative(setting, refusal=f"{error.resource} shortfall of {shortfall}")
@@ -156,18 +163,18 @@ def evaluate_alternative(demand: Demand, result: PlanResult, name: str, value: A
     )
 
 
-def list_alternatives(demand: Demand, result: PlanResult) -> list[Alternative]:
+def list_alternatives(profile: AccessProfile, result: PlanResult) -> list[Alternative]:
     """Evaluate other values of each setting in [plan] that the job leaves to the planner."""
     plan = result.plan
     settings = [
         *FORCED_TABLE_SETTINGS,
         ("route", "grid" if plan.tables[0].route == "host" else "host"),
-        ("relocation", not plan.guest_row_count),
+        ("relocation", not plan.relocation_pool_row_count),
         ("packing", not plan.is_packed),
         ("round_count", 2 if plan.round_count == 1 else 1),
     ]
     return [
-        evaluate_alternative(demand, result, name, value)
+        evaluate_alternative(profile, result, name, value)
         for name, value in settings
-        if getattr(demand.job.plan, name) == "auto"
+        if getattr(profile.job.plan, name) == "auto"
     ]

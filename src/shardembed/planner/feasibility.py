@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from shardembed.errors import InvalidJobError
 from shardembed.planner.cluster import MAX_HOST_COUNT, format_byte_count
 from shardembed.planner.cost import memory
-from shardembed.planner.cost.access_profile import Demand, get_plan_setting
+from shardembed.planner.cost.access_profile import AccessProfile, get_plan_setting
 from shardembed.planner.cost.estimate import Estimate
 from shardembed.planner.cost.loads import ShardLoads
 from shardembed.planner.options import UNASSIGNED, OptionCosts
@@ -37,52 +37,53 @@ class InfeasiblePlanError(InvalidJobError):
         self.required_host_count = required_host_count
 
 
-def resize_cluster(demand: Demand, host_count: int) -> Demand:
+def resize_cluster(profile: AccessProfile, host_count: int) -> AccessProfile:
     """Add copies of the host with the least memory."""
-    hosts = demand.cluster.hosts
+    hosts = profile.cluster.hosts
     smallest_host = min(hosts, key=lambda host: host.memory_bytes)
-    cluster = replace(demand.cluster, hosts=hosts + (smallest_host,) * (host_count - len(hosts)))
-    return Demand(demand.job, demand.layouts, demand.statistics, cluster)
+    cluster = replace(profile.cluster, hosts=hosts + (smallest_host,) * (host_count - len(hosts)))
+    return AccessProfile(profile.job, profile.layouts, profile.statistics, cluster)
 
 
 def compute_memory_shortfall(
-    demand: Demand, loads: ShardLoads, replica_bytes: int, fill_fraction: float = 1.0
+    profile: AccessProfile, loads: ShardLoads, replica_bytes: int, fill_fraction: float = 1.0
 ) -> float:
     """Return the memory that all hosts together lack. It is negative if the shards fit."""
-    capacities = memory.compute_shard_capacities(demand, loads, replica_bytes)
-    required_bytes = (loads.stored_bytes + memory.compute_owner_buffer_bytes(demand, loads)).sum()
+    capacities = memory.compute_shard_capacities(profile, loads, replica_bytes)
+    required_bytes = (loads.stored_bytes + memory.compute_owner_buffer_bytes(profile, loads)).sum()
     shortfall = required_bytes - fill_fraction * capacities.sum()
     if capacities.min() < 0:
         shortfall = max(shortfall, -capacities.clip(max=0).sum())
-    return float(shortfall * (1 + demand.job.commit.buffer_fraction))
+    return float(shortfall * (1 + profile.job.commit.buffer_fraction))
 
 
 def create_memory_error(costs: OptionCosts, shortfall: float) -> InfeasiblePlanError:
-    demand, loads = costs.demand, costs.baseline_loads
+    profile, loads = costs.profile, costs.baseline_loads
     replica_bytes = int(costs.replica_bytes[costs.baseline].sum())
 
     def has_enough_memory(host_count: int) -> bool:
-        resized = resize_cluster(demand, host_count)
+        resized = resize_cluster(profile, host_count)
         return compute_memory_shortfall(resized, loads, replica_bytes, SUGGESTED_FILL_FRACTION) <= 0
 
-    host_counts = range(demand.host_count + 1, MAX_HOST_COUNT + 1)
+    host_counts = range(profile.host_count + 1, MAX_HOST_COUNT + 1)
     index = bisect.bisect_left(host_counts, True, key=has_enough_memory)
     host_count = host_counts[index] if index < len(host_counts) else None
     reserved_bytes = replica_bytes + np.max(
-        memory.compute_process_bytes(demand) + memory.compute_requester_buffer_bytes(demand, loads)
+        memory.compute_process_bytes(profile)
+        + memory.compute_requester_buffer_bytes(profile, loads)
     )
     remedy = (
         f"Use {host_count} hosts of this size, or hosts with more memory."
         if host_count
         else "More hosts of this size do not help: use more memory or fewer workers per host."
     )
-    total_bytes = sum(host.memory_bytes for host in demand.cluster.hosts)
+    total_bytes = sum(host.memory_bytes for host in profile.cluster.hosts)
     return InfeasiblePlanError(
         f"The job does not fit into the {format_byte_count(total_bytes)} of memory of "
-        f"{demand.host_count} host(s): the shortfall is {int(shortfall)} bytes "
+        f"{profile.host_count} host(s): the shortfall is {int(shortfall)} bytes "
         f"({format_byte_count(shortfall)}). The tables need "
         f"{format_byte_count(loads.stored_bytes.sum())} with optimizer state, commit snapshots "
-        f"{demand.job.commit.buffer_fraction:.0%} more (commit.buffer_fraction), and each host "
+        f"{profile.job.commit.buffer_fraction:.0%} more (commit.buffer_fraction), and each host "
         "up to "
         f"{format_byte_count(reserved_bytes)} for processes, buffers and replicas. {remedy}",
         "memory",
@@ -93,7 +94,7 @@ def create_memory_error(costs: OptionCosts, shortfall: float) -> InfeasiblePlanE
 
 def check_total_memory(costs: OptionCosts) -> None:
     replica_bytes = int(costs.replica_bytes[costs.baseline].sum())
-    shortfall = compute_memory_shortfall(costs.demand, costs.baseline_loads, replica_bytes)
+    shortfall = compute_memory_shortfall(costs.profile, costs.baseline_loads, replica_bytes)
     if shortfall > 0:
         raise create_memory_error(costs, shortfall)
 
@@ -102,7 +103,7 @@ def create_placement_error(costs: OptionCosts, placement: Placement) -> Infeasib
     """Explain why `placement` has unassigned shards."""
     unassigned_bytes = np.where(placement.hosts == UNASSIGNED, placement.shard_bytes, 0)
     shard = unassigned_bytes.argmax()
-    job = costs.demand.job
+    job = costs.profile.job
     table = job.tables[placement.table_indices[shard]]
     sharding = get_plan_setting(job, table, "sharding")
     excess = (unassigned_bytes[shard] - placement.max_capacity) * (1 + job.commit.buffer_fraction)
@@ -122,9 +123,9 @@ def create_placement_error(costs: OptionCosts, placement: Placement) -> Infeasib
     )
 
 
-def find_disk_error(demand: Demand, estimate: Estimate) -> InfeasiblePlanError | None:
+def find_disk_error(profile: AccessProfile, estimate: Estimate) -> InfeasiblePlanError | None:
     limits = np.array(
-        [np.inf if host.disk_bytes is None else host.disk_bytes for host in demand.cluster.hosts]
+        [np.inf if host.disk_bytes is None else host.disk_bytes for host in profile.cluster.hosts]
     )
     required = np.array([host.disk_bytes for host in estimate.hosts])
     shortfall = float((required - limits).clip(0).sum())
@@ -132,7 +133,7 @@ def find_disk_error(demand: Demand, estimate: Estimate) -> InfeasiblePlanError |
         return None
     index = int((required - limits).argmax())
     host_count = int(np.ceil(required.sum() / max(limits.min(), 1) / SUGGESTED_FILL_FRACTION))
-    host_count = max(host_count, demand.host_count + 1)
+    host_count = max(host_count, profile.host_count + 1)
     return InfeasiblePlanError(
         f"The commits do not fit onto the disks: the shortfall is {int(shortfall)} bytes "
         f"({format_byte_count(shortfall)}). Host {index} needs "

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from shardembed.planner.cost.access_profile import Demand
+from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.cost.loads import get_shard_hosts
 from shardembed.planner.options import (
     PREFERRED_SHARD_FRACTION,
@@ -25,7 +25,7 @@ RESTORE_MEMORY_WEIGHT = 0.5
 
 
 def find_retained_tables(
-    demand: Demand, previous: Plan, previous_host_indices: Sequence[int | None]
+    profile: AccessProfile, previous: Plan, previous_host_indices: Sequence[int | None]
 ) -> list[TablePlan | None]:
     """Renumber each table's hosts. A table that is lost entirely or violates `sharding` is None."""
     new_indices = {index: new_index for new_index, index in enumerate(previous_host_indices)}
@@ -34,7 +34,7 @@ def find_retained_tables(
     column_blocks = np.array([[table.column_block_count] for table in tables])
     retained: list[TablePlan | None] = []
     for table, is_allowed in zip(
-        tables, match_sharding(demand, row_blocks, column_blocks)[:, 0], strict=True
+        tables, match_sharding(profile, row_blocks, column_blocks)[:, 0], strict=True
     ):
         hosts = tuple(new_indices.get(host, UNASSIGNED) for host in table.hosts)
         has_survivor = any(host != UNASSIGNED for host in hosts)
@@ -45,25 +45,28 @@ def find_retained_tables(
 
 
 def split_lost_shards(
-    demand: Demand, tables: list[TablePlan], link_weight: float
+    profile: AccessProfile, tables: list[TablePlan], link_weight: float
 ) -> list[TablePlan]:
     """Halve large lost shards where that adds no traffic, so that several hosts share them."""
-    for _ in range(demand.host_count.bit_length()):
-        placement = Placement(demand, tables, link_weight)
+    for _ in range(profile.host_count.bit_length()):
+        placement = Placement(profile, tables, link_weight)
         is_selected = placement.sizes.max(axis=1) > PREFERRED_SHARD_FRACTION
         is_selected &= (placement.hosts == UNASSIGNED) & placement.is_divisible
         if not is_selected.any():
             break
-        tables = bisect_shards(demand, tables, is_selected)
+        tables = bisect_shards(profile, tables, is_selected)
     return tables
 
 
 def iterate_incremental_tables(
-    demand: Demand, previous: Plan, previous_host_indices: Sequence[int | None], strategy: Strategy
+    profile: AccessProfile,
+    previous: Plan,
+    previous_host_indices: Sequence[int | None],
+    strategy: Strategy,
 ) -> Iterator[list[TablePlan]]:
     """Yield a placement that moves only lost shards, then one that also rebalances the others."""
-    retained = find_retained_tables(demand, previous, previous_host_indices)
-    costs = OptionCosts(demand, enumerate_options(demand, retained))
+    retained = find_retained_tables(profile, previous, previous_host_indices)
+    costs = OptionCosts(profile, enumerate_options(profile, retained))
     chosen = costs.build_tables(costs.choose_options(strategy))
     # A scheme or a set of replicas can change without moving a shard.
     tables = [
@@ -72,27 +75,27 @@ def iterate_incremental_tables(
         else replace(old, scheme=new.scheme, is_replicated=new.is_replicated, hot_rows=new.hot_rows)
         for old, new in zip(retained, chosen, strict=True)
     ]
-    tables = split_lost_shards(demand, tables, costs.link_weight)
-    placement = place_shards(demand, tables, costs.link_weight, RESTORE_MEMORY_WEIGHT)
+    tables = split_lost_shards(profile, tables, costs.link_weight)
+    placement = place_shards(profile, tables, costs.link_weight, RESTORE_MEMORY_WEIGHT)
     if (placement.hosts == UNASSIGNED).any():
         return
     if placement.tables is tables:
         is_lost = get_shard_hosts(tables) == UNASSIGNED
         placement.improve(0.0, is_movable=is_lost)
     yield placement.get_tables()
-    placement = Placement(demand, placement.get_tables(), costs.link_weight)
+    placement = Placement(profile, placement.get_tables(), costs.link_weight)
     placement.improve(REBALANCE_TOLERANCE, minimizes_movement=True)
     yield placement.get_tables()
 
 
 def compute_moved_bytes(
-    demand: Demand, plan: Plan, previous: Plan, previous_host_indices: Sequence[int | None]
+    profile: AccessProfile, plan: Plan, previous: Plan, previous_host_indices: Sequence[int | None]
 ) -> list[int]:
     """Return the size of the shards that each host of `plan` does not hold in `previous`."""
     held: set[tuple[int | None, Shard]] = set(previous.iterate_shards())
     moved_bytes = [0] * plan.host_count
     for host_index, shard in plan.iterate_shards():
         if (previous_host_indices[host_index], shard) not in held:
-            state_width = demand.layouts[shard.table_index].get_state_width(shard.column_count)
+            state_width = profile.layouts[shard.table_index].get_state_width(shard.column_count)
             moved_bytes[host_index] += 4 * shard.row_count * (shard.column_count + state_width)
     return moved_bytes

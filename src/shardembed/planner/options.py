@@ -13,8 +13,8 @@ from shardembed.config.tables import COLUMN_BLOCK_WIDTH
 from shardembed.errors import InvalidJobError
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.planner.cost.access_profile import (
+    AccessProfile,
     BoolArray,
-    Demand,
     FloatArray,
     IntArray,
     get_plan_setting,
@@ -74,45 +74,47 @@ def get_sharding(table: TablePlan) -> Sharding:
     return "row_wise" if len(table.position_boundaries) > 2 else "table_wise"
 
 
-def get_settings(demand: Demand, name: str) -> np.ndarray:
+def get_settings(profile: AccessProfile, name: str) -> np.ndarray:
     """Return a setting of each table as a column of strings."""
-    job = demand.job
+    job = profile.job
     return np.array([str(get_plan_setting(job, table, name)) for table in job.tables])[:, None]
 
 
-def allows_row_splits(demand: Demand) -> BoolArray:
-    return ~np.isin(get_settings(demand, "sharding")[:, 0], ("table_wise", "column_wise"))
+def allows_row_splits(profile: AccessProfile) -> BoolArray:
+    return ~np.isin(get_settings(profile, "sharding")[:, 0], ("table_wise", "column_wise"))
 
 
-def match_sharding(demand: Demand, row_blocks: IntArray, column_blocks: IntArray) -> BoolArray:
+def match_sharding(
+    profile: AccessProfile, row_blocks: IntArray, column_blocks: IntArray
+) -> BoolArray:
     """Return which block counts, as [table, option], agree with the tables' `sharding`.
 
     A forced split is omitted where it is impossible: with one host, row or block of columns.
     """
-    sharding = get_settings(demand, "sharding")
-    has_peers = demand.host_count > 1
+    sharding = get_settings(profile, "sharding")
+    has_peers = profile.host_count > 1
     needs_rows = np.isin(sharding, ("row_wise", "row_column_wise")) & has_peers
     needs_columns = np.isin(sharding, ("column_wise", "row_column_wise")) & has_peers
-    needs_rows &= demand.row_counts[:, None] > 1
-    needs_columns &= demand.widths[:, None] > COLUMN_BLOCK_WIDTH
-    return np.where(row_blocks > 1, allows_row_splits(demand)[:, None], ~needs_rows) & np.where(
+    needs_rows &= profile.row_counts[:, None] > 1
+    needs_columns &= profile.widths[:, None] > COLUMN_BLOCK_WIDTH
+    return np.where(row_blocks > 1, allows_row_splits(profile)[:, None], ~needs_rows) & np.where(
         column_blocks > 1, needs_columns | (sharding == "auto"), ~needs_columns
     )
 
 
-def enumerate_options(demand: Demand, retained: Sequence[TablePlan | None] = ()) -> Options:
+def enumerate_options(profile: AccessProfile, retained: Sequence[TablePlan | None] = ()) -> Options:
     """List the options that the job allows. A table with a `retained` plan keeps its cut."""
-    host_count = demand.host_count
-    check_row_limits(demand)
+    host_count = profile.host_count
+    check_row_limits(profile)
     row_choices = {min(base << shift, host_count) for base in (1, 3) for shift in range(20)}
     column_choices = [count for count in COLUMN_BLOCK_COUNTS if count <= max(host_count, 1)]
     choices = itertools.product((0, 1), sorted(row_choices), column_choices, HOT_ROW_COUNTS)
     pooled, rows, columns, hot = np.tile(
-        np.array(list(choices)).T[:, None], (demand.table_count, 1)
+        np.array(list(choices)).T[:, None], (profile.table_count, 1)
     )
-    row_counts = demand.row_counts[:, None]
+    row_counts = profile.row_counts[:, None]
     is_valid = (rows * columns <= max(host_count, 4)) & (rows <= row_counts)
-    is_valid &= columns <= -(-demand.widths[:, None] // COLUMN_BLOCK_WIDTH)
+    is_valid &= columns <= -(-profile.widths[:, None] // COLUMN_BLOCK_WIDTH)
     rows = np.maximum(rows, -(-row_counts // MAX_SHARD_ROW_COUNT))
     for table_index, table in enumerate(retained):
         if table is not None:
@@ -120,13 +122,13 @@ def enumerate_options(demand: Demand, retained: Sequence[TablePlan | None] = ())
             is_valid[table_index] &= columns[table_index] == 1
             rows[table_index] = len(table.position_boundaries) - 1
             columns[table_index] = table.column_block_count
-    is_valid &= match_sharding(demand, rows, columns)
+    is_valid &= match_sharding(profile, rows, columns)
 
-    sharding, scheme = get_settings(demand, "sharding"), get_settings(demand, "scheme")
-    hot_rows = get_settings(demand, "hot_rows")
+    sharding, scheme = get_settings(profile, "sharding"), get_settings(profile, "scheme")
+    hot_rows = get_settings(profile, "hot_rows")
     is_replicated, is_hot_forced = sharding == "replicated", hot_rows != "auto"
     is_auto = (sharding == "auto") & (scheme == "auto") & ~is_hot_forced & (host_count > 1)
-    known_counts = np.diff(demand.hot_row_starts)[:, None]
+    known_counts = np.diff(profile.hot_row_starts)[:, None]
     is_valid &= np.where(
         hot == ALL_ROWS,
         (is_replicated | is_auto) & (pooled == 0),
@@ -145,14 +147,14 @@ def enumerate_options(demand: Demand, retained: Sequence[TablePlan | None] = ())
     )
 
 
-def check_row_limits(demand: Demand) -> None:
+def check_row_limits(profile: AccessProfile) -> None:
     for index in np.flatnonzero(
-        (demand.row_counts > MAX_SHARD_ROW_COUNT) & ~allows_row_splits(demand)
+        (profile.row_counts > MAX_SHARD_ROW_COUNT) & ~allows_row_splits(profile)
     ):
-        table = demand.job.tables[index]
+        table = profile.job.tables[index]
         raise InvalidJobError(
             f"Table {table.name!r} has num_embeddings = {table.num_embeddings}, but with "
-            f"sharding = {get_plan_setting(demand.job, table, 'sharding')!r} it can have at "
+            f"sharding = {get_plan_setting(profile.job, table, 'sharding')!r} it can have at "
             f'most {MAX_SHARD_ROW_COUNT}. Set sharding = "auto".'
         )
 
@@ -161,32 +163,32 @@ def check_row_limits(demand: Demand) -> None:
 class OptionCosts:
     """Prices options by their share of the step time, assuming a balanced placement."""
 
-    demand: Demand
+    profile: AccessProfile
     options: Options
 
     @cached_property
     def loads(self) -> ShardLoads:
         """The load of the widest shard of each option."""
-        demand, options = self.demand, self.options
+        profile, options = self.profile, self.options
         tables = options.table_indices
-        hot_sums = np.pad(demand.hot_access_counts.cumsum(axis=0), ((1, 0), (0, 0)))
-        starts = demand.hot_row_starts[tables]
-        totals = demand.access_counts[tables]
+        hot_sums = np.pad(profile.hot_access_counts.cumsum(axis=0), ((1, 0), (0, 0)))
+        starts = profile.hot_row_starts[tables]
+        totals = profile.access_counts[tables]
         replicated = hot_sums[starts + np.maximum(options.hot_row_counts, 0)] - hot_sums[starts]
         replicated = np.where((options.hot_row_counts == ALL_ROWS)[:, None], totals, replicated)
-        block_counts = np.ceil(demand.widths[tables] / COLUMN_BLOCK_WIDTH)
+        block_counts = np.ceil(profile.widths[tables] / COLUMN_BLOCK_WIDTH)
         widest = np.ceil(block_counts / options.column_block_counts) * COLUMN_BLOCK_WIDTH
         shapes = ShardShapes(
             table_indices=tables,
             is_pooled=options.is_pooled,
-            row_counts=np.ceil(demand.row_counts[tables] / options.row_block_counts),
-            column_counts=np.minimum(widest, demand.widths[tables]),
+            row_counts=np.ceil(profile.row_counts[tables] / options.row_block_counts),
+            column_counts=np.minimum(widest, profile.widths[tables]),
             column_block_counts=options.column_block_counts,
             sharded_counts=np.maximum(totals - replicated, 0) / options.row_block_counts[:, None],
             replicated_counts=replicated / options.row_block_counts[:, None],
             relocated_fractions=np.zeros(len(tables)),
         )
-        return compute_shard_loads(demand, shapes, demand.job.plan.packing is not False)
+        return compute_shard_loads(profile, shapes, profile.job.plan.packing is not False)
 
     @cached_property
     def shard_counts(self) -> IntArray:
@@ -195,7 +197,7 @@ class OptionCosts:
     @cached_property
     def link_bytes(self) -> FloatArray:
         """The bytes between hosts for one shard."""
-        loads, host_count = self.loads, self.demand.host_count
+        loads, host_count = self.loads, self.profile.host_count
         requested_bytes = loads.reply_bytes + loads.gradient_bytes + loads.id_bytes
         peer_bytes = requested_bytes / host_count + loads.replica_update_bytes
         return peer_bytes * (host_count - 1) + loads.block_sum_bytes
@@ -203,13 +205,13 @@ class OptionCosts:
     @cached_property
     def replica_bytes(self) -> FloatArray:
         tables, counts = self.options.table_indices, self.options.hot_row_counts
-        row_counts = np.where(counts == ALL_ROWS, self.demand.row_counts[tables], counts)
-        return 4.0 * row_counts * self.demand.widths[tables]
+        row_counts = np.where(counts == ALL_ROWS, self.profile.row_counts[tables], counts)
+        return 4.0 * row_counts * self.profile.widths[tables]
 
     def select_cheapest(self, costs: FloatArray) -> IntArray:
         """Return the index of each table's cheapest option."""
         tables = self.options.table_indices
-        starts = np.searchsorted(tables, np.arange(self.demand.table_count))
+        starts = np.searchsorted(tables, np.arange(self.profile.table_count))
         is_cheapest = costs <= np.minimum.reduceat(costs, starts)[tables]
         return np.minimum.reduceat(np.where(is_cheapest, np.arange(len(costs)), len(costs)), starts)
 
@@ -228,42 +230,46 @@ class OptionCosts:
     @cached_property
     def link_weight(self) -> float:
         """How far the link rather than the workers determines the step time, between 0 and 1."""
-        demand, loads = self.demand, self.baseline_loads
+        profile, loads = self.profile, self.baseline_loads
         total_bytes = (self.link_bytes * self.shard_counts)[self.baseline].sum()
-        link_seconds = total_bytes / demand.host_count / demand.link_rates.mean()
+        link_seconds = total_bytes / profile.host_count / profile.link_rates.mean()
         work_seconds = (loads.owner_seconds + loads.requester_seconds).sum()
-        work_seconds += compute_dense_seconds(demand).sum() + total_bytes * demand.byte_cpu_seconds
-        weight = 1 / (1 + (work_seconds / demand.worker_counts.sum() / (link_seconds + 1e-30)) ** 2)
+        work_seconds += (
+            compute_dense_seconds(profile).sum() + total_bytes * profile.byte_cpu_seconds
+        )
+        weight = 1 / (
+            1 + (work_seconds / profile.worker_counts.sum() / (link_seconds + 1e-30)) ** 2
+        )
         return float(np.clip(weight, MIN_RESOURCE_WEIGHT, 1 - MIN_RESOURCE_WEIGHT))
 
     def choose_options(self, strategy: Strategy, work_limits: FloatArray | None = None) -> IntArray:
         """Return each table's option. `work_limits` bounds the owner's time per shard, by table."""
-        demand, loads, options = self.demand, self.loads, self.options
-        link_costs = self.link_weight * self.link_bytes / demand.link_rates.mean()
-        work_price = (1 - self.link_weight) / (demand.worker_counts * demand.cpu_speeds).mean()
+        profile, loads, options = self.profile, self.loads, self.options
+        link_costs = self.link_weight * self.link_bytes / profile.link_rates.mean()
+        work_price = (1 - self.link_weight) / (profile.worker_counts * profile.cpu_speeds).mean()
         owner_costs = work_price * loads.owner_seconds
-        other_seconds = loads.requester_seconds + self.link_bytes * demand.byte_cpu_seconds
+        other_seconds = loads.requester_seconds + self.link_bytes * profile.byte_cpu_seconds
         shard_costs = link_costs + owner_costs + work_price * other_seconds
-        costs = shard_costs * self.shard_counts / demand.host_count
+        costs = shard_costs * self.shard_counts / profile.host_count
         costs *= np.where(options.hot_row_counts == 0, 1, 1 + MIN_REPLICA_GAIN)
         step_cost = costs[self.baseline].sum() + MIN_STEP_SECONDS
         costs += SHARD_COUNT_WEIGHT * step_cost * self.shard_counts
         stored_bytes = self.baseline_loads.stored_bytes.sum()
-        memory_costs = step_cost * loads.stored_bytes / (stored_bytes / demand.host_count)
+        memory_costs = step_cost * loads.stored_bytes / (stored_bytes / profile.host_count)
         for values, weight in ((link_costs, 1), (owner_costs, 1), (memory_costs, MEMORY_WEIGHT)):
-            host_mean = (values * self.shard_counts)[self.baseline].sum() / demand.host_count
+            host_mean = (values * self.shard_counts)[self.baseline].sum() / profile.host_count
             costs += weight * np.maximum(values - strategy.max_shard_fraction * host_mean, 0)
             excess = np.maximum(values - PREFERRED_SHARD_FRACTION * host_mean, 0)
-            costs += PREFERENCE_WEIGHT / demand.host_count * excess
+            costs += PREFERENCE_WEIGHT / profile.host_count * excess
 
-        capacities = np.maximum(compute_shard_capacities(demand, self.baseline_loads, 0), 1)
+        capacities = np.maximum(compute_shard_capacities(profile, self.baseline_loads, 0), 1)
         free_fraction = max(1 - stored_bytes / capacities.sum(), 0.05)
         max_shard_bytes = np.median(capacities) * min(0.95, 2 * free_fraction)
         replica_budget = REPLICA_MEMORY_FRACTION * free_fraction * capacities.min()
         # Replicas of a frozen table need no updates, so the frozen tables share the whole budget.
-        is_frozen = demand.is_frozen[options.table_indices]
+        is_frozen = profile.is_frozen[options.table_indices]
         replica_budgets = replica_budget / np.where(
-            is_frozen, max(demand.is_frozen.sum(), 1), demand.table_count
+            is_frozen, max(profile.is_frozen.sum(), 1), profile.table_count
         )
         penalties = np.maximum(loads.stored_bytes / max_shard_bytes - 1, 0)
         penalties += self.replica_bytes > replica_budgets
@@ -280,7 +286,7 @@ class OptionCosts:
 
         With 20 equal tables on 16 hosts, only four are then split, each into four parts.
         """
-        host_count = self.demand.host_count
+        host_count = self.profile.host_count
         seconds, shard_counts = self.loads.owner_seconds[choices], self.shard_counts[choices]
         host_mean = (seconds * shard_counts).sum() / host_count
         order = np.argsort(-seconds, kind="stable")
@@ -299,9 +305,9 @@ class OptionCosts:
         for table_index, is_pooled, row_blocks, column_blocks, hot_row_count in zip(
             *(values[choices].tolist() for values in self.options), strict=True
         ):
-            layout = self.demand.layouts[table_index]
+            layout = self.profile.layouts[table_index]
             block_count = -(-layout.width // COLUMN_BLOCK_WIDTH)
-            hot_rows = self.demand.statistics.tables[table_index].hot_rows[: max(hot_row_count, 0)]
+            hot_rows = self.profile.statistics.tables[table_index].hot_rows[: max(hot_row_count, 0)]
             tables.append(
                 TablePlan(
                     position_boundaries=divide_range(layout.row_count, row_blocks),

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardembed.planner.cost import memory
-from shardembed.planner.cost.access_profile import BoolArray, Demand, IntArray
+from shardembed.planner.cost.access_profile import AccessProfile, BoolArray, IntArray
 from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
 from shardembed.planner.cost.step_time import compute_dense_seconds
 from shardembed.planner.options import (
@@ -23,7 +23,7 @@ from shardembed.planner.options import (
 from shardembed.storage.plan import TablePlan
 
 # After each commit the owners serve relocated rows, until those have spread again. Each owner
-# also has an equal quota of guest slots.
+# also has an equal quota of pool slots.
 RELOCATION_WEIGHT = 0.05
 # For memory and relocated rows.
 SECONDARY_TOLERANCE_FACTOR = 20
@@ -39,29 +39,29 @@ class Placement:
 
     def __init__(
         self,
-        demand: Demand,
+        profile: AccessProfile,
         tables: Sequence[TablePlan],
         link_weight: float,
-        guest_row_count: int = 0,
+        relocation_pool_row_count: int = 0,
         memory_weight: float = MEMORY_WEIGHT,
     ) -> None:
-        shapes = build_shard_shapes(demand, tables, guest_row_count)
-        loads = compute_shard_loads(demand, shapes, demand.job.plan.packing is not False)
+        shapes = build_shard_shapes(profile, tables, relocation_pool_row_count)
+        loads = compute_shard_loads(profile, shapes, profile.job.plan.packing is not False)
         self.tables = tables
         self.table_indices = shapes.table_indices
         # Cutting such a shard by rows adds no traffic, wherever the parts go.
         self.is_divisible = ~shapes.is_pooled & (shapes.column_block_counts == 1)
-        self.is_divisible &= get_settings(demand, "sharding")[self.table_indices, 0] == "auto"
-        self.shard_bytes = loads.stored_bytes + memory.compute_owner_buffer_bytes(demand, loads)
+        self.is_divisible &= get_settings(profile, "sharding")[self.table_indices, 0] == "auto"
+        self.shard_bytes = loads.stored_bytes + memory.compute_owner_buffer_bytes(profile, loads)
         self.free_bytes = memory.compute_shard_capacities(
-            demand, loads, memory.compute_copy_bytes(demand, tables, guest_row_count)
+            profile, loads, memory.compute_copy_bytes(profile, tables, relocation_pool_row_count)
         )
         self.max_capacity = max(self.free_bytes.max(), 1)
 
-        trained_rows = shapes.row_counts * demand.guest_fractions[self.table_indices]
+        trained_rows = shapes.row_counts * profile.relocated_row_fractions[self.table_indices]
         sizes = np.stack(
             [
-                loads.reply_bytes + loads.replica_update_bytes * demand.host_count,
+                loads.reply_bytes + loads.replica_update_bytes * profile.host_count,
                 loads.gradient_bytes + loads.id_bytes,
                 loads.owner_seconds,
                 self.shard_bytes,
@@ -70,16 +70,16 @@ class Placement:
             ],
             axis=1,
         )
-        host_means = np.maximum(sizes.sum(axis=0), 1e-30) / demand.host_count
+        host_means = np.maximum(sizes.sum(axis=0), 1e-30) / profile.host_count
         # The traffic of relocated rows is balanced by itself, but dilutes that of the shards.
-        host_means[:2] += loads.relocated_bytes.sum() / 2 / demand.host_count
+        host_means[:2] += loads.relocated_bytes.sum() / 2 / profile.host_count
         self.sizes = sizes / host_means
-        self.totals = np.zeros((demand.host_count, sizes.shape[1]))
-        requester_seconds = loads.requester_seconds.sum() * demand.sample_shares
-        requester_seconds += compute_dense_seconds(demand) * demand.cpu_speeds
+        self.totals = np.zeros((profile.host_count, sizes.shape[1]))
+        requester_seconds = loads.requester_seconds.sum() * profile.sample_shares
+        requester_seconds += compute_dense_seconds(profile) * profile.cpu_speeds
         self.totals[:, 2] = requester_seconds / max(host_means[2], 1e-9)
         capacities = np.ones_like(self.totals)
-        capacities[:, 2] = demand.worker_counts * demand.cpu_speeds
+        capacities[:, 2] = profile.worker_counts * profile.cpu_speeds
         capacities[:, 3] = np.maximum(self.free_bytes, 1)
         self.resource_weights = np.array(
             [link_weight, link_weight, 1 - link_weight, memory_weight, *[RELOCATION_WEIGHT] * 2]
@@ -87,7 +87,7 @@ class Placement:
         self.weights = self.resource_weights * capacities.mean(axis=0) / capacities
 
         self.hosts = np.full(len(sizes), UNASSIGNED)
-        self.table_shard_counts = np.zeros((demand.table_count, demand.host_count), np.int32)
+        self.table_shard_counts = np.zeros((profile.table_count, profile.host_count), np.int32)
         for shard, host in enumerate(get_shard_hosts(tables).tolist()):
             if host != UNASSIGNED and self.shard_bytes[shard] <= self.free_bytes[host]:
                 self.move_shard(shard, host)
@@ -216,13 +216,13 @@ class Placement:
 
 
 def bisect_shards(
-    demand: Demand, tables: Sequence[TablePlan], is_selected: BoolArray
+    profile: AccessProfile, tables: Sequence[TablePlan], is_selected: BoolArray
 ) -> list[TablePlan]:
     """Halve each row block that contains a selected shard, where the table's `sharding` allows."""
     result = list(tables)
     starts = np.cumsum([0] + [len(table.hosts) for table in tables])
     has_selection = np.logical_or.reduceat(is_selected, starts[:-1])
-    for table_index in np.flatnonzero(has_selection & allows_row_splits(demand)).tolist():
+    for table_index in np.flatnonzero(has_selection & allows_row_splits(profile)).tolist():
         table = tables[table_index]
         width = table.column_block_count
         selection = is_selected[starts[table_index] : starts[table_index + 1]].reshape(-1, width)
@@ -238,10 +238,10 @@ def bisect_shards(
     return result
 
 
-def merge_row_blocks(demand: Demand, tables: Sequence[TablePlan]) -> list[TablePlan]:
+def merge_row_blocks(profile: AccessProfile, tables: Sequence[TablePlan]) -> list[TablePlan]:
     """Join neighboring row blocks that have the same owners, unless `sharding` is forced."""
     result = list(tables)
-    for index in np.flatnonzero(get_settings(demand, "sharding")[:, 0] == "auto").tolist():
+    for index in np.flatnonzero(get_settings(profile, "sharding")[:, 0] == "auto").tolist():
         table, width = tables[index], tables[index].column_block_count
         boundaries, hosts = [0], tuple[int, ...]()
         for row_block, stop in enumerate(table.position_boundaries[1:]):
@@ -256,14 +256,14 @@ def merge_row_blocks(demand: Demand, tables: Sequence[TablePlan]) -> list[TableP
 
 
 def place_shards(
-    demand: Demand,
+    profile: AccessProfile,
     tables: Sequence[TablePlan],
     link_weight: float,
     memory_weight: float = MEMORY_WEIGHT,
 ) -> Placement:
     """Assign the unassigned shards, and halve those that fit nowhere. Some may stay unassigned."""
     for by_memory in (False, True):
-        placement = Placement(demand, tables, link_weight, memory_weight=memory_weight)
+        placement = Placement(profile, tables, link_weight, memory_weight=memory_weight)
         while True:
             placement.assign_shards(by_memory)
             is_unassigned = placement.hosts == UNASSIGNED
@@ -272,8 +272,8 @@ def place_shards(
             if placement.shard_bytes[is_unassigned].sum() > placement.free_bytes.clip(0).sum():
                 break
             assigned_tables = placement.get_tables()
-            split_tables = bisect_shards(demand, assigned_tables, is_unassigned)
-            if split_tables == assigned_tables or is_unassigned.sum() > 8 * demand.host_count:
+            split_tables = bisect_shards(profile, assigned_tables, is_unassigned)
+            if split_tables == assigned_tables or is_unassigned.sum() > 8 * profile.host_count:
                 break
-            placement = Placement(demand, split_tables, link_weight, memory_weight=memory_weight)
+            placement = Placement(profile, split_tables, link_weight, memory_weight=memory_weight)
     return placement

@@ -8,7 +8,7 @@ import numpy as np
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
-from shardembed.planner.cost.access_profile import Demand, IntArray
+from shardembed.planner.cost.access_profile import AccessProfile, IntArray
 from shardembed.planner.cost.estimate import COUNTER_NAMES, compute_imbalance
 from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings
 from shardembed.planner.feasibility import (
@@ -27,7 +27,7 @@ from shardembed.planner.options import (
 )
 from shardembed.planner.placement import Placement, bisect_shards, merge_row_blocks, place_shards
 from shardembed.planner.relocation import (
-    choose_guest_row_count,
+    choose_pool_row_count,
     is_relocation_promising,
     mark_relocated_tables,
 )
@@ -85,60 +85,64 @@ def compute_score(result: PlanResult) -> float:
 
 def place_choices(costs: OptionCosts, choices: IntArray) -> PlanResult | InfeasiblePlanError:
     """Return the plan with the chosen option of each table, or the reason that it does not fit."""
-    placement = place_shards(costs.demand, costs.build_tables(choices), costs.link_weight)
+    placement = place_shards(costs.profile, costs.build_tables(choices), costs.link_weight)
     if (placement.hosts == UNASSIGNED).any():
         return create_placement_error(costs, placement)
     placement.improve(BALANCE_TOLERANCE, min_swap_count=CANDIDATE_SWAP_COUNT)
     result = choose_exchange_settings(
-        costs.demand, merge_row_blocks(costs.demand, placement.get_tables())
+        costs.profile, merge_row_blocks(costs.profile, placement.get_tables())
     )
-    return find_disk_error(costs.demand, result.estimate) or result
+    return find_disk_error(costs.profile, result.estimate) or result
 
 
 def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:
     """Balance `result` further by more swaps, and by halving deduplicated shards."""
-    demand = costs.demand
-    placement = Placement(demand, result.plan.tables[:-1], costs.link_weight)
+    profile = costs.profile
+    placement = Placement(profile, result.plan.tables[:-1], costs.link_weight)
     for division_index in range(1 + DIVISION_COUNT):
         is_selected = placement.select_shards_to_divide(DIVISION_TOLERANCE) & (division_index > 0)
         if division_index and not is_selected.any():
             break
-        tables = bisect_shards(demand, placement.get_tables(), is_selected)
-        placement = Placement(demand, tables, costs.link_weight)
+        tables = bisect_shards(profile, placement.get_tables(), is_selected)
+        placement = Placement(profile, tables, costs.link_weight)
         if (placement.hosts == UNASSIGNED).any():
             break
         placement.improve(BALANCE_TOLERANCE)
-        divided = choose_exchange_settings(demand, merge_row_blocks(demand, placement.get_tables()))
-        if find_disk_error(demand, divided.estimate) is None:
+        divided = choose_exchange_settings(
+            profile, merge_row_blocks(profile, placement.get_tables())
+        )
+        if find_disk_error(profile, divided.estimate) is None:
             result = min(result, divided, key=compute_score)
     return result
 
 
 def add_relocation(
-    demand: Demand, result: PlanResult, link_weight: float, movement: Movement = "any"
+    profile: AccessProfile, result: PlanResult, link_weight: float, movement: Movement = "any"
 ) -> PlanResult:
     """Return `result` with relocation if that is forced or faster.
 
     Relocated tables no longer balance the others, so shards move as far as `movement` allows.
     """
-    if not is_relocation_promising(demand, result):
+    if not is_relocation_promising(profile, result):
         return result
-    tables = mark_relocated_tables(demand, result)
-    if not (guest_row_count := choose_guest_row_count(demand, tables, result)):
+    tables = mark_relocated_tables(profile, result)
+    if not (relocation_pool_row_count := choose_pool_row_count(profile, tables, result)):
         return result
-    placement = Placement(demand, tables, link_weight, guest_row_count)
+    placement = Placement(profile, tables, link_weight, relocation_pool_row_count)
     if (placement.hosts == UNASSIGNED).any():
         return result
     if movement == "any":
         placement.improve(BALANCE_TOLERANCE)
     elif movement == "minimal":
         placement.improve(REBALANCE_TOLERANCE, minimizes_movement=True)
-    relocated = choose_exchange_settings(demand, placement.get_tables(), guest_row_count)
+    relocated = choose_exchange_settings(profile, placement.get_tables(), relocation_pool_row_count)
     if max(relocated.plan.count_relocated_rows()) > MAX_ENTRY_COUNT:
         return result
     speedup = result.estimate.step_seconds / relocated.estimate.step_seconds
-    is_preferred = demand.job.plan.relocation is True or speedup > MIN_RELOCATION_SPEEDUP
-    return relocated if is_preferred and not find_disk_error(demand, relocated.estimate) else result
+    is_preferred = profile.job.plan.relocation is True or speedup > MIN_RELOCATION_SPEEDUP
+    return (
+        relocated if is_preferred and not find_disk_error(profile, relocated.estimate) else result
+    )
 
 
 def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]:
@@ -151,39 +155,39 @@ def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]
                 yield costs.choose_options(strategy, limits)
 
 
-def search_best_plan(demand: Demand, is_quick: bool = False) -> PlanResult:
+def search_best_plan(profile: AccessProfile, is_quick: bool = False) -> PlanResult:
     """Return the best plan of all strategies, or with `is_quick` the first one that fits."""
-    costs = OptionCosts(demand, enumerate_options(demand))
+    costs = OptionCosts(profile, enumerate_options(profile))
     check_total_memory(costs)
-    is_thorough = not is_quick and 1 < demand.host_count <= MAX_REFINED_HOST_COUNT
+    is_thorough = not is_quick and 1 < profile.host_count <= MAX_REFINED_HOST_COUNT
     outcomes: dict[bytes, PlanResult | InfeasiblePlanError] = {}
     for choices in iterate_choices(costs, is_thorough):
         if choices.tobytes() not in outcomes:
             outcome = outcomes[choices.tobytes()] = place_choices(costs, choices)
             if is_quick and isinstance(outcome, PlanResult):
-                return add_relocation(demand, outcome, costs.link_weight)
+                return add_relocation(profile, outcome, costs.link_weight)
     if results := [outcome for outcome in outcomes.values() if isinstance(outcome, PlanResult)]:
         best = min(results, key=compute_score)
         best = level_traffic(costs, best) if is_thorough else best
-        return add_relocation(demand, best, costs.link_weight)
+        return add_relocation(profile, best, costs.link_weight)
     errors = [error for error in outcomes.values() if isinstance(error, InfeasiblePlanError)]
     raise min(errors, key=lambda error: error.shortfall_bytes)
 
 
 def list_incremental_plans(
-    demand: Demand, previous: Plan, previous_host_indices: Sequence[int | None]
+    profile: AccessProfile, previous: Plan, previous_host_indices: Sequence[int | None]
 ) -> list[PlanResult]:
     """Return the feasible plans that start from `previous`, by increasing movement."""
     results = [
-        choose_exchange_settings(demand, tables)
+        choose_exchange_settings(profile, tables)
         for tables in iterate_incremental_tables(
-            demand, previous, previous_host_indices, STRATEGIES[0]
+            profile, previous, previous_host_indices, STRATEGIES[0]
         )
     ]
-    feasible = [result for result in results if find_disk_error(demand, result.estimate) is None]
+    feasible = [result for result in results if find_disk_error(profile, result.estimate) is None]
     movements: tuple[Movement, ...] = ("none", "minimal")
     return [
-        add_relocation(demand, result, 1 - MIN_RESOURCE_WEIGHT, movement)
+        add_relocation(profile, result, 1 - MIN_RESOURCE_WEIGHT, movement)
         for result, movement in zip(feasible, movements, strict=False)
     ]
 
@@ -204,13 +208,13 @@ def create_plan(
 
     `previous_host_indices[i]` is the index that host `i` has in `previous`, or None for a new host.
     """
-    demand = Demand(job, tuple(layouts), statistics, cluster)
+    profile = AccessProfile(job, tuple(layouts), statistics, cluster)
     if previous is None or all(index is None for index in previous_host_indices):
-        return search_best_plan(demand)
-    results = list_incremental_plans(demand, previous, previous_host_indices)
+        return search_best_plan(profile)
+    results = list_incremental_plans(profile, previous, previous_host_indices)
     try:
         # Training is paused during this search, whose result is mostly needed for comparison.
-        fresh = search_best_plan(demand, is_quick=bool(results))
+        fresh = search_best_plan(profile, is_quick=bool(results))
     except InfeasiblePlanError:
         if not results:
             raise

@@ -20,11 +20,11 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import SampleBatch, permute_batch, slice_batch
-from shardembed.data.feed import HostFeed
 from shardembed.data.interleaving import compute_interleaved_order, predict_interleaved
 from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
 from shardembed.data.listing import list_dataset
-from shardembed.data.reader import iterate_batches, iterate_feed
+from shardembed.data.reader import iterate_batches, iterate_loader
+from shardembed.data.sample_loader import SampleLoader
 from shardembed.export.model import isolate_torch_state
 from shardembed.export.rows import RowChunk, build_sparse_source, get_table_region
 from shardembed.export.warm_start import WarmStart
@@ -303,9 +303,11 @@ def run_reference(
                 on_step(trainer)
             step_times.append(time.monotonic())
         skipped = skipped.add_samples(queue.take_samples(), job)
-        eval_feed = HostFeed(job, eval_listing, "eval", host_index=0, host_count=1, start_step=0)
-        evaluation = trainer.evaluate(iterate_feed(eval_feed))
-    skipped = skipped.add_samples(eval_samples := eval_feed.skipped_samples.take_samples(), job)
+        eval_loader = SampleLoader(
+            job, eval_listing, "eval", host_index=0, host_count=1, start_step=0
+        )
+        evaluation = trainer.evaluate(iterate_loader(eval_loader))
+    skipped = skipped.add_samples(eval_samples := eval_loader.skipped_samples.take_samples(), job)
     progress = trainer.progress
     is_complete = progress.sample_count == train_listing.sample_count * job.training.epochs
     summary: dict[str, Any] = {
@@ -318,7 +320,7 @@ def run_reference(
         "eval_auc": evaluation.auc,
         "eval_log_loss": evaluation.log_loss,
         "eval_sample_count": evaluation.sample_count - len(eval_samples),
-        "eval_unseen_id_count": eval_feed.reader.decoder.unseen_id_count,
+        "eval_unseen_id_count": eval_loader.reader.decoder.unseen_id_count,
         "eval_metrics": msgspec.to_builtins(evaluation.labels),
     }
     if progress.step:

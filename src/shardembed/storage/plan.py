@@ -12,7 +12,7 @@ MAX_ROUND_COUNT = 14
 MAX_ENTRY_COUNT = 2**31 - 1
 
 
-def get_max_guest_quota(host_count: int) -> int:
+def get_max_pool_quota(host_count: int) -> int:
     """Return the most slots per home and holder for which every location fits in an int32."""
     return (1 << 31 - (host_count - 1).bit_length()) - 1
 
@@ -74,7 +74,9 @@ class Plan(Struct, frozen=True, kw_only=True):
     # The route of samples, dense gradients, dense parameters and replicas.
     control_route: Route = "host"
     # The number of relocated rows of other hosts that each host can hold.
-    guest_row_count: int = field(default=0, name="guest_row_count")  # The name in commit format 1.
+    relocation_pool_row_count: int = field(
+        default=0, name="guest_row_count"
+    )  # The name in commit format 1.
 
     def count_relocated_rows(self) -> list[int]:
         """Return each host's number of rows in the shards of relocated tables."""

@@ -44,7 +44,9 @@ class LocalShard:
 
 def has_larger_steps(plan: Plan, previous: Plan) -> bool:
     """Return whether a host needs at least the step buffers under `plan` that it had before."""
-    has_same_buffers = bool(plan.guest_row_count) == bool(previous.guest_row_count)
+    has_same_buffers = bool(plan.relocation_pool_row_count) == bool(
+        previous.relocation_pool_row_count
+    )
     return has_same_buffers and plan.host_count < previous.host_count
 
 

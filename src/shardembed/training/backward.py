@@ -29,7 +29,7 @@ class GradientState(NamedTuple):
     """What the attempts of all steps share."""
 
     indexing: IndexNodes
-    marked: Node  # Its result is the host's `Vote`.
+    marked: Node  # Its result is the host's `CommitFlags`.
     dense_layout: DenseLayout
     micro_batch_size: int
     vector_buffer: int  # The model's inputs, and then their gradients.
@@ -101,8 +101,8 @@ class AttemptNodes:
         sums, relocation = self._state.sums, self._state.indexing.relocation
         summary = StepSummary(
             loss_sum=sums.loss_sums.sum(),
-            has_guests=relocation is not None and task.get_result(relocation.planned),
-            vote=task.get_result(self._state.marked),
+            has_relocated_rows=relocation is not None and task.get_result(relocation.planned),
+            commit_flags=task.get_result(self._state.marked),
             magnitudes=sums.magnitudes.max(axis=0),
         )
         sums.magnitudes.fill(0)
@@ -129,16 +129,18 @@ class AttemptNodes:
             )
         is_snapshot_due = not must_redo and self._decide_snapshot(step_input, summary)
         task.set_flag(state.redo_flag * must_redo | state.snapshot_flag * is_snapshot_due)
-        requires_stop = summary.vote.requires_stop
+        requires_stop = summary.commit_flags.requires_stop
         return StepOutcome(summary.loss_sum, exponents, must_redo, is_snapshot_due, requires_stop)
 
     def _decide_snapshot(self, step_input: StepInput, summary: StepSummary) -> bool:
-        """Return whether a snapshot follows the step. A requested one waits for all guests."""
-        vote, is_scheduled = summary.vote, step_input.snapshot_distance == 1
-        is_requested = vote.requires_stop or (vote.requests_commit and not vote.is_commit_running)
-        if is_scheduled and summary.has_guests:
+        """Return whether a snapshot follows the step. A requested one waits for relocated rows."""
+        commit_flags, is_scheduled = summary.commit_flags, step_input.snapshot_distance == 1
+        is_requested = commit_flags.requires_stop or (
+            commit_flags.requests_commit and not commit_flags.is_commit_running
+        )
+        if is_scheduled and summary.has_relocated_rows:
             raise RuntimeError(f"rows are away from their owner after step {step_input.step}")
         if relocation := self._state.indexing.relocation:
-            is_waiting = is_requested and summary.has_guests
-            relocation.locations.set_requests(is_waiting, vote.requires_stop)
-        return (is_scheduled or is_requested) and not summary.has_guests
+            is_waiting = is_requested and summary.has_relocated_rows
+            relocation.locations.set_requests(is_waiting, commit_flags.requires_stop)
+        return (is_scheduled or is_requested) and not summary.has_relocated_rows

@@ -72,10 +72,10 @@ class ModelNodes:
         write_sums(
             arena.address,
             context.scratch,
-            requester.pieces,
+            requester.input_slices,
             requester.replies.references,
-            part.piece_start,
-            part.piece_stop,
+            part.input_slice_start,
+            part.input_slice_stop,
             arena.address + self._vector_buffer,
         )
         vectors = arena.get_array(self._vector_buffer, np.float32, part.float_stop)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from shardembed.config.progress import TrainingProgress
 
 
-class Vote(Struct, frozen=True):
+class CommitFlags(Struct, frozen=True):
     """A host's requests. Each field is combined over all hosts with a logical OR in every step.
 
     A snapshot follows the step if `requires_stop`, or `requests_commit and not is_commit_running`,
@@ -40,7 +40,7 @@ class StepReport(Struct, frozen=True):
 class StepHooks(Protocol):
     """`prepare_update` and `take_snapshot` run one at a time in a helper thread, and may block."""
 
-    def get_vote(self) -> Vote:
+    def get_commit_flags(self) -> CommitFlags:
         """Return this host's requests without blocking."""
 
     def prepare_update(self, row_keys: NDArray[np.int64]) -> None:

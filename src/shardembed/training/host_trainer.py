@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
-from shardembed.data.feed import HostFeed
 from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing
+from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.schedule import StepSchedule
 from shardembed.engine.engine import Engine
 from shardembed.engine.gather import GatherGraph
@@ -72,13 +72,15 @@ class HostTrainer:
         job, host = self._job, (self._mesh.host_index, self._mesh.host_count)
         steps = range(progress.step, StepSchedule(job, listing, "train").step_count)
         is_interleaved = self._pool.describe_model().is_interleaved
-        feed = HostFeed(job, listing, "train", *host, steps.start, is_interleaved, skipped_samples)
-        with contextlib.closing(feed):
+        loader = SampleLoader(
+            job, listing, "train", *host, steps.start, is_interleaved, skipped_samples
+        )
+        with contextlib.closing(loader):
             engine = self._start_engine(progress)
             self._replicas.fill_replicas(engine)  # The first step begins once it has samples.
             interval_steps = job.commit.interval_steps
             forwarder = SampleForwarder(
-                engine, step_graph.SAMPLE_QUEUE, feed, steps, interval_steps
+                engine, step_graph.SAMPLE_QUEUE, loader, steps, interval_steps
             )
             self._forwarders.append(forwarder)
             if not steps:
@@ -101,13 +103,13 @@ class HostTrainer:
         is_interleaved = self._pool.describe_model().interleaves_predictions
         labels = (self._job.data.label_names, self._dense_layout.raw_labels)
         own_metrics, metrics = MetricAccumulator(*labels), MetricAccumulator(*labels)
-        feed = HostFeed(self._job, listing, "eval", *host, 0, is_interleaved, skipped_samples)
-        with contextlib.closing(feed):
-            steps = range(feed.schedule.step_count)
-            self._forwarders.append(SampleForwarder(engine, evaluation.SAMPLE_QUEUE, feed, steps))
+        loader = SampleLoader(self._job, listing, "eval", *host, 0, is_interleaved, skipped_samples)
+        with contextlib.closing(loader):
+            steps = range(loader.schedule.step_count)
+            self._forwarders.append(SampleForwarder(engine, evaluation.SAMPLE_QUEUE, loader, steps))
             for batch, logits in self._evaluation.iterate_logits(engine, len(steps)):
                 own_metrics.add(logits, batch.labels, batch.sample_weights)
-        own_metrics.unseen_id_count = feed.reader.decoder.unseen_id_count
+        own_metrics.unseen_id_count = loader.reader.decoder.unseen_id_count
         for content in self._gather.gather_values(engine, own_metrics.encode()):
             metrics.merge(content)
         return metrics.get_result()

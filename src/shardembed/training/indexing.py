@@ -4,7 +4,7 @@ import numpy as np
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
-from shardembed.data.pieces import PieceCodec
+from shardembed.data.sample_messages import SampleCodec
 from shardembed.engine.graph import Messages, Node
 from shardembed.engine.task import Ranges, Task
 from shardembed.exchange.graph import ExchangeGraph, set_copy_list, set_vector_lists
@@ -32,7 +32,7 @@ class IndexNodes:
         is_training: bool,
     ) -> None:
         routing = self._routing = graph.routing
-        self._builder, self._is_training, self._codec = builder, is_training, PieceCodec(job)
+        self._builder, self._is_training, self._codec = builder, is_training, SampleCodec(job)
         self.replies, self.gradients = graph.create_argument(), graph.create_argument()
         self.updates, self.replicated_rows = graph.create_argument(), graph.create_argument()
         # Each of these nodes gets one task per micro-batch of its round.
@@ -49,7 +49,7 @@ class IndexNodes:
             priority=priorities.ASSEMBLY.task,
             messages=Messages(0, routing.plan.control_route, priorities.SAMPLES.frame),
         )
-        is_relocating = is_training and routing.guest_pool is not None
+        is_relocating = is_training and routing.relocation_pool is not None
         self.relocation = RelocationNodes(graph, self.input, self.batch) if is_relocating else None
         self.requester = graph.add_node(
             "index_requests",

@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import create_empty_batch, slice_batch
-from shardembed.data.feed import HostShare
-from shardembed.data.pieces import PieceCodec
+from shardembed.data.sample_loader import HostShare
+from shardembed.data.sample_messages import SampleCodec
 from shardembed.engine.worker import load_engine_kernels
 from shardembed.exchange import replica_tasks, row_tasks, sums, vector_tasks
 from shardembed.exchange.dense_norm import sum_owned_squares
 from shardembed.exchange.owner import build_owner_index, take_early_replies
-from shardembed.exchange.relocation.location_table import RowDirectory
+from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.moves import list_queries, read_locations
 from shardembed.exchange.replicas import compute_checksums, list_all_copies
 from shardembed.exchange.requester import RequestBuilder
@@ -49,7 +49,7 @@ def create_minimal_routing() -> tuple[Routing, Scope]:
         for layout in store.layouts
     )
     tables = (replace(tables[0], is_relocated=True), replace(tables[1], is_replicated=True))
-    plan = Plan(host_count=2, tables=tables, guest_row_count=1)
+    plan = Plan(host_count=2, tables=tables, relocation_pool_row_count=1)
     store.assign_shards(plan, 0)
     return Routing(MINIMAL_JOB, plan, 0, store, scope), scope
 
@@ -62,18 +62,23 @@ def load_agent_kernels() -> None:
 
 def load_index_kernels() -> None:
     """Decode and index one sample without IDs."""
-    (routing, scope), codec = create_minimal_routing(), PieceCodec(MINIMAL_JOB)
+    (routing, scope), codec = create_minimal_routing(), SampleCodec(MINIMAL_JOB)
     batch = create_empty_batch(MINIMAL_JOB)._replace(
         labels=np.zeros((1, 1), np.float32),
         sample_weights=np.ones(1, np.float32),
         dense=np.zeros((1, 0), np.float32),
         offsets=np.zeros(2, np.int32),
     )
-    share, content = HostShare(0, 1, np.zeros(1, np.int64)), codec.encode_fragment(batch, 0, 1, 0)
+    share, content = (
+        HostShare(0, 1, np.zeros(1, np.int64)),
+        codec.encode_sample_range(batch, 0, 1, 0),
+    )
     batch = share.assemble_batch(codec, [content], scope.create_array)
     builder = RequestBuilder(routing, 1, GrowingBuffer(scope), np.zeros(1, np.int64), 1)
     queries, no_messages = list_queries(routing, batch, scope), np.zeros(2, np.int64)
-    messages, bounds = RowDirectory(routing, scope).plan_step(no_messages, no_messages, 1, scope)
+    messages, bounds = RowLocationTable(routing, scope).plan_step(
+        no_messages, no_messages, 1, scope
+    )
     offsets = np.full(2, scope.arena.get_offset(messages))
     read_locations(routing, queries, offsets, 4 * np.diff(bounds), scope)
     requester = builder.build_index(batch, True, queries, scope)

@@ -48,7 +48,7 @@ class TrainingLoop:
                 self._owner = engine.get_result(nodes.index.indexed, request.iteration)
                 self._mark_rows(self._owner.row_keys)
                 self._marked_time, self.waiting_for = time.monotonic(), "the exchange and the model"
-                engine.finish_request(request, self._hooks.get_vote())
+                engine.finish_request(request, self._hooks.get_commit_flags())
             elif request.node is nodes.finished:
                 outcome = self._finish_step(request)
                 is_stopped = outcome.is_snapshot_due and outcome.requires_stop
@@ -65,7 +65,7 @@ class TrainingLoop:
 
     def _mark_rows(self, row_keys: NDArray[np.int64]) -> None:
         """The write barrier: the commit layer learns of each owned row before it is written."""
-        if self._routing.guest_pool:
+        if self._routing.relocation_pool:
             first_pool_key = len(self._routing.store.shards) << ROW_KEY_BITS
             row_keys = row_keys.compress(row_keys < first_pool_key)
         if len(row_keys):

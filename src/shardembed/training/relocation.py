@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, set_vector_lists
-from shardembed.exchange.relocation.location_table import RowDirectory
+from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.move_kernels import RowQueries
 from shardembed.exchange.relocation.moves import EARLY, LATE, list_queries, read_locations
 from shardembed.training import priorities
@@ -24,7 +24,7 @@ class RelocationNodes:
 
     def __init__(self, graph: ExchangeGraph, step_input: Node, batch: Node) -> None:
         self._routing, self._input, self._batch = graph.routing, step_input, batch
-        self.locations = RowDirectory(graph.routing, graph.scope)
+        self.locations = RowLocationTable(graph.routing, graph.scope)
         self._serves_late_moves = graph.create_flag()
         self._transfers = [graph.create_argument() for _ in (EARLY, LATE)]
         self._installs = [graph.create_argument() for _ in (EARLY, LATE)]
@@ -78,7 +78,7 @@ class RelocationNodes:
 
     def _query_locations(self, task: Task) -> RowQueries:
         queries = list_queries(self._routing, task.get_result(self._batch), task.scope)
-        task.scatter_array(self.planned, queries.entries, queries.home_starts)
+        task.scatter_array(self.planned, queries.entries, queries.owner_starts)
         return queries
 
     def _plan_moves(self, task: Task) -> bool:
@@ -87,7 +87,7 @@ class RelocationNodes:
         task.scatter_array(self.located, *self.locations.plan_step(*queries, distance, task.scope))
         if self.locations.is_last_return:
             task.set_flag(self._serves_late_moves)
-        return self.locations.guest_count > 0
+        return self.locations.relocated_row_count > 0
 
     def _read_locations(self, task: Task) -> NDArray[np.int64]:
         locations = task.get_messages(self.located)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardembed.data.feed import HostFeed, HostShare
+from shardembed.data.sample_loader import HostShare, SampleLoader
 from shardembed.engine.engine import Engine, Request
 from shardembed.engine.kernels.messages import NO_MESSAGE
 from shardembed.engine.task import Ranges
@@ -24,17 +24,17 @@ class StepInput(NamedTuple):
 
 
 class SampleForwarder:
-    """Answers one request of `queue_name` for each of `steps`, until `feed` is closed."""
+    """Answers one request of `queue_name` for each of `steps`, until `loader` is closed."""
 
     def __init__(
         self,
         engine: Engine,
         queue_name: str,
-        feed: HostFeed,
+        loader: SampleLoader,
         steps: range,
         commit_interval_steps: int | None = None,
     ) -> None:
-        self._engine, self._queue_name, self._feed = engine, queue_name, feed
+        self._engine, self._queue_name, self._loader = engine, queue_name, loader
         self._steps, self._commit_interval_steps = steps, commit_interval_steps
         self.read_seconds = 0.0  # The total time spent waiting for this host's own reader.
         self.thread = threading.Thread(target=self._forward_samples, name="samples", daemon=True)
@@ -51,10 +51,10 @@ class SampleForwarder:
             self._engine.set_failure(error)
 
     def _read_step(self, step: int, request: Request) -> StepInput:
-        feed, start_time = self._feed, time.monotonic()
-        decoded = feed.read_pieces(step)
+        loader, start_time = self._loader, time.monotonic()
+        decoded = loader.read_messages(step)
         self.read_seconds += time.monotonic() - start_time
-        ranges = Ranges(*np.full((2, feed.host_count), NO_MESSAGE))
+        ranges = Ranges(*np.full((2, loader.host_count), NO_MESSAGE))
         for host, content in decoded.items():
             copy = request.scope.copy_bytes(content)
             ranges.offsets[host] = request.scope.arena.get_offset(copy)
@@ -62,9 +62,9 @@ class SampleForwarder:
         distance, interval = self._steps.stop - step, self._commit_interval_steps
         return StepInput(
             step=step,
-            sample_count=feed.schedule.get_sample_count(step),
+            sample_count=loader.schedule.get_sample_count(step),
             snapshot_distance=min(distance, interval - step % interval) if interval else distance,
-            share=feed.get_share(step),
-            source_count=len(feed.get_source_hosts(step)),
+            share=loader.get_share(step),
+            source_count=len(loader.get_source_hosts(step)),
             decoded=ranges,
         )

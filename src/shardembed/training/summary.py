@@ -7,25 +7,27 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from shardembed.training.hooks import Vote
+from shardembed.training.hooks import CommitFlags
 
-FLAG_COUNT = len(structs.fields(Vote))
+FLAG_COUNT = len(structs.fields(CommitFlags))
 
 
 class StepSummary(NamedTuple):
     loss_sum: float
-    has_guests: bool  # Whether a relocated row is away from its owner after the step.
-    vote: Vote
+    has_relocated_rows: bool  # Whether a relocated row is away from its owner after the step.
+    commit_flags: CommitFlags
     magnitudes: NDArray[np.float64]  # The largest of each gradient grid.
 
 
 def encode_summary(summary: StepSummary) -> NDArray[np.float64]:
-    scalars = [summary.loss_sum, summary.has_guests, *structs.astuple(summary.vote)]
+    scalars = [summary.loss_sum, summary.has_relocated_rows, *structs.astuple(summary.commit_flags)]
     return np.concatenate([scalars, summary.magnitudes])
 
 
 def merge_summaries(encoded: NDArray[np.float64]) -> StepSummary:
     """Return the summary of the whole step from one result of `encode_summary` per host."""
     maxima = encoded[:, 1:].max(axis=0)
-    has_guests, *flags = map(bool, maxima[: 1 + FLAG_COUNT])
-    return StepSummary(math.fsum(encoded[:, 0]), has_guests, Vote(*flags), maxima[1 + FLAG_COUNT :])
+    has_relocated_rows, *flags = map(bool, maxima[: 1 + FLAG_COUNT])
+    return StepSummary(
+        math.fsum(encoded[:, 0]), has_relocated_rows, CommitFlags(*flags), maxima[1 + FLAG_COUNT :]
+    )

@@ -103,5 +103,7 @@ class UpdateNodes:
 
     def _build_error(self, iteration: int, shard_index: int) -> Exception:
         local = self._routing.held_shards[shard_index]
-        is_guest = local is self._routing.guest_pool
-        return optimizers.build_range_error(local.layout, self._first_step + iteration, is_guest)
+        is_relocated = local is self._routing.relocation_pool
+        return optimizers.build_range_error(
+            local.layout, self._first_step + iteration, is_relocated
+        )

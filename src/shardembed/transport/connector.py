@@ -7,7 +7,7 @@ import time
 from collections.abc import Collection, Sequence
 
 from shardembed.errors import AbortedError, PeerError
-from shardembed.transport.handshake import Handshake, Hello, RefusedError, Verdict
+from shardembed.transport.handshake import Handshake, HandshakeResponse, Hello, RefusedError
 from shardembed.transport.server import Server
 from shardembed.transport.sockets import configure_socket, resolve_address
 
@@ -81,7 +81,7 @@ class Connector:
         with self._condition:
             return sorted(self._missing_peers)
 
-    def judge_hello(self, hello: Hello) -> Verdict:
+    def validate_hello(self, hello: Hello) -> HandshakeResponse:
         with self._condition:
             is_expected = (
                 hello.source_index in self._missing_peers
@@ -89,8 +89,8 @@ class Connector:
                 and hello.host_count == len(self._addresses)
             )
         if is_expected:
-            return Verdict("accepted")
-        return Verdict(
+            return HandshakeResponse("accepted")
+        return HandshakeResponse(
             "refused",
             f"host {self._host_index} of {len(self._addresses)} expects no connection from host "
             f"{hello.source_index} to host {hello.destination_index} of {hello.host_count}",

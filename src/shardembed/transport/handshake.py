@@ -17,7 +17,7 @@ import msgspec
 
 from shardembed.transport.frames import ProtocolError
 
-MAGIC = b"shardembed/3\n"
+MAGIC = b"shardembed/4\n"
 NONCE_BYTES = 32
 # The length and the HMAC-SHA256 of the record that follows.
 RECORD_PREFIX = struct.Struct("<H32s")
@@ -39,7 +39,7 @@ class Hello(msgspec.Struct, frozen=True):
     host_count: int = 0
 
 
-class Verdict(msgspec.Struct, frozen=True):
+class HandshakeResponse(msgspec.Struct, frozen=True):
     status: Literal["accepted", "retry", "refused"]
     reason: str = ""
 
@@ -58,11 +58,11 @@ class Handshake:
         client_nonce = secrets.token_bytes(NONCE_BYTES)
         self._nonces = self._receive_nonce() + client_nonce
         self._connection.sendall(MAGIC + client_nonce + self._encode_record(b"client", hello))
-        verdict = self._receive_record(b"server", Verdict)
+        verdict = self._receive_record(b"server", HandshakeResponse)
         if verdict.status != "accepted":
             raise (ConnectionError if verdict.status == "retry" else RefusedError)(verdict.reason)
 
-    def answer_request(self, judge: Callable[[Hello], Verdict]) -> Hello | None:
+    def answer_request(self, judge: Callable[[Hello], HandshakeResponse]) -> Hello | None:
         """Run the server's side. Return the authenticated Hello if `judge` accepts it."""
         server_nonce = secrets.token_bytes(NONCE_BYTES)
         self._connection.sendall(MAGIC + server_nonce)

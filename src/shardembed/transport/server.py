@@ -12,7 +12,12 @@ from typing import Protocol
 from shardembed.errors import InvalidJobError, PeerError, ShardembedError
 from shardembed.transport.calls import CallChannel, Envelope, encode_error
 from shardembed.transport.frames import Buffer
-from shardembed.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Handshake, Hello, Verdict
+from shardembed.transport.handshake import (
+    HANDSHAKE_TIMEOUT_SECONDS,
+    Handshake,
+    HandshakeResponse,
+    Hello,
+)
 from shardembed.transport.sockets import (
     configure_socket,
     format_address,
@@ -34,7 +39,7 @@ logger = logging.getLogger(__name__)
 
 
 class MeshListener(Protocol):
-    def judge_hello(self, hello: Hello) -> Verdict: ...
+    def validate_hello(self, hello: Hello) -> HandshakeResponse: ...
 
     def add_connection(self, peer: int, connection: socket.socket) -> None:
         """Take ownership of `connection`."""
@@ -147,7 +152,7 @@ class Server:
     def _serve_connection(self, connection: socket.socket) -> None:
         try:
             handshake = Handshake(connection, self.token, HANDSHAKE_TIMEOUT_SECONDS)
-            hello = handshake.answer_request(lambda hello: self._judge_hello(connection, hello))
+            hello = handshake.answer_request(lambda hello: self._validate_hello(connection, hello))
             if hello is None:
                 return
             if hello.generation is None:
@@ -166,19 +171,21 @@ class Server:
         finally:
             self._close_connection(connection)
 
-    def _judge_hello(self, connection: socket.socket, hello: Hello) -> Verdict:
+    def _validate_hello(self, connection: socket.socket, hello: Hello) -> HandshakeResponse:
         with self._condition:
             self._unauthenticated_connections.pop(connection, None)
             if hello.job_id != self.job_id:
-                return Verdict("refused", f"the peer runs job {self.job_id}, not {hello.job_id}")
+                return HandshakeResponse(
+                    "refused", f"the peer runs job {self.job_id}, not {hello.job_id}"
+                )
             if hello.generation is None:
-                return Verdict("accepted")
+                return HandshakeResponse("accepted")
             self._condition.wait_for(
                 lambda: self._is_closed or hello.generation in self._meshes, GENERATION_WAIT_SECONDS
             )
             if mesh := self._meshes.get(hello.generation):
-                return mesh.judge_hello(hello)
-        return Verdict("retry", f"the peer is not in generation {hello.generation}")
+                return mesh.validate_hello(hello)
+        return HandshakeResponse("retry", f"the peer is not in generation {hello.generation}")
 
     def _run_handler(self, request: Envelope, payload: memoryview) -> tuple[Envelope, Buffer]:
         try:

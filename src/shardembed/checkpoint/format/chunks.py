@@ -41,7 +41,7 @@ def get_row_bytes(layout: TableLayout, column_count: int) -> int:
 
 
 def is_packed(layout: TableLayout, column_count: int) -> bool:
-    return layout.weight_grid > 0 and column_count >= LANE_COUNT
+    return layout.weight_quantization_step > 0 and column_count >= LANE_COUNT
 
 
 def build_entry(

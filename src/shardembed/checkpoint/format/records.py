@@ -112,7 +112,7 @@ class Inventory(Struct, frozen=True, kw_only=True):
     generation: int  # The highest that the agent or its directory has seen, or -1.
     head: CommitHead | None
     files: dict[str, int]  # Sizes by name.
-    damaged_files: frozenset[str]
+    corrupt_files: frozenset[str]
     read_error: str | None = None  # Why `files` or `head` is incomplete.
 
 
@@ -125,7 +125,7 @@ class HostCommit(Struct, frozen=True, kw_only=True):
     digest: int
     segment: Segment | None  # None if the host had no row to write.
     live_bytes: dict[str, int]  # Of each earlier segment that still has rows of this host.
-    damaged_files: frozenset[str]
+    corrupt_files: frozenset[str]
     written_bytes: int  # On all hosts, redundancy included.
     # The time that training spent in snapshots and dirty marks since the previous snapshot.
     copy_seconds: float
@@ -152,7 +152,7 @@ class HostView(Struct, frozen=True, kw_only=True):
     degraded_segments: frozenset[str] = frozenset()
     is_manifest_degraded: bool = False
     # This host, then the members on which it may store pieces, in the order of preference.
-    holder_addresses: tuple[str, ...] = ()
+    storage_host_addresses: tuple[str, ...] = ()
 
 
 def get_next_sequence(head: CommitHead | None) -> int:

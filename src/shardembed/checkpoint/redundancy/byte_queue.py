@@ -12,7 +12,7 @@ from shardembed.checkpoint.files import ByteArray, Bytes
 MAX_BUFFERED_BYTES = 2**24
 
 
-class Handoff:
+class BoundedByteQueue:
     """A bounded queue of bytes. Once it is closed, the sender reads the full copy instead.
 
     The queue slows the producer to the speed of the links. That is harmless only while no row is

@@ -24,7 +24,7 @@ class FileMaintainer:
         self._lock = threading.Lock()
         self._referenced_sizes: dict[str, int] = {}
         self._verification_times: dict[str, float] = {}
-        self._damaged_files: frozenset[str] = frozenset()
+        self._corrupt_files: frozenset[str] = frozenset()
         self._reported_files: frozenset[str] = frozenset()
         self._is_closed = threading.Event()
         self._deleter = ThreadPoolExecutor(1, "commit-delete")
@@ -33,21 +33,21 @@ class FileMaintainer:
         self._thread.start()
 
     @property
-    def damaged_files(self) -> frozenset[str]:
-        return self._damaged_files
+    def corrupt_files(self) -> frozenset[str]:
+        return self._corrupt_files
 
     @property
-    def has_unreported_damage(self) -> bool:
-        return not self._damaged_files <= self._reported_files
+    def has_unreported_corruption(self) -> bool:
+        return not self._corrupt_files <= self._reported_files
 
-    def report_damage(self, name: str) -> None:
+    def report_corruption(self, name: str) -> None:
         """Record a damaged piece of this or of another host."""
         with self._lock:
-            self._damaged_files |= {name}
+            self._corrupt_files |= {name}
 
-    def collect_damage(self) -> frozenset[str]:
+    def collect_corruption(self) -> frozenset[str]:
         """Return the damaged files, for the coordinator."""
-        self._reported_files = self._damaged_files
+        self._reported_files = self._corrupt_files
         return self._reported_files
 
     def set_referenced_files(self, sizes: dict[str, int], are_new_files_verified: bool) -> None:
@@ -59,7 +59,7 @@ class FileMaintainer:
             times = self._verification_times
             self._verification_times = {name: times.get(name, default_time) for name in sizes}
             self._referenced_sizes = sizes
-            self._damaged_files -= self._reported_files - sizes.keys()
+            self._corrupt_files -= self._reported_files - sizes.keys()
 
     def check_sizes(self) -> None:
         """Find deleted and truncated files."""
@@ -68,7 +68,7 @@ class FileMaintainer:
             sizes = self._directory.list_files()
         for name, size in expected_sizes.items():
             if sizes.get(name) != size:
-                self._report_own_damage(name)
+                self._report_own_corruption(name)
 
     def verify_files(self, max_age_seconds: float = 0) -> None:
         """Read each referenced file that was last verified at least `max_age_seconds` ago."""
@@ -76,11 +76,11 @@ class FileMaintainer:
         for name, size in self._referenced_sizes.items():
             now = time.monotonic()
             age = now - self._verification_times.get(name, now)
-            if age >= max_age_seconds and name not in self._damaged_files:
+            if age >= max_age_seconds and name not in self._corrupt_files:
                 try:
                     verify_file(self._directory, name, size, self._limit_rate)
                 except STORE_ERRORS:
-                    self._report_own_damage(name)
+                    self._report_own_corruption(name)
                 with self._lock:
                     self._verification_times[name] = time.monotonic()
 
@@ -104,9 +104,9 @@ class FileMaintainer:
             self._is_closed.set()
         self._deleter.shutdown()
 
-    def _report_own_damage(self, name: str) -> None:
+    def _report_own_corruption(self, name: str) -> None:
         if name in self._referenced_sizes:  # Otherwise a later commit has made it obsolete.
-            self.report_damage(name)
+            self.report_corruption(name)
 
     def _limit_rate(self, block: memoryview) -> None:
         if self._is_closed.wait(len(block) / VERIFICATION_BYTES_PER_SECOND):

@@ -1,4 +1,4 @@
-"""Commit files on other hosts: the RPC methods of a holder, and their client."""
+"""Commit files on other hosts: the RPC methods of a storage host, and their client."""
 
 import contextlib
 import threading
@@ -26,7 +26,7 @@ FAST_READ_TIMEOUT_SECONDS = 2
 
 
 class FileRequest(Struct, frozen=True, array_like=True):
-    """The reply's header is empty, or the message of the holder's OSError."""
+    """The reply's header is empty, or the message of the storage host's OSError."""
 
     operation: Literal["append", "finish", "discard", "read"]
     name: str
@@ -118,7 +118,7 @@ class FileService:
 
 
 class RemoteDirectory:
-    """A `FileStore`. It raises OSError for the holder's disk, and PeerError for the network."""
+    """A `FileStore`. It raises OSError for the remote disk, and PeerError for the network."""
 
     def __init__(self, client: RpcClient, address: str, read_timeout: float) -> None:
         self._client = client

@@ -93,13 +93,13 @@ class FileReader:
         self,
         get_store: Callable[[str], FileStore],
         local_address: str = "",
-        report_damage: Callable[[str], object] = lambda name: None,
+        report_corruption: Callable[[str], object] = lambda name: None,
         get_fast_store: Callable[[str], FileStore] | None = None,
     ) -> None:
         self._get_store = get_store
         self._get_fast_store = get_fast_store or get_store
         self._local_address = local_address
-        self._report_damage = report_damage
+        self._report_corruption = report_corruption
         self._unreachable_addresses: set[str] = set()
 
     def read_verified(
@@ -127,7 +127,7 @@ class FileReader:
                 continue
             if compute_checksum(content) == checksum:
                 for name in suspects - used_pieces:
-                    self._report_damage(name)
+                    self._report_corruption(name)
                 return content
             failures[f"wrong checksum in {' or '.join(sorted(used_pieces))}"] = None
             suspects |= used_pieces
@@ -199,6 +199,6 @@ class FileReader:
             self._unreachable_addresses.add(piece.address)
             raise FastReadError(str(error)) from error
         except STORE_ERRORS:
-            self._report_damage(piece.name)
+            self._report_corruption(piece.name)
             raise
         return np.frombuffer(content, np.uint8)

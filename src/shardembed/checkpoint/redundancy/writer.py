@@ -22,7 +22,7 @@ from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore
 from shardembed.checkpoint.format.names import FileName
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.redundancy.blocks import BlockStream
-from shardembed.checkpoint.redundancy.byte_queue import Handoff
+from shardembed.checkpoint.redundancy.byte_queue import BoundedByteQueue
 from shardembed.checkpoint.redundancy.locations import Locations, Placement
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_groups
 
@@ -46,7 +46,7 @@ def get_block_bytes(data_stripe_count: int) -> int:
 
 
 @dataclass
-class Pace:
+class RateLimit:
     """Spreads the sending of a file over `duration_seconds`, which another thread may set to 0."""
 
     duration_seconds: float = 0.0
@@ -135,14 +135,14 @@ class RedundantWriter:
         self._block_bytes = get_block_bytes(placement.data_stripe_count)
         self._copy = Piece(name.extend_uniquely("full"), placement.addresses[0])
         self._copy_writer: PieceWriter | None = None
-        self.handoff = Handoff(cancellation)
+        self.byte_queue = BoundedByteQueue(cancellation)
         self._scheduled_time = self._previous_send_time = time.monotonic()
 
     @property
     def _byte_count(self) -> int:
         return self._copy_writer.byte_count if self._copy_writer else 0
 
-    def write_file(self, produce: Producer, pace: Pace) -> StoredFile:
+    def write_file(self, produce: Producer, rate_limit: RateLimit) -> StoredFile:
         """Store what `produce` appends. Return when every piece is durable."""
         self._checksum = start_thread(lambda: self._write_copy(produce), "commit-write")
         self._checksum.add_done_callback(lambda _: self._cancellation.notify())
@@ -157,9 +157,9 @@ class RedundantWriter:
                     f"{failure}; no other disk can hold this piece", failure.address
                 )
             try:
-                stripes = self._write_stripes(placement, pace)
+                stripes = self._write_stripes(placement, rate_limit)
             except DiskError as error:
-                self.handoff.close()
+                self.byte_queue.close()
                 self._locations.exclude_disk(error.address)
                 if error.address == self._copy.address:
                     raise CommitWriteError(str(error), error.address) from error
@@ -171,7 +171,7 @@ class RedundantWriter:
 
     def _write_copy(self, produce: Producer) -> int:
         def append(content: Bytes) -> None:
-            self.handoff.put(content)
+            self.byte_queue.put(content)
             sender.append(content)
             self._count_bytes(self._copy.address, len(content))
 
@@ -187,7 +187,7 @@ class RedundantWriter:
     def _create_sender(self, piece: Piece) -> PieceSender:
         return PieceSender(self._locations.get_store(piece.address), piece, self._cancellation)
 
-    def _write_stripes(self, placement: Placement, pace: Pace) -> list[Piece]:
+    def _write_stripes(self, placement: Placement, rate_limit: RateLimit) -> list[Piece]:
         stripe_count = placement.data_stripe_count
         labels = [f"{index + 1}of{stripe_count}" for index in range(stripe_count)] + ["parity"]
         pieces = [
@@ -195,7 +195,7 @@ class RedundantWriter:
             for label, address in zip(labels, placement.addresses[1:], strict=False)
         ]
         if not pieces:
-            self.handoff.close()
+            self.byte_queue.close()
             self._cancellation.get_result(self._checksum)
             return []
         with contextlib.ExitStack() as stack:
@@ -203,7 +203,7 @@ class RedundantWriter:
             for block in self._read_blocks(get_block_bytes(stripe_count)):
                 parts = encode_groups(block, stripe_count, len(pieces) > stripe_count)
                 for sender, piece, part in zip(senders, pieces, parts, strict=True):
-                    self._wait_until_due(len(block) // len(pieces), pace)
+                    self._wait_until_due(len(block) // len(pieces), rate_limit)
                     sender.append(part.data)
                     self._count_bytes(piece.address, len(part))
             for sender in senders:
@@ -217,7 +217,7 @@ class RedundantWriter:
         hasher = xxhash.xxh3_64()
         offset = 0
         while (stop := self._wait_until_written(offset + block_bytes)) > offset:
-            arrays = self.handoff.take(stop - offset) or self._read_copy(offset, stop)
+            arrays = self.byte_queue.take(stop - offset) or self._read_copy(offset, stop)
             block = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
             hasher.update(block.data)
             yield block
@@ -247,14 +247,18 @@ class RedundantWriter:
             checksum.result()
         return min(stop, self._byte_count)
 
-    def _wait_until_due(self, byte_count: int, pace: Pace) -> None:
+    def _wait_until_due(self, byte_count: int, rate_limit: RateLimit) -> None:
         """Wait until `byte_count` more bytes of the file may be sent."""
-        total_bytes = max(self._byte_count, 0 if self._checksum.done() else pace.expected_bytes)
-        seconds = byte_count * min(pace.duration_seconds / total_bytes, 1 / MIN_BYTES_PER_SECOND)
+        total_bytes = max(
+            self._byte_count, 0 if self._checksum.done() else rate_limit.expected_bytes
+        )
+        seconds = byte_count * min(
+            rate_limit.duration_seconds / total_bytes, 1 / MIN_BYTES_PER_SECOND
+        )
         self._scheduled_time += seconds
         earliest_time = self._previous_send_time + seconds / MAX_CATCH_UP_FACTOR
         timeout = max(self._scheduled_time, earliest_time) - time.monotonic()
-        self._cancellation.wait_until(lambda: not pace.duration_seconds, max(0.0, timeout))
+        self._cancellation.wait_until(lambda: not rate_limit.duration_seconds, max(0.0, timeout))
         self._previous_send_time = time.monotonic()
 
     def _count_bytes(self, address: str, byte_count: int) -> None:

@@ -21,10 +21,10 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.faults import reach_fault_point
 from shardembed.planner.drift import TrafficCounters
 from shardembed.telemetry.events import EventLog
-from shardembed.training.hooks import StepReport, Vote
+from shardembed.training.hooks import CommitFlags, StepReport
 
 # A commit is sent over this part of the interval, so that no single step pays for it.
-PACED_INTERVAL_FRACTION = 2 / 3
+RATE_LIMITED_INTERVAL_FRACTION = 2 / 3
 # No commit is requested within this part of the interval before the last step.
 AUTOMATIC_FINAL_FRACTION = 1 / 2
 FIXED_FINAL_FRACTION = 1 / 10
@@ -33,7 +33,7 @@ FIXED_FINAL_FRACTION = 1 / 10
 CommitSubmitter = Callable[[int, Callable[[], CommitPart]], None]
 
 
-class CommitHooks:
+class CommitScheduler:
     """The `StepHooks` of one host."""
 
     def __init__(
@@ -54,7 +54,7 @@ class CommitHooks:
         self._step_count = step_count
         self._submit_commit = submit_commit
         self._snapshot_time = time.monotonic()
-        self._is_paced = False
+        self._is_rate_limited = False
         # A snapshot may follow its request by several steps, so the next request is made earlier.
         self._request_time: float | None = None
         self._request_delay_seconds = 0.0
@@ -70,10 +70,10 @@ class CommitHooks:
             return self.automatic_interval_seconds
         return self._config.interval_seconds
 
-    def get_vote(self) -> Vote:
+    def get_commit_flags(self) -> CommitFlags:
         # One timer suffices, and the timers of other hosts could only shorten the interval.
         is_due = self._host_index == 0 and self._is_commit_due()
-        return Vote(
+        return CommitFlags(
             requests_commit=is_due or self._checkpointer.needs_commit,
             is_commit_running=self._checkpointer.is_commit_running,
             requires_stop=self.requires_stop,
@@ -84,16 +84,20 @@ class CommitHooks:
 
     def take_snapshot(self, progress: TrainingProgress) -> None:
         is_urgent = self.requires_stop or self._checkpointer.needs_commit
-        self.start_commit(progress, is_paced=progress.step < self._step_count and not is_urgent)
+        self.start_commit(
+            progress, is_rate_limited=progress.step < self._step_count and not is_urgent
+        )
 
-    def start_commit(self, progress: TrainingProgress, is_paced: bool) -> None:
+    def start_commit(self, progress: TrainingProgress, is_rate_limited: bool) -> None:
         reach_fault_point("cluster.snapshot", step=progress.step, host_index=self._host_index)
         interval_seconds = min(self.get_interval_seconds(), self._estimate_remaining_seconds())
-        duration_seconds = PACED_INTERVAL_FRACTION * interval_seconds if is_paced else 0.0
+        duration_seconds = (
+            RATE_LIMITED_INTERVAL_FRACTION * interval_seconds if is_rate_limited else 0.0
+        )
         future: Future[HostCommit] = self._checkpointer.take_snapshot(progress, duration_seconds)
         traffic = self._traffic
         cost_seconds = None
-        if self._is_paced:
+        if self._is_rate_limited:
             cost_seconds = estimate_commit_cost(self._busy, self._idle, self._blocked_seconds)
             if self._host_index == 0:
                 self._log_cost(cost_seconds)
@@ -101,7 +105,7 @@ class CommitHooks:
         if self._request_time is not None:
             self._request_delay_seconds = self._snapshot_time - self._request_time
         self._request_time = None
-        self._is_paced = is_paced
+        self._is_rate_limited = is_rate_limited
         self._reset_measurements()
         self._submit_commit(
             self.commit_count, lambda: CommitPart(future.result(), traffic, cost_seconds)

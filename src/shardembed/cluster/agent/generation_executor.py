@@ -13,7 +13,7 @@ import msgspec
 
 from shardembed.calibration.kernels import measure_kernels
 from shardembed.calibration.links import measure_link
-from shardembed.cluster.agent.commit_scheduler import CommitHooks
+from shardembed.cluster.agent.commit_scheduler import CommitScheduler
 from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host, PreparedJob
 from shardembed.cluster.common.messages import (
@@ -52,13 +52,13 @@ from shardembed.transport.mesh import Mesh
 SWITCH_INTERVAL_SECONDS = 0.0005
 
 
-class Session:
+class GenerationExecutor:
     def __init__(
         self,
         host: Host,
         prepared: PreparedJob,
         begin: Begin,
-        previous: "Session | None",
+        previous: "GenerationExecutor | None",
         on_failure: Callable[[], None],
     ) -> None:
         self._host = host
@@ -84,7 +84,7 @@ class Session:
         self.command_name: str | None = None
         self.has_started_training = False
         self.has_unfinished_work = False
-        self.hooks = CommitHooks(
+        self.hooks = CommitScheduler(
             host.job.commit,
             host.checkpointer,
             host.recorder,
@@ -107,7 +107,7 @@ class Session:
     def request_stop(self) -> None:
         """Vote for a final commit after the current step."""
         self.hooks.requires_stop = True
-        self._host.checkpointer.expedite()
+        self._host.checkpointer.remove_rate_limit()
 
     def get_activity_counter(self) -> int:
         trainer = self.trainer
@@ -303,7 +303,7 @@ class Session:
         host.recorder.begin_training(command.progress)
         self.has_started_training = self.has_unfinished_work = True
         if command.starts_with_commit:
-            self.hooks.start_commit(command.progress, is_paced=False)
+            self.hooks.start_commit(command.progress, is_rate_limited=False)
         host.events.append(
             "training_started",
             generation=self.generation.number,
@@ -319,7 +319,7 @@ class Session:
             if counters := trainer.get_counters():
                 host.recorder.totals.exchange_bytes += counters.sent_bytes
                 host.recorder.totals.message_count += counters.sent_message_count
-        host.checkpointer.expedite()
+        host.checkpointer.remove_rate_limit()
         return TrainResult(progress, self.hooks.commit_count)
 
     def _end_training(self) -> None:
@@ -363,7 +363,7 @@ class Session:
         arguments = (self._coordinator_address, "result", request, None)
         # A hung coordinator never replies, and the next generation waits for this one to end.
         call = start_task(
-            "result", self._host.messenger.call, *arguments, self._host.timeouts.progress
+            "result", self._host.control_rpc.call, *arguments, self._host.timeouts.progress
         )
         wait([call, self._abort_signal], return_when=FIRST_COMPLETED)
         self._check_aborted()

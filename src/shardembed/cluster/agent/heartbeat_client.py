@@ -7,17 +7,17 @@ from collections.abc import Callable
 
 import msgspec
 
-from shardembed.cluster.agent.generation_executor import Session
+from shardembed.cluster.agent.generation_executor import GenerationExecutor
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import JobIdentity, check_same_identity
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.membership import Membership
-from shardembed.cluster.common.messages import Begin, Command, Directive, Heartbeat
+from shardembed.cluster.common.messages import Begin, Command, Heartbeat, HeartbeatResponse
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
 
 
-class Participant:
+class HeartbeatClient:
     def __init__(
         self, host: Host, membership: Membership, on_outcome: Callable[[Outcome], None]
     ) -> None:
@@ -29,12 +29,12 @@ class Participant:
         self._heartbeat_due = threading.Event()
         self._has_head = host.checkpointer.get_inventory().head is not None
         self._is_closed = False
-        self.session: Session | None = None
-        self.directive: Directive | None = None
+        self.executor: GenerationExecutor | None = None
+        self.heartbeat_response: HeartbeatResponse | None = None
         self.contact_time = host.clock.get_time()
         self.is_leaving = False
-        host.messenger.register_command_handler(self._handle_command, host.timeouts.progress)
-        host.messenger.register_method(
+        host.control_rpc.register_command_handler(self._handle_command, host.timeouts.progress)
+        host.control_rpc.register_method(
             "identity", type(None), lambda _: host.get_prepared_job().identity
         )
 
@@ -58,31 +58,33 @@ class Participant:
         with self._lock:
             self._is_closed = True
         self.follow_coordinator(None)
-        if self.session:
-            self.session.abort(None)
-            self.session.join(timeout)
+        if self.executor:
+            self.executor.abort(None)
+            self.executor.join(timeout)
 
     def _handle_command(self, generation_id: str, command: Command) -> None:
         host = self._host
         with self._lock:
-            session = self.session
+            executor = self.executor
             if not isinstance(command, Begin):
-                if session is None or session.generation.generation_id != generation_id:
+                if executor is None or executor.generation.generation_id != generation_id:
                     raise PeerError(f"{host.member.name} is not in generation {generation_id}")
-                session.enqueue_command(command)
+                executor.enqueue_command(command)
                 return
-            is_stale = session and session.generation.number >= command.generation.number
+            is_stale = executor and executor.generation.number >= command.generation.number
             if is_stale or self._is_closed or host.prepared is None:
                 raise PeerError(f"{host.member.name} cannot begin generation {generation_id}")
-            if session:
-                session.abort(command.pause_reason)
-            self.session = Session(host, host.prepared, command, session, self.request_heartbeat)
+            if executor:
+                executor.abort(command.pause_reason)
+            self.executor = GenerationExecutor(
+                host, host.prepared, command, executor, self.request_heartbeat
+            )
             # The coordinator may have reacted to a peer's lost connection before it saw the cause.
-            if session and session.failure and session.failure.kind == "fatal":
-                self.session.abort(None, session.failure)
+            if executor and executor.failure and executor.failure.kind == "fatal":
+                self.executor.abort(None, executor.failure)
 
     def _build_heartbeat(self) -> Heartbeat:
-        host, session = self._host, self.session
+        host, executor = self._host, self.executor
         prepared, recorder = host.prepared, host.recorder
         heartbeat = Heartbeat(
             member=host.member,
@@ -94,22 +96,22 @@ class Participant:
             activity_counter=host.listing_provider.activity_counter,
             waiting_for="" if prepared else host.startup_wait_reason,
         )
-        if session is None:
+        if executor is None:
             return heartbeat
-        trainer, is_stuck = session.trainer, session.get_stuck_seconds() > host.timeouts.abort
+        trainer, is_stuck = executor.trainer, executor.get_stuck_seconds() > host.timeouts.abort
         return msgspec.structs.replace(
             heartbeat,
             fingerprint=None if is_stuck else heartbeat.fingerprint,
-            generation=session.generation,
-            failure=session.failure,
-            activity_counter=session.get_activity_counter(),
+            generation=executor.generation,
+            failure=executor.failure,
+            activity_counter=executor.get_activity_counter(),
             commit_activity_counter=host.checkpointer.get_activity_counter(),
-            is_commit_running=session.hooks.commit_count > 0
+            is_commit_running=executor.hooks.commit_count > 0
             and host.checkpointer.is_commit_running,
-            commit_interval_seconds=session.hooks.get_interval_seconds(),
+            commit_interval_seconds=executor.hooks.get_interval_seconds(),
             waiting_for=trainer.get_activity().waiting_for if trainer else "",
-            progress=recorder.progress if session.has_started_training else None,
-            has_unfinished_work=session.has_unfinished_work,
+            progress=recorder.progress if executor.has_started_training else None,
+            has_unfinished_work=executor.has_unfinished_work,
             samples_per_second=recorder.get_samples_per_second(),
             times=recorder.get_recent_times(),
         )
@@ -118,7 +120,7 @@ class Participant:
         host, is_first = self._host, True
         while due is self._heartbeat_due:
             due.clear()
-            status = self.directive.status if self.directive else None
+            status = self.heartbeat_response.status if self.heartbeat_response else None
             agent_count = status.host_count + status.spare_count if status else 0
             agent_count = max(agent_count, host.settings.min_host_count)
             timeouts = host.settings.timeouts.scale(agent_count)
@@ -130,11 +132,11 @@ class Participant:
                 is_first = False
             try:
                 heartbeat = self._build_heartbeat()
-                directive = host.messenger.call(
-                    coordinator.address, "heartbeat", heartbeat, Directive, timeouts.probe
+                heartbeat_response = host.control_rpc.call(
+                    coordinator.address, "heartbeat", heartbeat, HeartbeatResponse, timeouts.probe
                 )
                 if due is self._heartbeat_due:
-                    self._apply_directive(directive)
+                    self._apply_heartbeat_response(heartbeat_response)
             except RecoverableError:
                 if due is self._heartbeat_due:
                     self._membership.report_heartbeat(is_answered=False, has_lease=False)
@@ -144,26 +146,28 @@ class Participant:
                 return
             due.wait(interval)
 
-    def _apply_directive(self, directive: Directive) -> None:
-        self.directive = directive
+    def _apply_heartbeat_response(self, heartbeat_response: HeartbeatResponse) -> None:
+        self.heartbeat_response = heartbeat_response
         self.contact_time = self._host.clock.get_time()
-        self._membership.report_heartbeat(is_answered=True, has_lease=directive.has_lease)
-        self._membership.needs_registration = not directive.is_registered
-        if directive.outcome:
-            self._on_outcome(directive.outcome)
-        elif directive.conflicting_address:
-            self._raise_conflict(directive.conflicting_address)
-        elif session := self.session:
-            if session.generation.number <= directive.ended_generation_number:
-                session.abort(directive.pause_reason)
-            elif session.generation.generation_id == directive.stopping_generation_id:
-                session.request_stop()
-            if directive.commit_interval_seconds:
-                session.hooks.automatic_interval_seconds = directive.commit_interval_seconds
+        self._membership.report_heartbeat(is_answered=True, has_lease=heartbeat_response.has_lease)
+        self._membership.needs_registration = not heartbeat_response.is_registered
+        if heartbeat_response.outcome:
+            self._on_outcome(heartbeat_response.outcome)
+        elif heartbeat_response.conflicting_address:
+            self._raise_conflict(heartbeat_response.conflicting_address)
+        elif executor := self.executor:
+            if executor.generation.number <= heartbeat_response.ended_generation_number:
+                executor.abort(heartbeat_response.pause_reason)
+            elif executor.generation.generation_id == heartbeat_response.stopping_generation_id:
+                executor.request_stop()
+            if heartbeat_response.commit_interval_seconds:
+                executor.hooks.automatic_interval_seconds = (
+                    heartbeat_response.commit_interval_seconds
+                )
 
     def _raise_conflict(self, address: str) -> None:
         host = self._host
-        expected = host.messenger.call(address, "identity", None, JobIdentity, host.timeouts.host)
+        expected = host.control_rpc.call(address, "identity", None, JobIdentity, host.timeouts.host)
         try:
             check_same_identity(expected, host.get_prepared_job().identity)
         except InvalidJobError as error:

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from shardembed.cluster.agent.heartbeat_client import Participant
+from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.watchdog import Watchdog
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import (
@@ -64,22 +64,22 @@ class Supervisor:
             self._set_coordinator,
             self._set_outcome,
         )
-        self._participant = Participant(host, self._membership, self._set_outcome)
+        self._heartbeat_client = HeartbeatClient(host, self._membership, self._set_outcome)
         self._watchdog = Watchdog(host, workers) if workers else None
         self._check: Future[None] | None = None
         self._leave_time: float | None = None
         self._progress_event_time = 0.0
         self._store_error = ""
-        messenger = host.messenger
-        messenger.register_method(
+        control_rpc = host.control_rpc
+        control_rpc.register_method(
             "heartbeat", Heartbeat, lambda beat: self._get_coordinator().handle_heartbeat(beat)
         )
-        messenger.register_method(
+        control_rpc.register_method(
             "result",
             tuple[ResultHeader, bytes],
             lambda request: self._get_coordinator().handle_result(*request),
         )
-        messenger.register_method("status", type(None), lambda _: self.get_status())
+        control_rpc.register_method("status", type(None), lambda _: self.get_status())
 
     def run(self) -> Outcome:
         start_task("join", self._join_job).add_done_callback(self._check_task)
@@ -90,14 +90,18 @@ class Supervisor:
             self._ended.set()
             if self._coordinator:
                 self._coordinator.close()
-            self._participant.close(self._host.timeouts.host)
+            self._heartbeat_client.close(self._host.timeouts.host)
             self._membership.close()
         assert self._outcome
         self._publish_status(self._build_final_status(self._outcome))
         return self._outcome
 
     def get_status(self) -> JobStatus:
-        host, coordinator, directive = self._host, self._coordinator, self._participant.directive
+        host, coordinator, heartbeat_response = (
+            self._host,
+            self._coordinator,
+            self._heartbeat_client.heartbeat_response,
+        )
         failure = self._metadata.get_write_failure()
         if coordinator and not coordinator.is_closed:
             if failure is None:
@@ -106,17 +110,24 @@ class Supervisor:
             return msgspec.structs.replace(
                 coordinator.status, phase="waiting", waiting_for=waiting_for
             )
-        if directive and self.is_healthy():
-            return directive.status
-        status = directive.status if directive else JobStatus(job_id=host.settings.job_id, time=0)
+        if heartbeat_response and self.is_healthy():
+            return heartbeat_response.status
+        status = (
+            heartbeat_response.status
+            if heartbeat_response
+            else JobStatus(job_id=host.settings.job_id, time=0)
+        )
         error = failure.message if failure else self._store_error or self._membership.last_error
         waiting_for = f"the metadata store: {error}" if error else "a coordinator"
         # The old time lets a reader prefer the status of an agent that has a coordinator.
         return msgspec.structs.replace(status, phase="waiting", waiting_for=waiting_for)
 
     def is_healthy(self) -> bool:
-        silent_seconds = self._host.clock.get_time() - self._participant.contact_time
-        return self._participant.directive is not None and silent_seconds < self._host.timeouts.host
+        heartbeat_age_seconds = self._host.clock.get_time() - self._heartbeat_client.contact_time
+        return (
+            self._heartbeat_client.heartbeat_response is not None
+            and heartbeat_age_seconds < self._host.timeouts.host
+        )
 
     def _check_task(self, task: Future[Any]) -> None:
         if error := task.exception():
@@ -162,7 +173,7 @@ class Supervisor:
             self._set_outcome(previous)
         else:
             host.prepared = prepared
-            self._participant.request_heartbeat()
+            self._heartbeat_client.request_heartbeat()
 
     def _set_outcome(self, outcome: Outcome) -> None:
         coordinator = self._coordinator
@@ -182,7 +193,7 @@ class Supervisor:
             self._coordinator = Coordinator(
                 self._host, self._metadata, self._membership, self._planning, self._set_outcome
             )
-        self._participant.follow_coordinator(member)
+        self._heartbeat_client.follow_coordinator(member)
 
     def _get_coordinator(self) -> Coordinator:
         coordinator = self._coordinator
@@ -199,7 +210,7 @@ class Supervisor:
             self._continue_leaving(now)
         failure = self._metadata.get_write_failure()
         blocked_seconds = failure.last_time - failure.first_time if failure else 0.0
-        if max(now - self._participant.contact_time, blocked_seconds) > timeouts.wait:
+        if max(now - self._heartbeat_client.contact_time, blocked_seconds) > timeouts.wait:
             message = f"Gave up after {timeouts.wait:g} s of waiting for {status.waiting_for}."
             self._set_outcome(Outcome(exit_status=75, message=message, is_job_ended=False))
         if self._check is None or self._check.done():
@@ -207,38 +218,38 @@ class Supervisor:
             self._check.add_done_callback(self._check_task)
 
     def _check_progress(self, now: float) -> None:
-        session, coordinator = self._participant.session, self._coordinator
+        executor, coordinator = self._heartbeat_client.executor, self._coordinator
         timeouts = self._host.timeouts
-        stuck_seconds = session.get_stuck_seconds() if session else 0.0
+        stuck_seconds = executor.get_stuck_seconds() if executor else 0.0
         message = f"An aborted generation has not ended on this host after {stuck_seconds:.0f} s."
         # New workers may have to import PyTorch, which is slow on a loaded machine.
-        is_starting = session is not None and session.is_replacing_workers
+        is_starting = executor is not None and executor.is_replacing_workers
         if stuck_seconds > (timeouts.wait if is_starting else timeouts.progress):
             self._set_outcome(Outcome(exit_status=75, message=message, is_job_ended=False))
-        elif session and stuck_seconds > timeouts.abort:
-            session.abort(message, Failure(kind="peer", message=message))
-        elif self._watchdog and session and not session.is_aborted:
-            self._watchdog.check_session(session)
-        is_in_office = coordinator and not coordinator.is_closed
+        elif executor and stuck_seconds > timeouts.abort:
+            executor.abort(message, Failure(kind="peer", message=message))
+        elif self._watchdog and executor and not executor.is_aborted:
+            self._watchdog.check_executor(executor)
+        is_coordinator = coordinator and not coordinator.is_closed
         if (
             coordinator
-            and is_in_office
+            and is_coordinator
             and now - coordinator.tick_time > self._host.timeouts.progress
         ):
             with contextlib.suppress(RecoverableError):
                 coordinator.resign()
 
     def _continue_leaving(self, now: float) -> None:
-        participant, timeouts = self._participant, self._host.timeouts
+        heartbeat_client, timeouts = self._heartbeat_client, self._host.timeouts
         if self._leave_time is None:
             self._leave_time = now
-            participant.is_leaving = True
-            participant.request_heartbeat()
-        directive = participant.directive
+            heartbeat_client.is_leaving = True
+            heartbeat_client.request_heartbeat()
+        heartbeat_response = heartbeat_client.heartbeat_response
         if (
-            participant.session is None
-            or (directive and directive.may_leave)
-            or now - participant.contact_time > 2 * timeouts.host
+            heartbeat_client.executor is None
+            or (heartbeat_response and heartbeat_response.may_leave)
+            or now - heartbeat_client.contact_time > 2 * timeouts.host
             or now - self._leave_time > timeouts.wait
         ):
             head = self._host.checkpointer.confirmed_head
@@ -273,8 +284,8 @@ class Supervisor:
         )
 
     def _log_progress(self, now: float) -> None:
-        session, recorder = self._participant.session, self._host.recorder
-        if session is None or session.command_name != "Train":
+        executor, recorder = self._heartbeat_client.executor, self._host.recorder
+        if executor is None or executor.command_name != "Train":
             return
         times = recorder.get_recent_times()
         if times.step_seconds and now - self._progress_event_time >= PROGRESS_EVENT_SECONDS:
@@ -285,7 +296,7 @@ class Supervisor:
                 sample_count=recorder.progress.sample_count,
                 train_loss=recorder.progress.train_loss,
                 samples_per_second=recorder.get_samples_per_second(),
-                host_index=session.host_index,
+                host_index=executor.host_index,
                 step_seconds=times.step_seconds,
                 read_wait_seconds=times.read_seconds,
                 compute_seconds=times.compute_seconds,

@@ -3,7 +3,7 @@
 import random
 import time
 
-from shardembed.cluster.agent.generation_executor import Session
+from shardembed.cluster.agent.generation_executor import GenerationExecutor
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.common.workers import Workers
@@ -20,27 +20,27 @@ class Watchdog:
     def __init__(self, host: Host, workers: Workers) -> None:
         self._host = host
         self._workers = workers
-        self._activity: tuple[Session, int] | None = None
+        self._activity: tuple[GenerationExecutor, int] | None = None
         self._activity_time = 0.0
         self._cpu_sample: tuple[float, float] | None = None
         # Doubles while tasks are declared hung at one step, since they may wait for something.
         self._hung_task_multiplier = 1
         self._hung_step: int | None = None
 
-    def check_session(self, session: Session) -> None:
-        """Abort `session` if it cannot continue. This may block for a probe timeout."""
+    def check_executor(self, executor: GenerationExecutor) -> None:
+        """Abort `executor` if it cannot continue. This may block for a probe timeout."""
         now = self._host.clock.get_time()
-        activity = (session, session.get_activity_counter())
-        if activity != self._activity or session.command_name is None:
+        activity = (executor, executor.get_activity_counter())
+        if activity != self._activity or executor.command_name is None:
             self._activity, self._activity_time, self._cpu_sample = activity, now, None
         elif now - self._activity_time >= self._host.timeouts.host / 4:
             self._activity_time = now
-            failure = self._find_hung_worker(session, now) or self._find_unreachable_peer(session)
-            if failure and session.get_activity_counter() == activity[1]:
-                session.abort(failure.message, failure)
+            failure = self._find_hung_worker(executor, now) or self._find_unreachable_peer(executor)
+            if failure and executor.get_activity_counter() == activity[1]:
+                executor.abort(failure.message, failure)
 
-    def _find_hung_worker(self, session: Session, now: float) -> Failure | None:
-        trainer = session.trainer
+    def _find_hung_worker(self, executor: GenerationExecutor, now: float) -> Failure | None:
+        trainer = executor.trainer
         task_seconds = trainer.get_activity().task_seconds if trainer else 0.0
         cpu_seconds = self._workers.get_cpu_seconds()
         if not task_seconds or self._cpu_sample is None:
@@ -63,14 +63,14 @@ class Watchdog:
             return Failure(kind="host", message=message)
         return None
 
-    def _find_unreachable_peer(self, session: Session) -> Failure | None:
+    def _find_unreachable_peer(self, executor: GenerationExecutor) -> Failure | None:
         # Without a pending exchange, the host may be waiting for a connection or a commit file.
-        peers = session.list_pending_peers() or list(range(len(session.addresses)))
+        peers = executor.list_pending_peers() or list(range(len(executor.addresses)))
         peers = random.sample(peers, min(len(peers), MAX_PINGED_PEER_COUNT))
         timeout = 0.75 * self._host.timeouts.host
-        addresses = [session.addresses[index] for index in peers]
+        addresses = [executor.addresses[index] for index in peers]
         start_time, start_clock_time = time.monotonic(), self._host.clock.get_time()
-        unreachable = self._host.messenger.find_unreachable(addresses, timeout)
+        unreachable = self._host.control_rpc.find_unreachable(addresses, timeout)
         running_seconds = self._host.clock.get_time() - start_clock_time
         was_paused = time.monotonic() - start_time > running_seconds + timeout / 2
         if not unreachable or was_paused:

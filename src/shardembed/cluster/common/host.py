@@ -15,7 +15,7 @@ from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.identity import JobIdentity, build_identity, hash_value
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.listings import ListingProvider
-from shardembed.cluster.common.rpc import Messenger, start_task
+from shardembed.cluster.common.rpc import ControlRpcClient, start_task
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.workers import Workers
 from shardembed.config.deadline import parse_deadline
@@ -75,13 +75,13 @@ class Host:
         self.timeouts = settings.timeouts.scale(settings.min_host_count)
         self.server = Server(settings.address, settings.job_id, settings.token)
         self.client = RpcClient(settings.job_id, settings.token)
-        self.messenger = Messenger(self.server, self.client)
+        self.control_rpc = ControlRpcClient(self.server, self.client)
         self.member = MemberRecord(
             settings.name or self.server.address, self.server.address, disk_id, secrets.token_hex(8)
         )
         self.recorder = StepRecorder(events)
         self.listing_provider = ListingProvider(
-            job, self.member, self.messenger, self.directory, events, self._set_wait_reason
+            job, self.member, self.control_rpc, self.directory, events, self._set_wait_reason
         )
         self._reported_commit_bytes = 0
         self.checkpointer = HostCheckpointer(
@@ -96,7 +96,7 @@ class Host:
         self.prepared: PreparedJob | None = None
         # What delays `prepare_job`. Heartbeats carry it to the job's status.
         self.startup_wait_reason = ""
-        self.messenger.register_method(
+        self.control_rpc.register_method(
             "inventory", type(None), lambda _: self.checkpointer.get_inventory()
         )
 

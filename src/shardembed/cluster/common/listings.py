@@ -23,7 +23,7 @@ from shardembed.cluster.common.listing_queue import (
     GroupRequest,
     ListingQueue,
 )
-from shardembed.cluster.common.rpc import Messenger, start_task
+from shardembed.cluster.common.rpc import ControlRpcClient, start_task
 from shardembed.cluster.common.settings import Timeouts
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
@@ -57,14 +57,14 @@ class ListingProvider:
         self,
         job: Job,
         member: MemberRecord,
-        messenger: Messenger,
+        control_rpc: ControlRpcClient,
         directory: Path,
         events: EventLog,
         on_progress: Callable[[str], None],
     ) -> None:
         self._job = job
         self._member = member
-        self._messenger = messenger
+        self._control_rpc = control_rpc
         self._events = events
         self._on_progress = on_progress
         self._cache = ListingCache(directory)
@@ -75,7 +75,7 @@ class ListingProvider:
         self.listings: Listings | None = None
         # Increases while this host lists, even within a large file.
         self.activity_counter = 0
-        messenger.register_method("listing", GroupRequest, self._handle_request)
+        control_rpc.register_method("listing", GroupRequest, self._handle_request)
 
     def load_listings(self, timeouts: Timeouts) -> Listings:
         job, start_time = self._job, time.monotonic()
@@ -185,7 +185,7 @@ class ListingProvider:
         if coordinator == self._member:
             return self._handle_request(request)
         try:
-            return self._messenger.call(
+            return self._control_rpc.call(
                 coordinator.address, "listing", request, GroupReply | None, timeouts.host
             )
         except PeerError:

@@ -55,7 +55,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     times: StepTimes = StepTimes()
 
 
-class Directive(Struct, frozen=True, kw_only=True):
+class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     """The reply to a heartbeat."""
 
     status: JobStatus

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from shardembed.checkpoint.format.records import Manifest
 from shardembed.cluster.common.host import PreparedJob
 from shardembed.cluster.common.identity import JobIdentity, check_resumable
-from shardembed.cluster.coordinator.planning import Attachment
+from shardembed.cluster.coordinator.planning import ClusterState
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.errors import InvalidJobError
@@ -79,7 +79,7 @@ def check_same_definition(stored: DenseLayout, current: DenseLayout) -> None:
 
 
 def check_commit(
-    manifest: Manifest, attachment: Attachment, job: Job, prepared: PreparedJob
+    manifest: Manifest, attachment: ClusterState, job: Job, prepared: PreparedJob
 ) -> None:
     """Raise InvalidJobError unless `job` can continue from the commit of `manifest`."""
     stored = attachment.identity

@@ -49,7 +49,7 @@ def call_method(
     return msgspec.msgpack.decode(reply, type=reply_type)
 
 
-class Messenger:
+class ControlRpcClient:
     def __init__(self, server: Server, client: RpcClient) -> None:
         self._server = server
         self._client = client

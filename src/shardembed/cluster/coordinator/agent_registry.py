@@ -1,4 +1,4 @@
-"""The coordinator's view of the agents: heartbeats, offenses and probes."""
+"""The coordinator's view of the agents: heartbeats, counted failures and probes."""
 
 import random
 import sys
@@ -9,13 +9,13 @@ from dataclasses import dataclass
 
 from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.messages import Heartbeat
-from shardembed.cluster.common.rpc import Messenger, map_concurrently
+from shardembed.cluster.common.rpc import ControlRpcClient, map_concurrently
 from shardembed.cluster.coordinator.decisions import AgentView, ProbeResult
 from shardembed.errors import PeerError
 
 MIN_BACKOFF_SECONDS = 1.0
 MAX_BACKOFF_SECONDS = 30.0
-OFFENSE_MEMORY_SECONDS = 600.0
+FAILURE_EXPIRY_SECONDS = 600.0
 # In a larger cluster each host probes a sample, and every pair that has failed before.
 MAX_PROBE_TARGET_COUNT = 32
 LARGE_CLUSTER_SAMPLE_COUNT = 4
@@ -30,7 +30,7 @@ class Contact:
 
 
 @dataclass
-class OffenseRecord:
+class FailureCount:
     count: int = 0
     time: float = 0.0
     backoff_seconds: float = 0.0
@@ -45,16 +45,16 @@ def lengthen_switch_interval(agent_count: int) -> None:
     sys.setswitchinterval(max(sys.getswitchinterval(), SWITCH_SECONDS_PER_AGENT * agent_count))
 
 
-class Roster:
+class AgentRegistry:
     """`record_heartbeat` is called from server threads, and the rest from the control loop."""
 
-    def __init__(self, clock: ProcessClock, messenger: Messenger) -> None:
+    def __init__(self, clock: ProcessClock, control_rpc: ControlRpcClient) -> None:
         self._clock = clock
-        self._messenger = messenger
+        self._control_rpc = control_rpc
         self._lock = threading.Lock()
         self._contacts: dict[str, Contact] = {}
         # By disk ID, which outlives an agent process.
-        self._offenses: defaultdict[str, OffenseRecord] = defaultdict(OffenseRecord)
+        self._failure_counts: defaultdict[str, FailureCount] = defaultdict(FailureCount)
         self._suspected_addresses: defaultdict[str, set[str]] = defaultdict(set)
         # Agents that failed a probe and have not been members since.
         self.unreachable_ids: set[str] = set()
@@ -90,7 +90,7 @@ class Roster:
         views = []
         for contact in contacts:
             heartbeat, member = contact.heartbeat, contact.heartbeat.member
-            offense = self._offenses.get(member.disk_id)
+            failure_record = self._failure_counts.get(member.disk_id)
             # An agent sends heartbeats only after it has become the one holder of its disk ID.
             is_replaced = newest[member.disk_id] is not contact
             view = AgentView(
@@ -98,39 +98,49 @@ class Roster:
                 name=member.name,
                 worker_count=heartbeat.worker_count,
                 fingerprint=heartbeat.fingerprint,
-                silent_seconds=now - contact.last_time + is_replaced * OFFENSE_MEMORY_SECONDS,
+                heartbeat_age_seconds=now
+                - contact.last_time
+                + is_replaced * FAILURE_EXPIRY_SECONDS,
                 age_seconds=now - contact.first_time,
                 is_registered=member.agent_id in registered_ids,
                 is_leaving=heartbeat.is_leaving,
                 has_trained=heartbeat.generation is not None,
                 has_failed_disk=member.agent_id in self.failed_disk_ids,
                 waiting_for=heartbeat.waiting_for,
-                is_backing_off=bool(offense and now < offense.time + offense.backoff_seconds),
+                is_backing_off=bool(
+                    failure_record and now < failure_record.time + failure_record.backoff_seconds
+                ),
             )
             views.append(view)
         return tuple(sorted(views, key=lambda view: (len(view.name), view.name)))
 
-    def record_offense(self, agent_id: str, free_offense_count: int = 0) -> None:
-        """Exclude an agent for a time that doubles with each offense after the free ones."""
+    def count_failure(self, agent_id: str, tolerated_failure_count: int = 0) -> None:
+        """Exclude an agent for a time that doubles with each failure after the tolerated ones."""
         now = self._clock.get_time()
-        offense = self._offenses[self.get_heartbeat(agent_id).member.disk_id]
-        offense.count = offense.count + 1 if now < offense.time + OFFENSE_MEMORY_SECONDS else 1
-        offense.time = now
-        exponent = min(offense.count - free_offense_count, 16) - 1
+        failure_record = self._failure_counts[self.get_heartbeat(agent_id).member.disk_id]
+        failure_record.count = (
+            failure_record.count + 1 if now < failure_record.time + FAILURE_EXPIRY_SECONDS else 1
+        )
+        failure_record.time = now
+        exponent = min(failure_record.count - tolerated_failure_count, 16) - 1
         backoff_seconds = min(MIN_BACKOFF_SECONDS * 2**exponent, MAX_BACKOFF_SECONDS)
-        offense.backoff_seconds = backoff_seconds if exponent >= 0 else 0.0
+        failure_record.backoff_seconds = backoff_seconds if exponent >= 0 else 0.0
 
-    def forgive_offenses(self, agent_ids: Sequence[str]) -> None:
-        """The agents have committed new steps together, which cancels one offense of each."""
+    def decrement_failure_counts(self, agent_ids: Sequence[str]) -> None:
+        """The agents have committed new steps together, which cancels one failure of each."""
         for agent_id in agent_ids:
-            if offense := self._offenses.get(self.get_heartbeat(agent_id).member.disk_id):
-                offense.count = max(0, offense.count - 1)
+            if failure_record := self._failure_counts.get(
+                self.get_heartbeat(agent_id).member.disk_id
+            ):
+                failure_record.count = max(0, failure_record.count - 1)
 
-    def mark_silent(self, agent_id: str, silent_seconds: float) -> None:
+    def expire_heartbeat(self, agent_id: str, heartbeat_age_seconds: float) -> None:
         """Treat an agent as disconnected until its next heartbeat."""
         with self._lock:
             contact = self._contacts[agent_id]
-            contact.last_time = min(contact.last_time, self._clock.get_time() - silent_seconds)
+            contact.last_time = min(
+                contact.last_time, self._clock.get_time() - heartbeat_age_seconds
+            )
 
     def probe_agents(self, agent_ids: Sequence[str], timeout: float) -> ProbeResult:
         """Ask each agent which of the others it cannot connect to."""
@@ -146,7 +156,7 @@ class Roster:
                 targets.update(random.sample(addresses, LARGE_CLUSTER_SAMPLE_COUNT))
             request = (sorted(targets - {address}), timeout)
             try:
-                return self._messenger.call(address, "probe", request, list[str], 1.5 * timeout)
+                return self._control_rpc.call(address, "probe", request, list[str], 1.5 * timeout)
             except PeerError:
                 return None
 

@@ -15,10 +15,10 @@ from shardembed.cluster.common.commit_interval import MIN_INTERVAL_SECONDS
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import RETRY_SECONDS, FencedError, JobMetadata
 from shardembed.cluster.common.membership import Membership
-from shardembed.cluster.common.messages import Directive, Heartbeat, ResultHeader
+from shardembed.cluster.common.messages import Heartbeat, HeartbeatResponse, ResultHeader
 from shardembed.cluster.common.rpc import start_task
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.agent_registry import Roster, lengthen_switch_interval
+from shardembed.cluster.coordinator.agent_registry import AgentRegistry, lengthen_switch_interval
 from shardembed.cluster.coordinator.decisions import Observation, Policy, ProbeResult, decide_action
 from shardembed.cluster.coordinator.failure_history import FailureHistory
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver, GenerationRequest
@@ -56,7 +56,7 @@ class Coordinator:
         self._planning = planning
         self._on_outcome = on_outcome
         self._changed = threading.Event()
-        self._roster = Roster(host.clock, host.messenger)
+        self._registry = AgentRegistry(host.clock, host.control_rpc)
         self._history = FailureHistory()
         self._watcher = StoreWatcher(metadata, self._changed.set)
         self._monitor: GenerationMonitor | None = None
@@ -71,27 +71,27 @@ class Coordinator:
         self._committed_step = -1
         self._listing_counters: dict[str, int] = {}
         self._outcome: Outcome | None = None
-        self._uninformed_ids: set[str] = set()
+        self._unacknowledged_ids: set[str] = set()
         self._election_time = self._training_time = self.tick_time = host.clock.get_time()
         self._ready_time: float | None = None
         self.is_closed = False
         self.is_announcing = False
         self.status = build_job_status(host, (), None, None, None, "")
-        self._directive = Directive(status=self.status)
+        self._heartbeat_response = HeartbeatResponse(status=self.status)
         host.events.append("coordinator_elected")
         lengthen_switch_interval(host.settings.min_host_count)
         threading.Thread(target=self._run_loop, name="coordinator", daemon=True).start()
 
-    def handle_heartbeat(self, heartbeat: Heartbeat) -> Directive:
-        if self._roster.record_heartbeat(heartbeat):
+    def handle_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatResponse:
+        if self._registry.record_heartbeat(heartbeat):
             self._changed.set()
         agent_id, snapshot = heartbeat.member.agent_id, self._watcher.snapshot
-        directive, required_ids = self._directive, self._required_ids
-        if directive.outcome:
-            self._uninformed_ids.discard(agent_id)
+        heartbeat_response, required_ids = self._heartbeat_response, self._required_ids
+        if heartbeat_response.outcome:
+            self._unacknowledged_ids.discard(agent_id)
             self._changed.set()
         return msgspec.structs.replace(
-            directive,
+            heartbeat_response,
             is_registered=snapshot is None or agent_id in snapshot.registered_ids,
             conflicting_address=self._refusals.get(agent_id),
             may_leave=required_ids is not None and agent_id not in required_ids,
@@ -100,7 +100,7 @@ class Coordinator:
     def handle_result(self, header: ResultHeader, encoded_result: bytes) -> None:
         driver = self._monitor.driver if self._monitor else None
         if driver and driver.generation and driver.generation.generation_id == header.generation_id:
-            driver.mailbox.put_result(header.key, header.host_index, encoded_result)
+            driver.result_collector.put_result(header.key, header.host_index, encoded_result)
 
     def resign(self) -> None:
         """Let another agent take over. Raises RecoverableError if the store is unavailable."""
@@ -129,7 +129,7 @@ class Coordinator:
                     with contextlib.suppress(RecoverableError):  # The next pass tries again.
                         self._run_pass(snapshot)
             if self._outcome:
-                self._announce_outcome(self._outcome)
+                self._publish_outcome(self._outcome)
         except Exception as error:
             logger.exception("The coordinator failed")
             self._on_outcome(build_error_outcome(error, is_job_ended=False))
@@ -148,13 +148,13 @@ class Coordinator:
         policy = self._build_policy(len(observation.agents))
         decision = decide_action(observation, policy)
         connected = [
-            self._roster.get_heartbeat(agent.agent_id)
+            self._registry.get_heartbeat(agent.agent_id)
             for agent in decisions.select_connected(observation, policy)
         ]
         self._apply_decision(decision, connected, policy)
         is_settled = observation.term_seconds > policy.timeouts.host
         is_blocked = is_settled and isinstance(decision, decisions.Wait)
-        self._publish_directive(snapshot, connected, is_blocked)
+        self._publish_heartbeat_response(snapshot, connected, is_blocked)
         time.sleep(PAUSE_SECONDS_PER_AGENT * len(observation.agents))
 
     def _build_policy(self, agent_count: int) -> Policy:
@@ -192,7 +192,7 @@ class Coordinator:
         if driver.confirmed_head and driver.commit_count:
             if driver.confirmed_head.step > self._committed_step >= 0:
                 self._history.record_commit()
-                self._roster.forgive_offenses(driver.agent_ids)
+                self._registry.decrement_failure_counts(driver.agent_ids)
             self._committed_step = driver.confirmed_head.step
         if step is not None and step > driver.start_step:
             self._history.record_training()
@@ -213,7 +213,7 @@ class Coordinator:
     def _record_listing_progress(self, agents: Sequence[decisions.AgentView], now: float) -> None:
         """A listing may take longer than the wait timeout, as long as it advances."""
         for agent in decisions.select_starting(agents):
-            counter = self._roster.get_heartbeat(agent.agent_id).activity_counter
+            counter = self._registry.get_heartbeat(agent.agent_id).activity_counter
             # A first value is no progress, or restarting agents would extend any wait.
             if counter > self._listing_counters.get(agent.agent_id, 0) > 0:
                 self._training_time = now
@@ -221,7 +221,7 @@ class Coordinator:
 
     def _observe_cluster(self, snapshot: StoreSnapshot) -> Observation:
         now = self._host.clock.get_time()
-        agents = self._roster.build_views(snapshot.registered_ids)
+        agents = self._registry.build_views(snapshot.registered_ids)
         if self._ready_time is None and decisions.select_ready(agents):
             self._ready_time = now
         self._record_listing_progress(agents, now)
@@ -229,12 +229,14 @@ class Coordinator:
         return Observation(
             coordinator_id=self._host.member.agent_id,
             agents=agents,
-            unheard_count=len(snapshot.registered_ids - {agent.agent_id for agent in agents}),
+            unconnected_agent_count=len(
+                snapshot.registered_ids - {agent.agent_id for agent in agents}
+            ),
             generation=self._monitor.build_view() if self._monitor else None,
-            has_head=snapshot.state.head is not None or self._roster.has_any_head(),
+            has_head=snapshot.state.head is not None or self._registry.has_any_head(),
             previous_host_count=previous.host_count if previous else 0,
             probe=self._probe_result,
-            blocker=self._history.get_blocker(now),
+            retry_state=self._history.get_retry_state(now),
             is_stop_requested=snapshot.state.is_stop_requested,
             term_seconds=now - self._election_time,
             ready_seconds=now - (now if self._ready_time is None else self._ready_time),
@@ -260,20 +262,22 @@ class Coordinator:
             case decisions.Probe(agent_ids):
                 if self._probe is None:
                     timeout = policy.timeouts.probe
-                    self._probe = start_task("probe", self._roster.probe_agents, agent_ids, timeout)
+                    self._probe = start_task(
+                        "probe", self._registry.probe_agents, agent_ids, timeout
+                    )
                     self._probe.add_done_callback(lambda _: self._changed.set())
                 return
             case decisions.Refuse(agent_ids, reference_id):
-                address = self._roster.get_heartbeat(reference_id).member.address
+                address = self._registry.get_heartbeat(reference_id).member.address
                 self._refusals.update(dict.fromkeys(agent_ids, address))
                 return
             case decisions.Exclude(agent_ids):
                 assert probe_result
                 for agent_id in agent_ids:
-                    self._roster.record_offense(agent_id)
-                self._roster.unreachable_ids.update(agent_ids)
+                    self._registry.count_failure(agent_id)
+                self._registry.unreachable_ids.update(agent_ids)
                 for agent_id in probe_result.failed_ids:
-                    self._roster.mark_silent(agent_id, policy.timeouts.host / 2)
+                    self._registry.expire_heartbeat(agent_id, policy.timeouts.host / 2)
                 self._probe_result = ProbeResult(probe_result.agent_ids - set(agent_ids))
             case decisions.Start():
                 self._start_generation(decision, connected)
@@ -290,17 +294,17 @@ class Coordinator:
         self._changed.set()
 
     def _start_generation(self, decision: decisions.Start, connected: list[Heartbeat]) -> None:
-        members = tuple(self._roster.get_heartbeat(agent_id) for agent_id in decision.agent_ids)
+        members = tuple(self._registry.get_heartbeat(agent_id) for agent_id in decision.agent_ids)
         member_ids = set(decision.agent_ids)
         previous = self._last_monitor.driver if self._last_monitor else None
         for agent_id in set(previous.agent_ids if previous else ()) - member_ids:
-            self._roster.record_offense(agent_id, free_offense_count=1)
+            self._registry.count_failure(agent_id, tolerated_failure_count=1)
         self._available_ids = frozenset(beat.member.agent_id for beat in connected)
-        self._roster.unreachable_ids -= member_ids
+        self._registry.unreachable_ids -= member_ids
         # Reads from an agent that some member cannot reach time out, so it is the last resort.
         failure = self._history.last_failure
         needs_all_files = failure is not None and failure.kind == "unavailable"
-        omitted_ids = member_ids if needs_all_files else member_ids | self._roster.unreachable_ids
+        omitted_ids = member_ids if needs_all_files else member_ids | self._registry.unreachable_ids
         request = GenerationRequest(
             members=members,
             spares=tuple(beat for beat in connected if beat.member.agent_id not in omitted_ids),
@@ -318,7 +322,7 @@ class Coordinator:
         driver = GenerationDriver(
             self._host, self._metadata, self._planning, request, self._changed.set
         )
-        self._monitor = self._last_monitor = GenerationMonitor(self._host, self._roster, driver)
+        self._monitor = self._last_monitor = GenerationMonitor(self._host, self._registry, driver)
         self._monitor.result.add_done_callback(lambda _: self._changed.set())
         self._waiting_for = ""
         self._probe = None
@@ -332,15 +336,15 @@ class Coordinator:
         self._pause_reason = self._waiting_for = failure.message
         now = self._host.clock.get_time()
         self._history.record_failure(failure, monitor.get_step(), self._available_ids, now)
-        for agent_id in decision.offender_ids:
-            self._roster.record_offense(agent_id, FREE_WORKER_FAULT_COUNT)
+        for agent_id in decision.failed_host_ids:
+            self._registry.count_failure(agent_id, FREE_WORKER_FAULT_COUNT)
         if failure.disk_address:
-            self._roster.failed_disk_ids.add(
+            self._registry.failed_disk_ids.add(
                 driver.agent_ids[driver.addresses.index(failure.disk_address)]
             )
         if failure.kind == "stall":
-            for host_index in driver.mailbox.get_missing_hosts():
-                self._roster.record_offense(driver.agent_ids[host_index])
+            for host_index in driver.result_collector.get_missing_hosts():
+                self._registry.count_failure(driver.agent_ids[host_index])
             # A script that ignores its abort is stuck on this host.
             if wait([monitor.result], self._host.timeouts.probe).not_done:
                 self.resign()
@@ -357,7 +361,7 @@ class Coordinator:
             return driver.build_summary(stop_reason)
         return build_summary(self._get_head(), stop_reason, self.status.recovery_count)
 
-    def _publish_directive(
+    def _publish_heartbeat_response(
         self, snapshot: StoreSnapshot, connected: list[Heartbeat], is_blocked: bool
     ) -> None:
         driver = self._monitor.driver if self._monitor else None
@@ -377,7 +381,7 @@ class Coordinator:
         else:
             self._required_ids = frozenset() if is_blocked else None
         is_stopping = driver and driver.is_stopping
-        self._directive = Directive(
+        self._heartbeat_response = HeartbeatResponse(
             status=shorten_status(self.status),
             has_lease=self._membership.has_lease
             and snapshot.state.coordinator == self._host.member,
@@ -387,7 +391,7 @@ class Coordinator:
             commit_interval_seconds=driver.commit_interval_seconds if driver else None,
         )
 
-    def _announce_outcome(self, outcome: Outcome) -> None:
+    def _publish_outcome(self, outcome: Outcome) -> None:
         """Store `outcome`, then serve it until the connected agents have it."""
         self.is_announcing = True
         if self._monitor:
@@ -403,12 +407,16 @@ class Coordinator:
                 return
             except RecoverableError:
                 time.sleep(RETRY_SECONDS)
-        views = self._roster.build_views(())
-        self._uninformed_ids = {v.agent_id for v in views if v.silent_seconds < timeouts.probe}
-        self._uninformed_ids.discard(self._host.member.agent_id)
-        self._directive = msgspec.structs.replace(self._directive, outcome=outcome)
+        views = self._registry.build_views(())
+        self._unacknowledged_ids = {
+            v.agent_id for v in views if v.heartbeat_age_seconds < timeouts.probe
+        }
+        self._unacknowledged_ids.discard(self._host.member.agent_id)
+        self._heartbeat_response = msgspec.structs.replace(
+            self._heartbeat_response, outcome=outcome
+        )
         deadline = clock.get_time() + timeouts.probe
-        while self._uninformed_ids and clock.get_time() < deadline:
+        while self._unacknowledged_ids and clock.get_time() < deadline:
             self._changed.wait(timeouts.heartbeat_interval)
             self._changed.clear()
         self.is_announcing = False

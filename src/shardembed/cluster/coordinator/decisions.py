@@ -28,7 +28,7 @@ class AgentView:
     worker_count: int = 1
     # None while the agent is starting.
     fingerprint: str | None = ""
-    silent_seconds: float = 0.0
+    heartbeat_age_seconds: float = 0.0
     # Since the first heartbeat.
     age_seconds: float = 0.0
     is_registered: bool = True
@@ -61,7 +61,7 @@ class ProbeResult:
 
 
 @dataclass(frozen=True)
-class Blocker:
+class RetryState:
     """Why the last generation could not run on the agents that were connected."""
 
     message: str
@@ -89,12 +89,12 @@ class Observation:
     # In the order of their host indices.
     agents: tuple[AgentView, ...]
     # Agents that hold a lease but have sent no heartbeat to this coordinator.
-    unheard_count: int = 0
+    unconnected_agent_count: int = 0
     generation: GenerationView | None = None
     has_head: bool = False
     previous_host_count: int = 0
     probe: ProbeResult | None = None
-    blocker: Blocker | None = None
+    retry_state: RetryState | None = None
     is_stop_requested: bool = False
     # Since the election.
     term_seconds: float = 0.0
@@ -139,7 +139,7 @@ class Start:
 @dataclass(frozen=True)
 class Pause:
     failure: Failure
-    offender_ids: tuple[str, ...] = ()
+    failed_host_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -179,7 +179,7 @@ def format_names(agents: Sequence[AgentView]) -> str:
 
 def select_connected(observation: Observation, policy: Policy) -> list[AgentView]:
     """Return the agents to build on. Ending a generation takes twice as long a silence."""
-    return [a for a in observation.agents if a.silent_seconds < policy.timeouts.host / 2]
+    return [a for a in observation.agents if a.heartbeat_age_seconds < policy.timeouts.host / 2]
 
 
 def select_ready(agents: Iterable[AgentView]) -> list[AgentView]:
@@ -251,10 +251,12 @@ def find_fault(
         agent
         for agent in observation.agents
         if agent.agent_id in member_ids
-        and agent.silent_seconds >= (timeout if agent.is_registered else timeout / 2)
+        and agent.heartbeat_age_seconds >= (timeout if agent.is_registered else timeout / 2)
     ]
     if silent:
-        message = f"no heartbeat from {format_names(silent)} for {silent[0].silent_seconds:.1f} s"
+        message = (
+            f"no heartbeat from {format_names(silent)} for {silent[0].heartbeat_age_seconds:.1f} s"
+        )
         return Pause(Failure(kind="peer", message=message))
     if generation.stalled_seconds > policy.timeouts.progress * 2**observation.stall_count:
         message = f"no progress in {generation.phase} for {generation.stalled_seconds:.0f} s"
@@ -281,16 +283,16 @@ def decide_during_generation(
     if leaving := [a for a in connected if a.is_leaving and a.agent_id in member_ids]:
         return Stop(f"{format_names(leaving)} received a signal")
 
-    vacancy_count = (policy.max_host_count or len(connected)) - len(member_ids)
+    free_host_count = (policy.max_host_count or len(connected)) - len(member_ids)
     joining = [a for a in ready if a.agent_id not in member_ids and not a.is_backing_off]
-    if generation.phase != "training" or vacancy_count <= 0 or not joining:
+    if generation.phase != "training" or free_host_count <= 0 or not joining:
         return Continue()
     if generation.is_repairing:  # A stop now would leave all hosts idle until it has finished.
         return Continue()
     # Hosts that start together join together.
     if any(agent.age_seconds < policy.timeouts.restart for agent in select_starting(connected)):
         return Continue()
-    joining = joining[:vacancy_count]
+    joining = joining[:free_host_count]
     agent_ids = (*generation.agent_ids, *(agent.agent_id for agent in joining))
     check = verify_connectivity(observation, agent_ids, member_ids)
     return check or Stop(f"{format_names(joining)} can join")
@@ -322,25 +324,29 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     connected = select_connected(observation, policy)
     if observation.is_stop_requested:
         return End(75, "A stop was requested.", "stopped")
-    if observation.blocker and observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT:
-        count, message = observation.repeated_fault_count, observation.blocker.message
+    if observation.retry_state and observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT:
+        count, message = observation.repeated_fault_count, observation.retry_state.message
         return End(1, f"Training failed {count} times at the same step: {message}")
     # A coordinator that agents still connect to is overloaded, and so would its successor be.
-    quiet_seconds = min([observation.term_seconds, *(a.age_seconds for a in observation.agents)])
-    if observation.unheard_count and quiet_seconds < policy.timeouts.probe:
+    seconds_since_change = min(
+        [observation.term_seconds, *(a.age_seconds for a in observation.agents)]
+    )
+    if observation.unconnected_agent_count and seconds_since_change < policy.timeouts.probe:
         return Wait("hosts are connecting to the coordinator")
     alive = [
         a
         for a in observation.agents
-        if a.is_registered or a.silent_seconds < policy.timeouts.host / 2
+        if a.is_registered or a.heartbeat_age_seconds < policy.timeouts.host / 2
     ]
     leaving_flags = {agent.is_leaving for agent in alive if agent.worker_count}
-    if leaving_flags == {True} and not observation.unheard_count:
+    if leaving_flags == {True} and not observation.unconnected_agent_count:
         return End(75, "All hosts received a signal.", "signal")
-    registered_count = observation.unheard_count + sum(a.is_registered for a in observation.agents)
+    registered_count = observation.unconnected_agent_count + sum(
+        a.is_registered for a in observation.agents
+    )
     if 2 * len(connected) < registered_count:
         reason = f"only {len(connected)} of {registered_count} hosts reach the coordinator"
-        return Resign(reason) if quiet_seconds > policy.timeouts.host else Wait(reason)
+        return Resign(reason) if seconds_since_change > policy.timeouts.host else Wait(reason)
     if any(a.is_leaving and a.agent_id == observation.coordinator_id for a in connected):
         return Resign("the coordinator received a signal")
 
@@ -367,14 +373,14 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         if backing_off := [agent for agent in ready if agent.is_backing_off]:
             reason += f" ({format_names(backing_off)} failed recently and will be tried again)"
         return Wait(reason)
-    blocker = observation.blocker
-    if blocker and blocker.agent_ids.issuperset(agent.agent_id for agent in connected):
+    retry_state = observation.retry_state
+    if retry_state and retry_state.agent_ids.issuperset(agent.agent_id for agent in connected):
         is_complete = len(connected) == policy.fixed_agent_count and not select_starting(connected)
-        is_final = is_complete and blocker.attempt_count >= MAX_BLOCKED_ATTEMPT_COUNT
-        if is_final and blocker.exit_status:
-            return End(blocker.exit_status, blocker.message)
-        if not blocker.is_retry_due:
-            return Wait(blocker.message)
+        is_final = is_complete and retry_state.attempt_count >= MAX_BLOCKED_ATTEMPT_COUNT
+        if is_final and retry_state.exit_status:
+            return End(retry_state.exit_status, retry_state.message)
+        if not retry_state.is_retry_due:
+            return Wait(retry_state.message)
 
     # Hosts that have trained hold shards in memory, so spares only fill vacancies
     # and replace failed disks.

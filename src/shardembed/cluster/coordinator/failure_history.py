@@ -1,7 +1,7 @@
 """What the coordinator remembers about failed generations, to space out further attempts."""
 
 from shardembed.cluster.common.messages import Failure
-from shardembed.cluster.coordinator.decisions import Blocker
+from shardembed.cluster.coordinator.decisions import RetryState
 from shardembed.errors import RecoverableError
 
 # Faults often come in pairs, such as a crash during a recovery, so these retries are immediate.
@@ -74,13 +74,13 @@ class FailureHistory:
             )
         return failure.message if failure else ""
 
-    def get_blocker(self, now: float) -> Blocker | None:
+    def get_retry_state(self, now: float) -> RetryState | None:
         failure = self.last_failure
         if failure is None:
             return None
         is_outage = failure.exit_status == RecoverableError.exit_status
         is_persistent = failure.kind in ("unavailable", "corruption") and not is_outage
-        return Blocker(
+        return RetryState(
             message=self.describe_failure(),
             exit_status=failure.exit_status if is_persistent else None,
             agent_ids=self._agent_ids,

@@ -33,12 +33,12 @@ from shardembed.cluster.common.messages import (
 from shardembed.cluster.common.resume import check_commit
 from shardembed.cluster.common.rpc import map_concurrently
 from shardembed.cluster.coordinator.planning import (
-    Attachment,
+    ClusterState,
     Planning,
-    decode_attachment,
+    decode_cluster_state,
     release_heap_memory,
 )
-from shardembed.cluster.coordinator.result_collector import Mailbox
+from shardembed.cluster.coordinator.result_collector import ResultCollector
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.errors import InvalidJobError, PeerError
@@ -86,7 +86,7 @@ class GenerationDriver:
         self.request = request
         self.agent_ids = tuple(heartbeat.member.agent_id for heartbeat in request.members)
         self.addresses = tuple(heartbeat.member.address for heartbeat in request.members)
-        self.mailbox = Mailbox(len(request.members))
+        self.result_collector = ResultCollector(len(request.members))
         self.phase: Phase = "planning"
         self.generation: GenerationRecord | None = None
         self.head: CommitHead | None = None
@@ -123,7 +123,7 @@ class GenerationDriver:
         self.is_stopping = True
 
     def abort(self) -> None:
-        self.mailbox.abort()
+        self.result_collector.abort()
 
     def run(self) -> Outcome | None:
         """Return the outcome of the job, or None if another generation must follow."""
@@ -133,7 +133,7 @@ class GenerationDriver:
         manifest = commits.manifest
         attachment = None
         if manifest:
-            attachment = decode_attachment(manifest)
+            attachment = decode_cluster_state(manifest)
             check_commit(manifest, attachment, self._host.job, prepared)
         self._skipped_rows = attachment.skipped_rows if attachment else SkippedRows()
         self._skipped_rows.check_limit(self._host.job)
@@ -169,7 +169,7 @@ class GenerationDriver:
         )
         self.starts_with_commit = self.request.requires_commit or not is_unchanged
         self._broadcast_command(Train(progress, self.starts_with_commit))
-        attachment = Attachment(
+        attachment = ClusterState(
             identity=prepared.identity,
             statistics=placement.statistics,
             link=hardware.link,
@@ -210,20 +210,20 @@ class GenerationDriver:
         return self.generation
 
     def _enter_phase(self, phase: Phase) -> None:
-        self.mailbox.wait_until(lambda: True)
+        self.result_collector.wait_until(lambda: True)
         reach_fault_point("cluster.phase", phase=phase)
         self.phase = phase
         self._host.events.append("phase_started", phase=phase)
         self._on_change()
 
     def _broadcast_command(self, command: Command) -> None:
-        self.mailbox.wait_until(lambda: True)
+        self.result_collector.wait_until(lambda: True)
         envelope = Envelope(self._get_generation().generation_id, self.addresses)
-        self._host.messenger.broadcast_command(envelope, command, self._host.timeouts.progress)
+        self._host.control_rpc.broadcast_command(envelope, command, self._host.timeouts.progress)
 
     def _run_command(self, command: Command, result_type: Any) -> list[Any]:
         self._broadcast_command(command)
-        return self.mailbox.gather_results(type(command).__name__, result_type)
+        return self.result_collector.gather_results(type(command).__name__, result_type)
 
     def _begin_generation(self) -> CommitCoordinator:
         """Fence the earlier generations in the store and on the hosts, and find the head."""
@@ -237,7 +237,7 @@ class GenerationDriver:
                 len(request.members),
                 request.is_restart,
                 is_recovery,
-                self.mailbox.aborted,
+                self.result_collector.aborted,
             )
             self._store_call_time = None
             begin = Begin(
@@ -266,7 +266,7 @@ class GenerationDriver:
             is_member = address in member_addresses
             timeout = self._host.timeouts.progress if is_member else self._host.timeouts.host
             try:
-                return self._host.messenger.call(address, "inventory", None, Inventory, timeout)
+                return self._host.control_rpc.call(address, "inventory", None, Inventory, timeout)
             except PeerError:
                 if is_member:
                     raise
@@ -279,27 +279,33 @@ class GenerationDriver:
 
     def _publish_head(self, head: CommitHead) -> None:
         self._store_call_time = time.monotonic()
-        self._metadata.publish_head(self._get_generation(), self.head, head, self.mailbox.aborted)
+        self._metadata.publish_head(
+            self._get_generation(), self.head, head, self.result_collector.aborted
+        )
         self._store_call_time = None
         self.head = head
 
     def _commit_snapshots(
-        self, commits: CommitCoordinator, attachment: Attachment
+        self, commits: CommitCoordinator, attachment: ClusterState
     ) -> TrainingProgress:
         """Commit each snapshot of the hosts until they have stopped, and return their progress."""
-        mailbox = self.mailbox
+        result_collector = self.result_collector
         result: TrainResult | None = None
         while result is None or self.commit_count < result.commit_count:
             key = get_commit_key(self.commit_count)
-            mailbox.wait_until(lambda: mailbox.is_complete(key) or mailbox.is_complete("Train"))  # noqa: B023
-            if mailbox.is_complete(key):
-                self._commit_snapshot(commits, mailbox.gather_results(key, CommitPart), attachment)
+            result_collector.wait_until(
+                lambda: result_collector.is_complete(key) or result_collector.is_complete("Train")  # noqa: B023
+            )
+            if result_collector.is_complete(key):
+                self._commit_snapshot(
+                    commits, result_collector.gather_results(key, CommitPart), attachment
+                )
             else:
-                result = mailbox.gather_results("Train", TrainResult)[0]
+                result = result_collector.gather_results("Train", TrainResult)[0]
         return result.progress
 
     def _commit_snapshot(
-        self, commits: CommitCoordinator, parts: list[CommitPart], attachment: Attachment
+        self, commits: CommitCoordinator, parts: list[CommitPart], attachment: ClusterState
     ) -> None:
         dense_layout = self._host.get_prepared_job().dense_layout
         host_commits = [part.commit for part in parts]
@@ -344,7 +350,7 @@ class GenerationDriver:
             self._enter_phase("exporting")
             host_parts = self._run_command(Export(output), list[PartInfo])
             parts = [part for parts in host_parts for part in parts]
-            self._metadata.check_generation(self._get_generation(), self.mailbox.aborted)
+            self._metadata.check_generation(self._get_generation(), self.result_collector.aborted)
             if self._fence:
                 self._fence.check_token()
             publish_export(

@@ -9,7 +9,7 @@ from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Failure, Heartbeat
 from shardembed.cluster.common.rpc import start_task
-from shardembed.cluster.coordinator.agent_registry import Roster
+from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.deadline import estimate_finish_seconds
 from shardembed.cluster.coordinator.decisions import GenerationView
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
@@ -18,9 +18,9 @@ from shardembed.telemetry.outcome import Outcome
 
 
 class GenerationMonitor:
-    def __init__(self, host: Host, roster: Roster, driver: GenerationDriver) -> None:
+    def __init__(self, host: Host, registry: AgentRegistry, driver: GenerationDriver) -> None:
         self._host = host
-        self._roster = roster
+        self._registry = registry
         self._activity: object = None
         self._commit_activity: object = None
         self._activity_time = self._commit_activity_time = host.clock.get_time()
@@ -30,7 +30,7 @@ class GenerationMonitor:
     def get_heartbeats(self) -> list[Heartbeat]:
         """Return the latest heartbeat of each member that has begun this generation."""
         generation = self.driver.generation
-        heartbeats = [self._roster.get_heartbeat(agent_id) for agent_id in self.driver.agent_ids]
+        heartbeats = [self._registry.get_heartbeat(agent_id) for agent_id in self.driver.agent_ids]
         return [beat for beat in heartbeats if generation and beat.generation == generation]
 
     def get_step(self) -> int | None:

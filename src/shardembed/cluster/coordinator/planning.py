@@ -40,7 +40,7 @@ LINK_STREAM_SECONDS = 0.25
 MIN_MEASURED_LOOKUP_COUNT = 10**7
 
 
-class Attachment(Struct, frozen=True):
+class ClusterState(Struct, frozen=True):
     """Stored in every manifest, so that a new coordinator needs no state of its own."""
 
     identity: JobIdentity
@@ -55,9 +55,9 @@ class Attachment(Struct, frozen=True):
     skipped_rows: SkippedRows = SkippedRows()
 
 
-def decode_attachment(manifest: Manifest) -> Attachment:
+def decode_cluster_state(manifest: Manifest) -> ClusterState:
     """Decode the attachment, and rebuild `identity.arithmetic` from the migrated job."""
-    attachment = decode_record(manifest.attachment, Attachment, "the manifest's attachment")
+    attachment = decode_record(manifest.attachment, ClusterState, "the manifest's attachment")
     identity = replace(attachment.identity, arithmetic=describe_arithmetic(manifest.job))
     return replace(attachment, identity=identity)
 
@@ -86,7 +86,7 @@ class Placement:
             "table_routes": sorted({table.route for table in plan.tables[:-1]}),
             "round_count": plan.round_count,
             "hot_row_count": sum(len(table.hot_rows) for table in plan.tables),
-            "guest_row_count": plan.guest_row_count,
+            "guest_row_count": plan.relocation_pool_row_count,
         }
 
 
@@ -120,7 +120,7 @@ class Planning:
     def measure_hardware(
         self,
         members: Sequence[Heartbeat],
-        attachment: Attachment | None,
+        attachment: ClusterState | None,
         is_restart: bool,
         run_command: Callable[[Command, Any], list[Any]],
     ) -> Hardware:
@@ -151,7 +151,7 @@ class Planning:
         members: Sequence[Heartbeat],
         hardware: Hardware,
         manifest: Manifest | None,
-        attachment: Attachment | None,
+        attachment: ClusterState | None,
     ) -> Placement:
         job, prepared = self._host.job, self._host.get_prepared_job()
         agent_ids = tuple(heartbeat.member.agent_id for heartbeat in members)
@@ -204,7 +204,7 @@ class Planning:
         self._placement = review.result()
         return self._placement.result.plan != placement.result.plan
 
-    def _get_statistics(self, attachment: Attachment | None) -> Statistics:
+    def _get_statistics(self, attachment: ClusterState | None) -> Statistics:
         if self._placement:
             return self._placement.statistics
         # Other plan settings may need other statistics.

@@ -10,7 +10,7 @@ import msgspec
 from shardembed.errors import AbortedError
 
 
-class Mailbox:
+class ResultCollector:
     def __init__(self, host_count: int) -> None:
         self._host_count = host_count
         self._condition = threading.Condition()

@@ -155,7 +155,7 @@ def unpack_bags(
     ids: NDArray[np.int64],
     id_weights: NDArray[np.float32],
 ) -> bool:
-    """Concatenate the fragments whose first features are at `addresses`, which are advanced.
+    """Concatenate the sample ranges whose first features are at `addresses`, which are advanced.
 
     Return whether they end before `end_addresses`, fill `ids` exactly, and respect each feature's
     element of `row_counts` and `max_lengths`.
@@ -163,9 +163,9 @@ def unpack_bags(
     offsets[0] = bag = cursor = 0
     for feature in range(len(id_widths)):
         id_width = id_widths[feature]
-        for fragment in range(len(addresses)):
-            address, sample_count = addresses[fragment], sample_counts[fragment]
-            end = end_addresses[fragment] - PADDING_BYTES
+        for sample_range in range(len(addresses)):
+            address, sample_count = addresses[sample_range], sample_counts[sample_range]
+            end = end_addresses[sample_range] - PADDING_BYTES
             if address > end:
                 return False
             header = load_word(address)
@@ -192,7 +192,7 @@ def unpack_bags(
                 address += len(weights)
             elif len(id_weights):
                 id_weights[cursor:stop] = 1.0
-            addresses[fragment] = address
+            addresses[sample_range] = address
             bag += sample_count
             cursor = stop
     return cursor == len(ids)

@@ -1,13 +1,13 @@
-"""The home host's directory of relocated rows, which decides every move.
+"""The owner host's location table of relocated rows, which decides every move.
 
-A row's home is the owner of its shard. Its holder has its current value and updates it: the home,
-or another host that keeps it as a guest. Each home manages a fixed quota of every holder's guest
-slots, so no two hosts ever have to agree on a decision.
+A row's owner is the owner of its shard. Its current host has its current value and updates it: the
+owner, or another host that keeps it as a relocated row. Each owner manages a fixed quota of every
+current host's relocated row slots, so no two hosts ever have to agree on a decision.
 
-An entry is the index of a row among the relocated rows of its home. A location is AT_HOME or
-`holder << slot_bits | slot`. A home sends each host, as int32: the number of slots for each of
-`ORDER_KIND_COUNT * host_count` pairs of kind and peer; those slots (entries, if the host is the
-home); and the location of each entry that the host asked for.
+An entry is the index of a row among the relocated rows of its owner. A location is AT_HOME or
+`current_host << slot_bits | slot`. An owner sends each host, as int32: the number of slots for each
+of `ORDER_KIND_COUNT * host_count` pairs of kind and peer; those slots (entries, if the host is the
+owner); and the location of each entry that the host asked for.
 """
 
 from typing import Any, NamedTuple
@@ -20,35 +20,35 @@ from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import convert_counts_to_starts
 from shardembed.numerics.rows import mix_bits
 
-AT_HOME = -1
+AT_OWNER = -1
 # A row that the previous step does not use moves during that step. Others move late: after it.
 SEND_EARLY, SEND_LATE, RECEIVE_EARLY, RECEIVE_LATE = range(4)
 ORDER_KIND_COUNT = 4
 ENTRY_PREFETCH_DISTANCE = 16
 STAMP_MASK = 2**32 - 1
 
-# Columns of Directory.entries. A stamp is the running number of the row's latest use.
+# Columns of Location table.entries. A stamp is the running number of the row's latest use.
 LOCATION, STAMP = range(2)
-# Elements of Directory.counters.
+# Elements of Location table.counters.
 FIRST_STAMP, PREVIOUS_STAMP_COUNT, RETURN_CURSOR = range(3)
 # Columns of the rows that a step uses.
 ENTRY, OLD_LOCATION, NEW_LOCATION, CANDIDATE, IS_LATE, IS_SHARED = range(6)
 USED_ROW_COLUMN_COUNT = 6
 
 
-class Directory(NamedTuple):
-    home: int
+class LocationArrays(NamedTuple):
+    owner: int
     slot_bits: int
     entries: NDArray[np.int32]
-    slot_entries: NDArray[np.int32]  # [holder, slot]: the entry of the guest, or -1.
-    free_slots: NDArray[np.int32]  # A stack per holder.
+    slot_entries: NDArray[np.int32]  # [current host, slot]: the entry of the relocated row, or -1.
+    free_slots: NDArray[np.int32]  # A stack per current host.
     free_counts: NDArray[np.int64]
     counters: NDArray[np.int64]
 
 
 @inline_kernel
-def get_holder(location: int, home: int, slot_bits: int) -> int:
-    return home if location == AT_HOME else location >> slot_bits
+def get_current_host(location: int, owner: int, slot_bits: int) -> int:
+    return owner if location == AT_OWNER else location >> slot_bits
 
 
 @inline_kernel
@@ -73,17 +73,17 @@ def find_used_row(
 
 
 @inline_kernel
-def rank_candidate(entry: int, host: int, holder: int, home: int) -> int:
-    """Prefer the holder, which saves a move, then the home, which needs no slot, then any host."""
-    if host in (holder, home):
-        return 2**33 if host == holder else 2**32
+def rank_candidate(entry: int, host: int, current_host: int, owner: int) -> int:
+    """Prefer the current host, which saves a move, then the owner, which needs no slot."""
+    if host in (current_host, owner):
+        return 2**33 if host == current_host else 2**32
     return int(mix_bits(np.uint64(entry << 16 | host)) >> np.uint64(32)) if host >= 0 else -1
 
 
 @kernel
 def list_used_rows(
     base: int,
-    directory: Directory,
+    location_arrays: LocationArrays,
     offsets: NDArray[np.int64],
     request_starts: NDArray[np.int64],
     used_rows: NDArray[np.int32],
@@ -93,7 +93,7 @@ def list_used_rows(
 
     Return their count, or `~host` if a host asked for an invalid entry.
     """
-    home, slot_bits, entries, _, _, _, counters = directory
+    owner, slot_bits, entries, _, _, _, counters = location_arrays
     count = 0
     for host in range(len(offsets)):
         address, request_count = (
@@ -114,16 +114,20 @@ def list_used_rows(
                 count += 1
                 continue
             used_rows[index, IS_SHARED] = True
-            holder = get_holder(np.int64(used_rows[index, OLD_LOCATION]), home, slot_bits)
-            best_rank = rank_candidate(entry, np.int64(used_rows[index, CANDIDATE]), holder, home)
-            if rank_candidate(entry, host, holder, home) > best_rank:
+            current_host = get_current_host(
+                np.int64(used_rows[index, OLD_LOCATION]), owner, slot_bits
+            )
+            best_rank = rank_candidate(
+                entry, np.int64(used_rows[index, CANDIDATE]), current_host, owner
+            )
+            if rank_candidate(entry, host, current_host, owner) > best_rank:
                 used_rows[index, CANDIDATE] = host
     return count
 
 
 @kernel
 def decide_moves(
-    directory: Directory,
+    location_arrays: LocationArrays,
     used_rows: NDArray[np.int32],
     count: int,
     is_draining: bool,
@@ -132,12 +136,12 @@ def decide_moves(
 ) -> int:
     """Set the new location of each used row, and return the new count of `used_rows`.
 
-    While `is_draining`, no row leaves home, and `return_count` guests return whether they are used
-    or not. `return_count` must not exceed the number of guests. A row that its new holder would
-    have to serve to other hosts never moves late, unless `is_last_return`, so that the replies of
-    a step need not wait for its late moves.
+    While `is_draining`, no row leaves its owner, and `return_count` relocated rows return whether
+    they are used or not. `return_count` must not exceed the number of relocated rows. A row that
+    its new current host would have to serve to other hosts never moves late, unless
+    `is_last_return`, so that the replies of a step need not wait for its late moves.
     """
-    home, slot_bits, entries, slot_entries, free_slots, free_counts, counters = directory
+    owner, slot_bits, entries, slot_entries, free_slots, free_counts, counters = location_arrays
     host_count, quota = slot_entries.shape
     used_count = count
     while return_count:
@@ -146,21 +150,21 @@ def decide_moves(
         if entry >= 0:
             index = find_used_row(entries, counters, used_rows, count, entry)
             used_rows[index, IS_SHARED] |= (
-                used_rows[index, CANDIDATE] != home and index < used_count
+                used_rows[index, CANDIDATE] != owner and index < used_count
             )
-            used_rows[index, CANDIDATE] = home
+            used_rows[index, CANDIDATE] = owner
             count, return_count = count + (index == count), return_count - 1
     for index in range(count):
         entry, target = used_rows[index, ENTRY], used_rows[index, CANDIDATE]
         location: Any = np.int64(used_rows[index, OLD_LOCATION])
         delays_replies = used_rows[index, IS_LATE] and used_rows[index, IS_SHARED]
-        if target == get_holder(location, home, slot_bits) or (
+        if target == get_current_host(location, owner, slot_bits) or (
             delays_replies and not is_last_return
         ):
             continue
-        if target == home:
-            location = AT_HOME
-        elif free_counts[target] and not (is_draining and location == AT_HOME):
+        if target == owner:
+            location = AT_OWNER
+        elif free_counts[target] and not (is_draining and location == AT_OWNER):
             free_counts[target] -= 1
             slot = free_slots[target, free_counts[target]]
             slot_entries[target, slot] = entry
@@ -168,11 +172,11 @@ def decide_moves(
         used_rows[index, NEW_LOCATION] = entries[entry, LOCATION] = location
     for index in range(count):  # A slot is still being read in the step that frees it.
         location = np.int64(used_rows[index, OLD_LOCATION])
-        if location != AT_HOME and location != used_rows[index, NEW_LOCATION]:
-            holder, slot = location >> slot_bits, location & (1 << slot_bits) - 1
-            slot_entries[holder, slot] = -1
-            free_slots[holder, free_counts[holder]] = slot
-            free_counts[holder] += 1
+        if location != AT_OWNER and location != used_rows[index, NEW_LOCATION]:
+            current_host, slot = location >> slot_bits, location & (1 << slot_bits) - 1
+            slot_entries[current_host, slot] = -1
+            free_slots[current_host, free_counts[current_host]] = slot
+            free_counts[current_host] += 1
     counters[FIRST_STAMP] += count
     counters[PREVIOUS_STAMP_COUNT] = count
     return count
@@ -180,14 +184,18 @@ def decide_moves(
 
 @kernel
 def write_location_messages(
-    directory: Directory,
+    location_arrays: LocationArrays,
     used_rows: NDArray[np.int32],
     request_starts: NDArray[np.int64],
     request_rows: NDArray[np.int32],
     output: NDArray[np.int32],
 ) -> NDArray[np.int64]:
     """Write one message per host, and return their boundaries in `output`."""
-    home, slot_bits, host_count = directory.home, directory.slot_bits, len(request_starts) - 1
+    owner, slot_bits, host_count = (
+        location_arrays.owner,
+        location_arrays.slot_bits,
+        len(request_starts) - 1,
+    )
     order_count = ORDER_KIND_COUNT * host_count
     cursors, bounds = (
         np.zeros((host_count, order_count), np.int64),
@@ -201,13 +209,16 @@ def write_location_messages(
             )
             if old == new:
                 continue
-            source, target = get_holder(old, home, slot_bits), get_holder(new, home, slot_bits)
+            source, target = (
+                get_current_host(old, owner, slot_bits),
+                get_current_host(new, owner, slot_bits),
+            )
             send = (SEND_EARLY + used_rows[index, IS_LATE]) * host_count + target
             receive = (RECEIVE_EARLY + used_rows[index, IS_LATE]) * host_count + source
             if is_writing:
                 entry, slot_mask = used_rows[index, ENTRY], (1 << slot_bits) - 1
-                output[cursors[source, send]] = entry if old == AT_HOME else old & slot_mask
-                output[cursors[target, receive]] = entry if new == AT_HOME else new & slot_mask
+                output[cursors[source, send]] = entry if old == AT_OWNER else old & slot_mask
+                output[cursors[target, receive]] = entry if new == AT_OWNER else new & slot_mask
             cursors[source, send] += 1
             cursors[target, receive] += 1
         for host in range(0 if is_writing else host_count):

@@ -1,4 +1,4 @@
-"""Asks the homes where this host's relocated rows are, and follows their orders to move rows.
+"""Asks the owners where this host's relocated rows are, and follows their orders to move rows.
 
 exchange/relocation/location_kernels.py defines the terms and the message format.
 """
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.exchange.owner_kernels import read_word
-from shardembed.exchange.relocation.location_kernels import AT_HOME
+from shardembed.exchange.relocation.location_kernels import AT_OWNER
 from shardembed.exchange.request_messages import Outgoing
 from shardembed.exchange.requester_kernels import Routes, locate_row
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
@@ -29,15 +29,15 @@ class RowQueries(NamedTuple):
     """One query per distinct relocated row of a host's samples."""
 
     lookup_queries: NDArray[np.int32]  # Undefined for the lookups of other tables.
-    keys: NDArray[np.int64]  # `shard << ROW_KEY_BITS | row` in the home shard.
-    entries: NDArray[np.int32]  # Grouped by home: the messages.
-    home_starts: NDArray[np.int64]
+    keys: NDArray[np.int64]  # `shard << ROW_KEY_BITS | row` in the owner shard.
+    entries: NDArray[np.int32]  # Grouped by owner: the messages.
+    owner_starts: NDArray[np.int64]
 
 
 @inline_kernel
-def get_guest_row(holder: int, home: int, quota: int, slot: int) -> int:
-    """Return the row in a holder's pool, which has one quota for each other host."""
-    return (home - (home > holder)) * quota + slot
+def get_pool_row(current_host: int, owner: int, quota: int, slot: int) -> int:
+    """Return the row in a current host's pool, which has one quota for each other host."""
+    return (owner - (owner > current_host)) * quota + slot
 
 
 @kernel
@@ -50,7 +50,7 @@ def list_queries(
     queries: RowQueries,
 ) -> None:
     tables, shards, positions = routes
-    lookup_queries, keys, entries, home_starts = queries
+    lookup_queries, keys, entries, owner_starts = queries
     count = 0
     for table_index in range(len(tables)):
         table = tables[table_index]
@@ -65,15 +65,15 @@ def list_queries(
                 hash_slots[slot], hash_slots[slot + 1] = ids[lookup], count
                 _, shard, row = locate_row(table, positions, ids[lookup])
                 keys[count] = shard << ROW_KEY_BITS | row
-                home_starts[shards[shard].channel] += 1
+                owner_starts[shards[shard].channel] += 1
                 count += 1
             lookup_queries[lookup] = hash_slots[slot + 1]
-    convert_counts_to_starts(home_starts)
-    cursors = home_starts.copy()
+    convert_counts_to_starts(owner_starts)
+    cursors = owner_starts.copy()
     for query in range(count):
-        home_shard = shards[keys[query] >> ROW_KEY_BITS]
-        entries[cursors[home_shard.channel]] = home_shard.entry_start + (keys[query] & ROW_MASK)
-        cursors[home_shard.channel] += 1
+        owner_shard = shards[keys[query] >> ROW_KEY_BITS]
+        entries[cursors[owner_shard.channel]] = owner_shard.entry_start + (keys[query] & ROW_MASK)
+        cursors[owner_shard.channel] += 1
 
 
 @kernel
@@ -81,25 +81,25 @@ def count_orders(
     base: int,
     offsets: NDArray[np.int64],
     lengths: NDArray[np.int64],
-    home_starts: NDArray[np.int64],
+    owner_starts: NDArray[np.int64],
     slot_limits: NDArray[np.int64],
     order_counts: NDArray[np.int64],
 ) -> int:
-    """Fill in `order_counts[home, kind * host_count + peer]`. Return an invalid home, or -1."""
+    """Fill in `order_counts[owner, kind * host_count + peer]`. Return an invalid owner, or -1."""
     header_count = order_counts.shape[1]
-    for home in range(len(offsets)):
-        address, slot_count = base + offsets[home], 0
-        if lengths[home] < 4 * header_count:
-            return home
+    for owner in range(len(offsets)):
+        address, slot_count = base + offsets[owner], 0
+        if lengths[owner] < 4 * header_count:
+            return owner
         for order in range(header_count):
-            order_counts[home, order] = read_word(address + 4 * order)
-            slot_count += order_counts[home, order]
-        query_count = home_starts[home + 1] - home_starts[home]
-        if lengths[home] != 4 * (header_count + slot_count + query_count):
-            return home
+            order_counts[owner, order] = read_word(address + 4 * order)
+            slot_count += order_counts[owner, order]
+        query_count = owner_starts[owner + 1] - owner_starts[owner]
+        if lengths[owner] != 4 * (header_count + slot_count + query_count):
+            return owner
         for index in range(header_count, header_count + slot_count):
-            if read_word(address + 4 * index) >= slot_limits[home]:
-                return home
+            if read_word(address + 4 * index) >= slot_limits[owner]:
+                return owner
     return -1
 
 
@@ -112,27 +112,27 @@ def resolve_queries(
     slot_bits: int,
     queries: RowQueries,
 ) -> int:
-    """Replace each key by that of the row at its holder. The last `shards` are the guest pools.
+    """Replace each key by that of the row at its current host. The last `shards` are the pools.
 
-    Return the first home that sent an invalid location, or -1.
+    Return the first owner that sent an invalid location, or -1.
     """
-    _, keys, _, home_starts = queries
+    _, keys, _, owner_starts = queries
     host_count = len(message_ends)
     addresses = np.empty(host_count, np.int64)
-    for home in range(host_count):
-        addresses[home] = (
-            base + message_ends[home] - 4 * (home_starts[home + 1] - home_starts[home])
+    for owner in range(host_count):
+        addresses[owner] = (
+            base + message_ends[owner] - 4 * (owner_starts[owner + 1] - owner_starts[owner])
         )
-    for query in range(home_starts[-1]):
-        home = shards[keys[query] >> ROW_KEY_BITS].channel
-        location = np.int64(simd.load_scalar(addresses[home], np.int32))
-        addresses[home] += 4
-        if location != AT_HOME:
-            holder, slot = location >> slot_bits, location & (1 << slot_bits) - 1
-            if not 0 <= holder < host_count or holder == home or slot >= quota:
-                return home
-            shard = len(shards) - host_count + holder
-            keys[query] = shard << ROW_KEY_BITS | get_guest_row(holder, home, quota, slot)
+    for query in range(owner_starts[-1]):
+        owner = shards[keys[query] >> ROW_KEY_BITS].channel
+        location = np.int64(simd.load_scalar(addresses[owner], np.int32))
+        addresses[owner] += 4
+        if location != AT_OWNER:
+            current_host, slot = location >> slot_bits, location & (1 << slot_bits) - 1
+            if not 0 <= current_host < host_count or current_host == owner or slot >= quota:
+                return owner
+            shard = len(shards) - host_count + current_host
+            keys[query] = shard << ROW_KEY_BITS | get_pool_row(current_host, owner, quota, slot)
     return -1
 
 
@@ -146,23 +146,23 @@ def list_moved_rows(
     entry_starts: NDArray[np.int64],
     row_keys: NDArray[np.int64],
 ) -> None:
-    """Write the local key of each row to send or receive, by kind, then peer, then home.
+    """Write the local key of each row to send or receive, by kind, then peer, then owner.
 
-    `entry_starts` has the first entry of each local shard. The guest pool is the last shard.
+    `entry_starts` has the first entry of each local shard. The relocation pool is the last shard.
     """
-    guest_shard, count = len(entry_starts) - 1, 0
+    pool_shard, count = len(entry_starts) - 1, 0
     addresses = base + offsets + 4 * order_counts.shape[1]
     for order in range(order_counts.shape[1]):
-        for home in range(len(offsets)):
-            for _ in range(order_counts[home, order]):
-                slot = read_word(addresses[home])
-                addresses[home] += 4
-                if home == host_index:
-                    shard = find_interval(entry_starts, 0, guest_shard, slot)
+        for owner in range(len(offsets)):
+            for _ in range(order_counts[owner, order]):
+                slot = read_word(addresses[owner])
+                addresses[owner] += 4
+                if owner == host_index:
+                    shard = find_interval(entry_starts, 0, pool_shard, slot)
                     row_keys[count] = shard << ROW_KEY_BITS | slot - entry_starts[shard]
                 else:
-                    row_keys[count] = guest_shard << ROW_KEY_BITS | get_guest_row(
-                        host_index, home, quota, slot
+                    row_keys[count] = pool_shard << ROW_KEY_BITS | get_pool_row(
+                        host_index, owner, quota, slot
                     )
                 count += 1
 

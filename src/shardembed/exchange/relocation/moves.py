@@ -1,4 +1,4 @@
-"""The holder side of row relocation: the queries of a step, and the rows to send and receive."""
+"""The location queries of a step, and the rows to send and receive."""
 
 from dataclasses import dataclass
 
@@ -57,13 +57,13 @@ def read_locations(
     lengths: NDArray[np.int64],
     scope: Scope,
 ) -> list[Moves]:
-    """Resolve `queries` from the message of each home. Return the EARLY and the LATE moves."""
-    base, host_count, quota = scope.arena.address, routing.host_count, routing.guest_quota
+    """Resolve `queries` from the message of each owner. Return the EARLY and the LATE moves."""
+    base, host_count, quota = scope.arena.address, routing.host_count, routing.pool_quota
     slot_limits = np.full(host_count, quota)
     slot_limits[routing.host_index] = routing.entry_starts[-1]
     order_counts = np.empty((host_count, ORDER_KIND_COUNT * host_count), np.int64)
     invalid_host = move_kernels.count_orders(
-        base, offsets, lengths, queries.home_starts, slot_limits, order_counts
+        base, offsets, lengths, queries.owner_starts, slot_limits, order_counts
     )
     check_message(invalid_host, host_count, "row locations")
     own_order_counts = order_counts[
@@ -71,7 +71,7 @@ def read_locations(
     ]  # From this host to itself.
     check_messages(own_order_counts.sum(axis=1) > 0, "row locations")
     invalid_host = move_kernels.resolve_queries(
-        base, routing.routes.shards, offsets + lengths, quota, routing.guest_slot_bits, queries
+        base, routing.routes.shards, offsets + lengths, quota, routing.pool_slot_bits, queries
     )
     check_message(invalid_host, host_count, "row locations")
     starts = np.concatenate([[0], np.cumsum(order_counts.sum(axis=0))])

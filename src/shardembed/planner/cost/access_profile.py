@@ -49,7 +49,7 @@ def pad_rows(rows: list[tuple[float, ...]]) -> FloatArray:
 
 
 @dataclass(frozen=True, eq=False)
-class Demand:
+class AccessProfile:
     """The inputs of the planner as arrays with one entry per embedding table, or per host."""
 
     job: Job
@@ -281,7 +281,7 @@ class Demand:
         return self.compute_changed_fractions(self.step_count * self.batch_size)
 
     @cached_property
-    def guest_fractions(self) -> FloatArray:
+    def relocated_row_fractions(self) -> FloatArray:
         """The most that one commit interval uses of each table, if the link is the limit."""
         config = self.job.commit
         vector_counts = np.minimum(self.vector_counts, self.access_counts[:, REQUESTS])
@@ -292,8 +292,8 @@ class Demand:
         step_count = config.interval_steps or seconds * self.link_rates.max() / (host_bytes + 1)
         return self.compute_changed_fractions(min(step_count, self.step_count) * self.batch_size)
 
-    def count_required_guests(self, tables: Sequence[TablePlan]) -> float:
-        """Return the guest slots per host with which every used row of `tables` can move."""
-        used_rows = self.row_counts * self.guest_fractions
+    def count_required_relocated_rows(self, tables: Sequence[TablePlan]) -> float:
+        """Return the pool slots per host with which every used row of `tables` can move."""
+        used_rows = self.row_counts * self.relocated_row_fractions
         is_relocated = [table.is_relocated for table in tables]
         return float(used_rows[is_relocated].sum() * self.remote_share / self.host_count)

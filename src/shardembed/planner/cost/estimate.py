@@ -10,15 +10,15 @@ from shardembed.planner.cost import memory
 from shardembed.planner.cost.access_profile import (
     COMMIT_INTERVAL_SECONDS,
     LOOKUPS,
-    Demand,
+    AccessProfile,
     FloatArray,
 )
 from shardembed.planner.cost.loads import ShardLoads, ShardShapes
 from shardembed.planner.cost.step_time import TimeModel, compute_dense_seconds
 
 MAX_COMMIT_COST_FRACTION = 0.05
-# While guests return, no row leaves its owner. That costs almost as much as the returns.
-GUEST_RETURN_FACTOR = 1.8
+# While relocated rows return, no row leaves its owner. That costs almost as much as the returns.
+RELOCATED_ROW_RETURN_FACTOR = 1.8
 # The fields of HostEstimate that running hosts count.
 COUNTER_NAMES = ("lookup_count", "request_count", "served_row_count", "updated_row_count")
 
@@ -28,7 +28,7 @@ class HostEstimate(Struct, frozen=True):
 
     shard_count: int
     shard_bytes: float
-    replica_bytes: float  # With the guest pool.
+    replica_bytes: float  # With the relocation pool.
     buffer_bytes: float
     snapshot_bytes: float
     process_bytes: float
@@ -72,15 +72,15 @@ def compute_imbalance(values: FloatArray) -> float:
     return float(values.max() / values.mean()) if values.any() else 1.0
 
 
-def estimate_guest_returns(
-    demand: Demand, shapes: ShardShapes, loads: ShardLoads, interval_steps: float
+def estimate_relocated_row_returns(
+    profile: AccessProfile, shapes: ShardShapes, loads: ShardLoads, interval_steps: float
 ) -> FloatArray:
     """Return each shard's bytes per step for relocated rows that return to it for a commit."""
-    step_count = max(min(interval_steps, demand.step_count), 1)
-    fractions = demand.compute_changed_fractions(step_count * demand.batch_size)
-    guest_fractions = fractions[shapes.table_indices] * shapes.relocated_fractions
-    guest_bytes = loads.value_bytes * guest_fractions * demand.remote_share
-    return guest_bytes * memory.COMMIT_PACKING_FACTOR * GUEST_RETURN_FACTOR / step_count
+    step_count = max(min(interval_steps, profile.step_count), 1)
+    fractions = profile.compute_changed_fractions(step_count * profile.batch_size)
+    relocated_row_fractions = fractions[shapes.table_indices] * shapes.relocated_fractions
+    pool_bytes = loads.value_bytes * relocated_row_fractions * profile.remote_share
+    return pool_bytes * memory.COMMIT_PACKING_FACTOR * RELOCATED_ROW_RETURN_FACTOR / step_count
 
 
 @dataclass(frozen=True, eq=False)
@@ -89,18 +89,18 @@ class CostModel(TimeModel):
 
     def estimate_commits(self, step_seconds: float) -> tuple[float, FloatArray]:
         """Return the commit interval in steps, and each host's changed bytes per step."""
-        demand, config = self.demand, self.demand.job.commit
+        profile, config = self.profile, self.profile.job.commit
         intervals = [seconds / step_seconds for seconds in COMMIT_INTERVAL_SECONDS]
         if config.interval_steps is not None:
             intervals = [config.interval_steps]
         elif config.interval_seconds != "auto":
             intervals = [config.interval_seconds / step_seconds]
-        budget = MAX_COMMIT_COST_FRACTION * step_seconds * demand.cluster.link.bytes_per_second
+        budget = MAX_COMMIT_COST_FRACTION * step_seconds * profile.cluster.link.bytes_per_second
         for interval in intervals:
             step_count = max(interval, 1)
-            fractions = demand.compute_changed_fractions(step_count * demand.batch_size)
+            fractions = profile.compute_changed_fractions(step_count * profile.batch_size)
             changed_bytes = self.sum_table_fractions(fractions) / step_count
-            if changed_bytes.mean() * memory.get_commit_traffic_factor(demand) <= budget:
+            if changed_bytes.mean() * memory.get_commit_traffic_factor(profile) <= budget:
                 break
         return step_count, changed_bytes
 
@@ -110,31 +110,31 @@ class CostModel(TimeModel):
 
     def estimate_memory(self) -> dict[str, FloatArray]:
         """Return the sizes that add up to each host's memory, by field of HostEstimate."""
-        demand, loads = self.demand, self.loads
+        profile, loads = self.profile, self.loads
         shard_bytes = self.sum_by_host(loads.stored_bytes)
         replica_bytes = memory.compute_copy_bytes(
-            demand, self.plan.tables[:-1], self.plan.guest_row_count
+            profile, self.plan.tables[:-1], self.plan.relocation_pool_row_count
         )
         return {
             "shard_bytes": shard_bytes,
-            "replica_bytes": np.full(demand.host_count, float(replica_bytes)),
-            "buffer_bytes": self.sum_by_host(memory.compute_owner_buffer_bytes(demand, loads))
-            + memory.compute_requester_buffer_bytes(demand, loads),
+            "replica_bytes": np.full(profile.host_count, float(replica_bytes)),
+            "buffer_bytes": self.sum_by_host(memory.compute_owner_buffer_bytes(profile, loads))
+            + memory.compute_requester_buffer_bytes(profile, loads),
             "snapshot_bytes": np.array(
                 [
-                    memory.get_snapshot_budget(size, demand.job.commit.buffer_fraction)
+                    memory.get_snapshot_budget(size, profile.job.commit.buffer_fraction)
                     for size in shard_bytes
                 ]
             ),
-            "process_bytes": memory.compute_process_bytes(demand),
+            "process_bytes": memory.compute_process_bytes(profile),
         }
 
     def estimate_counters(self) -> dict[str, FloatArray]:
         """Return the counts that each host reports per step, by field of HostEstimate."""
-        demand, loads, shares = self.demand, self.loads, self.demand.sample_shares
-        is_trained = ~demand.is_frozen[self.shapes.table_indices]
+        profile, loads, shares = self.profile, self.loads, self.profile.sample_shares
+        is_trained = ~profile.is_frozen[self.shapes.table_indices]
         dense_rows = self.dense_row_counts
-        local_dense_rows = (shares > 0) * dense_rows * (demand.worker_counts - 1)
+        local_dense_rows = (shares > 0) * dense_rows * (profile.worker_counts - 1)
         is_first_column = np.array(
             [
                 index % table.column_block_count == 0
@@ -143,7 +143,7 @@ class CostModel(TimeModel):
             ]
         )
         return {
-            "lookup_count": demand.access_counts[:, LOOKUPS].sum() * shares,
+            "lookup_count": profile.access_counts[:, LOOKUPS].sum() * shares,
             "request_count": self.split_by_direction(loads.request_counts)[1]
             + self.sum_by_host(loads.local_request_counts) * shares
             + (shares > 0) * dense_rows.sum()
@@ -156,32 +156,34 @@ class CostModel(TimeModel):
         }
 
     def build_estimate(self, round_count: int) -> Estimate:
-        demand = self.demand
+        profile = self.profile
         step_time = self.compute_step_time(round_count)
         interval_steps, changed_bytes = self.estimate_commits(step_time.total_seconds)
-        commit_bytes = changed_bytes * memory.get_commit_traffic_factor(demand)
-        return_bytes = estimate_guest_returns(demand, self.shapes, self.loads, interval_steps)
-        commit_bytes += return_bytes.sum() / demand.host_count
+        commit_bytes = changed_bytes * memory.get_commit_traffic_factor(profile)
+        return_bytes = estimate_relocated_row_returns(
+            profile, self.shapes, self.loads, interval_steps
+        )
+        commit_bytes += return_bytes.sum() / profile.host_count
         # Commit traffic has a low priority and first uses the time in which the link is idle.
-        commit_seconds = float(commit_bytes.max()) / demand.cluster.link.bytes_per_second
+        commit_seconds = float(commit_bytes.max()) / profile.cluster.link.bytes_per_second
         commit_seconds *= step_time.link_seconds / step_time.total_seconds
         step_seconds = step_time.total_seconds + commit_seconds
 
         phase_bytes: defaultdict[str, FloatArray] = defaultdict(
-            lambda: np.zeros((2, demand.host_count))
+            lambda: np.zeros((2, profile.host_count))
         )
         for phase in self.phases:
             phase_bytes[phase.name] += self.compute_link_bytes(phase, round_count)
         sent_bytes, received_bytes = np.sum(list(phase_bytes.values()), axis=0)
-        relocated_bytes = self.loads.relocated_bytes.sum() * demand.sample_shares
+        relocated_bytes = self.loads.relocated_bytes.sum() * profile.sample_shares
         sizes = self.estimate_memory()
-        committed_bytes = self.sum_table_fractions(memory.compute_committed_fractions(demand))
+        committed_bytes = self.sum_table_fractions(memory.compute_committed_fractions(profile))
         columns = {
             **sizes,
             "memory_bytes": np.sum(list(sizes.values()), axis=0),
-            "shard_count": np.bincount(self.shard_hosts, minlength=demand.host_count),
+            "shard_count": np.bincount(self.shard_hosts, minlength=profile.host_count),
             "disk_bytes": memory.compute_disk_bytes(
-                demand, committed_bytes, changed_bytes * demand.step_count
+                profile, committed_bytes, changed_bytes * profile.step_count
             ),
             "sent_bytes": sent_bytes,
             "received_bytes": received_bytes,
@@ -189,29 +191,29 @@ class CostModel(TimeModel):
             "gradient_bytes": phase_bytes["gradients"][1] + relocated_bytes / 2,
             "commit_bytes": commit_bytes,
             "embedding_seconds": self.embedding_seconds,
-            "dense_seconds": compute_dense_seconds(demand),
+            "dense_seconds": compute_dense_seconds(profile),
             **self.estimate_counters(),
         }
         host_values = zip(*(column.tolist() for column in columns.values()), strict=True)
         return Estimate(
-            batch_size=demand.batch_size,
+            batch_size=profile.batch_size,
             step_seconds=float(step_seconds),
             link_seconds=float(step_time.link_seconds),
             compute_seconds=step_time.compute_seconds,
             overhead_seconds=step_time.overhead_seconds,
             commit_seconds=commit_seconds,
             commit_interval_seconds=float(interval_steps * step_seconds),
-            exchange_bytes_per_sample=float(sent_bytes.sum()) / demand.batch_size,
+            exchange_bytes_per_sample=float(sent_bytes.sum()) / profile.batch_size,
             phase_bytes_per_sample={
-                name: float(values[0].sum()) / demand.batch_size
+                name: float(values[0].sum()) / profile.batch_size
                 for name, values in phase_bytes.items()
             },
-            commit_bytes_per_sample=float(commit_bytes.sum()) / demand.batch_size,
+            commit_bytes_per_sample=float(commit_bytes.sum()) / profile.batch_size,
             messages_per_step=step_time.message_count,
             max_host_memory_bytes=int(columns["memory_bytes"].max()),
             reply_imbalance=compute_imbalance(columns["reply_bytes"]),
             gradient_imbalance=compute_imbalance(columns["gradient_bytes"]),
-            work_imbalance=compute_imbalance(self.embedding_seconds / demand.worker_counts),
+            work_imbalance=compute_imbalance(self.embedding_seconds / profile.worker_counts),
             hosts=tuple(
                 HostEstimate(**dict(zip(columns, values, strict=True))) for values in host_values
             ),

@@ -12,8 +12,8 @@ from shardembed.planner.cost.access_profile import (
     REPEATED_REQUESTS,
     REQUESTS,
     UPDATES,
+    AccessProfile,
     BoolArray,
-    Demand,
     FloatArray,
     IntArray,
 )
@@ -61,7 +61,7 @@ class ShardShapes(NamedTuple):
     # [shard, access count column], for the rows without and with replicas.
     sharded_counts: FloatArray
     replicated_counts: FloatArray
-    # The share of the rows that can move to other hosts, given the size of the guest pools.
+    # The share of the rows that can move to other hosts, given the size of the relocation pools.
     relocated_fractions: FloatArray
 
 
@@ -83,7 +83,7 @@ class ShardLoads(NamedTuple):
     requester_index_seconds: FloatArray
     pooling_seconds: FloatArray
     gradient_seconds: FloatArray
-    guest_update_seconds: FloatArray
+    relocated_row_update_seconds: FloatArray
     lookup_counts: FloatArray
     local_request_counts: FloatArray  # If the owner trained on all samples.
     request_counts: FloatArray
@@ -98,16 +98,18 @@ class ShardLoads(NamedTuple):
 
     @property
     def requester_seconds(self) -> FloatArray:
-        worker_seconds = self.pooling_seconds + self.gradient_seconds + self.guest_update_seconds
+        worker_seconds = (
+            self.pooling_seconds + self.gradient_seconds + self.relocated_row_update_seconds
+        )
         return self.requester_index_seconds + worker_seconds
 
 
-def get_value_bits(demand: Demand, is_packed: bool) -> ValueBits:
+def get_value_bits(profile: AccessProfile, is_packed: bool) -> ValueBits:
     if not is_packed:
         return UNPACKED_BITS
-    gradient = get_gradient_bit_count(demand.job)
+    gradient = get_gradient_bit_count(profile.job)
     sum_growth = PACKED_BITS.gradient_sum - PACKED_BITS.gradient
-    large_fraction = max(1 - SMALL_DENSE_ROW_COUNT / max(demand.layouts[-1].row_count, 1), 0)
+    large_fraction = max(1 - SMALL_DENSE_ROW_COUNT / max(profile.layouts[-1].row_count, 1), 0)
     saved_bits = large_fraction * (PACKED_BITS.dense_gradient - LARGE_DENSE_GRADIENT_BITS)
     return PACKED_BITS._replace(
         gradient=gradient,
@@ -116,16 +118,16 @@ def get_value_bits(demand: Demand, is_packed: bool) -> ValueBits:
     )
 
 
-def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) -> ShardLoads:
+def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: bool) -> ShardLoads:
     tables, columns = shapes.table_indices, shapes.column_counts
     sharded, replicated = shapes.sharded_counts, shapes.replicated_counts
-    is_trained = ~demand.is_frozen[tables]
+    is_trained = ~profile.is_frozen[tables]
 
     # A pooled bag needs a reply unless all of its IDs miss this shard.
-    lookup_shares = sharded[:, LOOKUPS] / np.maximum(demand.access_counts[tables, LOOKUPS], 1e-30)
-    miss_probabilities = np.maximum(1 - lookup_shares, 0)[:, None] ** demand.bag_lengths[tables]
-    bag_requests = (demand.bag_counts[tables] * (1 - miss_probabilities)).sum(1) * shapes.is_pooled
-    bag_lookups = sharded[:, LOOKUPS] * (1 - demand.per_id_fractions[tables]) * shapes.is_pooled
+    lookup_shares = sharded[:, LOOKUPS] / np.maximum(profile.access_counts[tables, LOOKUPS], 1e-30)
+    miss_probabilities = np.maximum(1 - lookup_shares, 0)[:, None] ** profile.bag_lengths[tables]
+    bag_requests = (profile.bag_counts[tables] * (1 - miss_probabilities)).sum(1) * shapes.is_pooled
+    bag_lookups = sharded[:, LOOKUPS] * (1 - profile.per_id_fractions[tables]) * shapes.is_pooled
     row_lookups = sharded[:, LOOKUPS] - bag_lookups
     row_requests = np.minimum(sharded[:, REQUESTS], row_lookups)
     repeated_requests = np.minimum(sharded[:, REPEATED_REQUESTS], row_requests)
@@ -140,21 +142,21 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     replica_updates = replicated[:, UPDATES] * is_trained
     updates = sharded[:, UPDATES] * is_trained + replica_updates
 
-    bits = get_value_bits(demand, is_packed)
+    bits = get_value_bits(profile, is_packed)
     weight, pooled, gradient, gradient_sum = (
         VECTOR_HEADER_BYTES + value_bits * columns / 8 for value_bits in bits[:4]
     )
-    layout = demand.layouts[0]
+    layout = profile.layouts[0]
     peer_counts = (shapes.column_block_counts - 1) * (layout.optimizer.name == "rowwise_adagrad")
     block_sum_bytes = (
         updates * peer_counts * BLOCK_SUM_BYTES * np.ceil(columns / COLUMN_BLOCK_WIDTH)
     )
 
-    constants, operation_seconds = demand.cluster.constants, demand.kernel_times.operation_seconds
-    read, copy, encode, decode, update = demand.get_row_times(columns)
+    constants, operation_seconds = profile.cluster.constants, profile.kernel_times.operation_seconds
+    read, copy, encode, decode, update = profile.get_row_times(columns)
     encode = encode if is_packed else copy
     # A host reads its own rows directly, without requests or deduplication.
-    remote_share = demand.remote_share
+    remote_share = profile.remote_share
     lookups = sharded[:, LOOKUPS] + replicated[:, LOOKUPS]
     local_lookups = lookups * (1 - remote_share)
     # A row that a step uses several times is mostly read from a cache.
@@ -173,13 +175,13 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     )
     update_seconds += replica_updates * read
     requester_index_seconds = constants.requester_index_operations * operation_seconds * lookups
-    requester_index_seconds += replica_updates * demand.host_count * read
+    requester_index_seconds += replica_updates * profile.host_count * read
     owner_index_seconds = constants.owner_index_operations * operation_seconds * indexed_rows
 
     # A row that k hosts need moves to one of them unless it is there, and serves the other k - 1.
     moving = shapes.relocated_fractions
     shared_count = np.maximum(row_requests - updates, 0)
-    move_count = np.maximum(updates - row_requests / demand.host_count, 0)
+    move_count = np.maximum(updates - row_requests / profile.host_count, 0)
     relocated_bytes = moving * (
         shared_count * (weight + gradient)
         + np.minimum(remote_share**2 * repeated_requests, shared_count) * (gradient_sum - gradient)
@@ -195,8 +197,8 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     owner_index_seconds += (moving > 0) * directory_seconds
 
     # A host lists its own rows without deduplication, and by bag if it has the whole table.
-    is_whole = shapes.row_counts == demand.row_counts[tables]
-    local_requests = np.where(is_whole, demand.vector_counts[tables], sharded[:, LOOKUPS])
+    is_whole = shapes.row_counts == profile.row_counts[tables]
+    local_requests = np.where(is_whole, profile.vector_counts[tables], sharded[:, LOOKUPS])
     local_requests = np.where(shapes.is_pooled, reply_count, local_requests)
     local_requests = np.minimum(local_requests, sharded[:, LOOKUPS]) + replicated[:, LOOKUPS]
     bookkeeping_bytes = BOOKKEEPING_BYTES + DIRECTORY_ENTRY_BYTES * (moving > 0)
@@ -217,7 +219,7 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
         requester_index_seconds=requester_index_seconds,
         pooling_seconds=constants.pooling_factor * pooling_seconds,
         gradient_seconds=constants.encode_factor * gradient_seconds,
-        guest_update_seconds=constants.update_factor * update_seconds * moving,
+        relocated_row_update_seconds=constants.update_factor * update_seconds * moving,
         lookup_counts=lookups,
         local_request_counts=local_requests * is_trained,
         request_counts=request_counts,
@@ -228,19 +230,19 @@ def compute_shard_loads(demand: Demand, shapes: ShardShapes, is_packed: bool) ->
     )
 
 
-def split_access_counts(demand: Demand, table_index: int, table: TablePlan) -> FloatArray:
+def split_access_counts(profile: AccessProfile, table_index: int, table: TablePlan) -> FloatArray:
     """Return [sharded or replicated, row block, access count column].
 
     Each hot row counts for the block that contains it. The rest is spread evenly over the rows.
     """
     counts = np.zeros((2, len(table.position_boundaries) - 1, UPDATES + 1))
     if counts.shape[1] == 1 and not table.hot_rows:
-        counts[int(table.is_replicated), 0] = demand.access_counts[table_index]
+        counts[int(table.is_replicated), 0] = profile.access_counts[table_index]
         return counts
     row_count = table.position_boundaries[-1]
-    hot_rows = np.array(demand.statistics.tables[table_index].hot_rows, np.int64)
-    hot_counts = demand.hot_access_counts[slice(*demand.hot_row_starts[table_index:][:2])]
-    remainder = np.maximum(demand.access_counts[table_index] - hot_counts.sum(axis=0), 0)
+    hot_rows = np.array(profile.statistics.tables[table_index].hot_rows, np.int64)
+    hot_counts = profile.hot_access_counts[slice(*profile.hot_row_starts[table_index:][:2])]
+    remainder = np.maximum(profile.access_counts[table_index] - hot_counts.sum(axis=0), 0)
     fractions = np.diff(table.position_boundaries) / row_count
     counts[int(table.is_replicated)] = fractions[:, None] * remainder
     positions = permute_rows(hot_rows, table.row_multiplier, row_count)
@@ -251,7 +253,7 @@ def split_access_counts(demand: Demand, table_index: int, table: TablePlan) -> F
 
 
 def build_shard_shapes(
-    demand: Demand, tables: Sequence[TablePlan], guest_row_count: int = 0
+    profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int = 0
 ) -> ShardShapes:
     """Describe the shards of the embedding tables, in the order of `Plan.iterate_shards`."""
     row_counts: list[int] = []
@@ -262,13 +264,13 @@ def build_shard_shapes(
         for row_block in range(len(rows) - 1):
             row_counts += [rows[row_block + 1] - rows[row_block]] * table.column_block_count
             column_counts += map(int.__sub__, columns[1:], columns)
-        counts = split_access_counts(demand, table_index, table)
+        counts = split_access_counts(profile, table_index, table)
         access_counts.append(counts.repeat(table.column_block_count, axis=1))
     table_indices = np.repeat(np.arange(len(tables)), [len(table.hosts) for table in tables])
     sharded_counts, replicated_counts = np.concatenate(access_counts, axis=1)
     is_relocated = np.array([table.is_relocated for table in tables])
-    pool_fraction = guest_row_count and guest_row_count / max(
-        demand.count_required_guests(tables), 1
+    pool_fraction = relocation_pool_row_count and relocation_pool_row_count / max(
+        profile.count_required_relocated_rows(tables), 1
     )
     return ShardShapes(
         table_indices=table_indices,

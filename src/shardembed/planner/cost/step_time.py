@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shardembed.planner.cluster import REFERENCE_WIDTH
-from shardembed.planner.cost.access_profile import LOOKUPS, Demand, FloatArray
+from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray
 from shardembed.planner.cost.traffic import Phase, TrafficModel
 
 # These phases precede a step or run several steps ahead of it, in the gaps of the others.
@@ -34,19 +34,19 @@ class PhaseWork(NamedTuple):
     dense_update: FloatArray  # Sum, encode, apply and clear the dense gradients.
 
 
-def compute_dense_seconds(demand: Demand) -> FloatArray:
+def compute_dense_seconds(profile: AccessProfile) -> FloatArray:
     """Return the time of each host in the dense model, summed over its workers."""
-    constants, layout = demand.cluster.constants, demand.layouts[-1]
-    sample_count = min(demand.job.training.micro_batch_size, demand.batch_size)
-    if (seconds := demand.kernel_times.model_seconds) is None:
-        vector_count = np.sum(demand.vector_counts * demand.widths / REFERENCE_WIDTH).item()
+    constants, layout = profile.cluster.constants, profile.layouts[-1]
+    sample_count = min(profile.job.training.micro_batch_size, profile.batch_size)
+    if (seconds := profile.kernel_times.model_seconds) is None:
+        vector_count = np.sum(profile.vector_counts * profile.widths / REFERENCE_WIDTH).item()
         seconds = constants.micro_batch_seconds + sample_count * (
-            constants.model_vector_seconds * vector_count / demand.batch_size
+            constants.model_vector_seconds * vector_count / profile.batch_size
             + constants.model_parameter_seconds * layout.row_count * layout.width
         )
-        seconds *= 1 if demand.has_compiled_model else constants.pytorch_slowdown
-    batch_seconds = constants.model_factor * seconds * demand.batch_size / sample_count
-    return batch_seconds * demand.sample_shares / demand.cpu_speeds
+        seconds *= 1 if profile.has_compiled_model else constants.pytorch_slowdown
+    batch_seconds = constants.model_factor * seconds * profile.batch_size / sample_count
+    return batch_seconds * profile.sample_shares / profile.cpu_speeds
 
 
 def compute_smooth_maximum(first: float, second: float, exponent: float) -> float:
@@ -59,8 +59,8 @@ class TimeModel(TrafficModel):
 
     def get_host_seconds(self, owner: FloatArray, requester: FloatArray) -> FloatArray:
         """Spread the seconds that each shard causes on its owner and on all requesters."""
-        seconds = self.sum_by_host(owner) + requester.sum() * self.demand.sample_shares
-        return seconds / self.demand.cpu_speeds
+        seconds = self.sum_by_host(owner) + requester.sum() * self.profile.sample_shares
+        return seconds / self.profile.cpu_speeds
 
     @cached_property
     def embedding_seconds(self) -> FloatArray:
@@ -68,69 +68,71 @@ class TimeModel(TrafficModel):
 
     @cached_property
     def phase_work(self) -> PhaseWork:
-        demand, loads, none = self.demand, self.loads, np.zeros(len(self.shard_hosts))
-        times, constants = demand.kernel_times.wide, demand.cluster.constants
-        row_count, worker_counts = demand.layouts[-1].row_count, demand.worker_counts
+        profile, loads, none = self.profile, self.loads, np.zeros(len(self.shard_hosts))
+        times, constants = profile.kernel_times.wide, profile.cluster.constants
+        row_count, worker_counts = profile.layouts[-1].row_count, profile.worker_counts
         # A worker's sums are float64, and are read once and cleared once.
         sum_seconds = constants.dense_sum_factor * times.read_seconds * worker_counts
-        dense_seconds = row_count * (sum_seconds + demand.remote_share * times.encode_seconds)
+        dense_seconds = row_count * (sum_seconds + profile.remote_share * times.encode_seconds)
         dense_seconds += self.dense_row_counts * (
-            demand.host_count * times.decode_seconds
+            profile.host_count * times.decode_seconds
             + constants.dense_update_factor * times.update_seconds
         )
         return PhaseWork(
             self.get_host_seconds(loads.reply_seconds, loads.gradient_seconds),
-            self.get_host_seconds(none, loads.pooling_seconds) + compute_dense_seconds(demand),
-            self.get_host_seconds(loads.update_seconds, loads.guest_update_seconds),
-            dense_seconds / demand.cpu_speeds,
+            self.get_host_seconds(none, loads.pooling_seconds) + compute_dense_seconds(profile),
+            self.get_host_seconds(loads.update_seconds, loads.relocated_row_update_seconds),
+            dense_seconds / profile.cpu_speeds,
         )
 
     @cached_property
     def index_seconds(self) -> FloatArray:
         """The CPU time of each agent for reading and indexing the samples of one step."""
-        demand, loads, constants = self.demand, self.loads, self.demand.cluster.constants
+        profile, loads, constants = self.profile, self.loads, self.profile.cluster.constants
         operation_count = (
-            constants.input_id_operations * demand.access_counts[:, LOOKUPS].sum()
-            + constants.input_bag_operations * len(demand.job.features) * demand.batch_size
-        ) * demand.sample_shares
-        input_seconds = operation_count * demand.kernel_times.operation_seconds / demand.cpu_speeds
+            constants.input_id_operations * profile.access_counts[:, LOOKUPS].sum()
+            + constants.input_bag_operations * len(profile.job.features) * profile.batch_size
+        ) * profile.sample_shares
+        input_seconds = (
+            operation_count * profile.kernel_times.operation_seconds / profile.cpu_speeds
+        )
         return input_seconds + self.get_host_seconds(
             loads.owner_index_seconds, loads.requester_index_seconds
         )
 
     @cached_property
     def link_phases(self) -> list[Phase]:
-        return self.phases if self.demand.host_count > 1 else []
+        return self.phases if self.profile.host_count > 1 else []
 
     def compute_link_seconds(self, phase: Phase, round_count: int) -> float:
         """Return the duration of `phase` on the busiest link."""
         byte_counts = np.maximum(*self.compute_link_bytes(phase, round_count))
         # One message is handled while another is on the link, so the larger cost dominates.
         return math.hypot(
-            float((byte_counts / self.demand.link_rates).max()),
-            self.count_messages(phase, round_count) * self.demand.cluster.link.message_seconds,
+            float((byte_counts / self.profile.link_rates).max()),
+            self.count_messages(phase, round_count) * self.profile.cluster.link.message_seconds,
         )
 
     def compute_agent_seconds(self, round_count: int) -> FloatArray:
         """Return the CPU time of each agent: input, indexing, the step driver and the sockets."""
-        demand, constants = self.demand, self.demand.cluster.constants
+        profile, constants = self.profile, self.profile.cluster.constants
         operation_counts = (
-            constants.step_operations + constants.task_operations * demand.host_micro_batch_counts
+            constants.step_operations + constants.task_operations * profile.host_micro_batch_counts
         )
-        byte_counts = np.zeros(demand.host_count)
+        byte_counts = np.zeros(profile.host_count)
         for phase in self.link_phases:
             byte_counts += np.add(*self.compute_link_bytes(phase, round_count))
             operation_counts = operation_counts + (
                 constants.exchange_operations * self.count_exchanges(phase, round_count)
                 + constants.message_operations * self.count_messages(phase, round_count)
             )
-        driver_seconds = operation_counts * demand.kernel_times.operation_seconds
-        other_seconds = driver_seconds + byte_counts * demand.byte_cpu_seconds / 2
-        return self.index_seconds + other_seconds / demand.cpu_speeds
+        driver_seconds = operation_counts * profile.kernel_times.operation_seconds
+        other_seconds = driver_seconds + byte_counts * profile.byte_cpu_seconds / 2
+        return self.index_seconds + other_seconds / profile.cpu_speeds
 
     def compute_step_time(self, round_count: int) -> StepTime:
-        demand, link, work = self.demand, self.demand.cluster.link, self.phase_work
-        constants, worker_counts = demand.cluster.constants, demand.worker_counts
+        profile, link, work = self.profile, self.profile.cluster.link, self.phase_work
+        constants, worker_counts = profile.cluster.constants, profile.worker_counts
         round_link_seconds = serial_link_seconds = message_count = hop_count = 0.0
         for phase in self.link_phases:
             message_count += self.count_messages(phase, round_count)
@@ -141,22 +143,22 @@ class TimeModel(TrafficModel):
             if phase.name not in BACKGROUND_PHASES:
                 hop_count += 2 if phase.route == "grid" else 1
 
-        operation_seconds = demand.kernel_times.operation_seconds / demand.cpu_speeds
+        operation_seconds = profile.kernel_times.operation_seconds / profile.cpu_speeds
         agent_seconds = self.compute_agent_seconds(round_count)
         worker_seconds = np.sum(work, axis=0)
         # The agent's threads take cores from the workers, unless the host has spare ones.
-        core_counts = demand.core_counts
+        core_counts = profile.core_counts
         compute_seconds = np.maximum(
             worker_seconds / worker_counts, (worker_seconds + agent_seconds) / core_counts
         )
         # A micro-batch runs on one worker, so the last ones leave other workers idle.
-        batch_counts = np.maximum(demand.host_micro_batch_counts, 1)
+        batch_counts = np.maximum(profile.host_micro_batch_counts, 1)
         idle_fractions = np.ceil(batch_counts / worker_counts) / batch_counts - 1 / worker_counts
         # No row is updated before the last micro-batch of all hosts has finished.
         update_seconds = (work.update + work.dense_update) / np.minimum(worker_counts, core_counts)
         rounds_seconds = compute_seconds + work.model * idle_fractions - update_seconds
         # Each phase waits for the slowest host, and the speeds of equal hosts vary over time.
-        delay_factor = 1 + constants.straggler_factor * math.sqrt(math.log(demand.host_count))
+        delay_factor = 1 + constants.straggler_factor * math.sqrt(math.log(profile.host_count))
         path_seconds = delay_factor * float(rounds_seconds.max()) + compute_smooth_maximum(
             serial_link_seconds, delay_factor * update_seconds.max(), constants.final_exponent
         )
@@ -175,5 +177,5 @@ class TimeModel(TrafficModel):
             link_seconds,
             float(compute_seconds.max()),
             overhead_seconds,
-            round(message_count * demand.host_count),
+            round(message_count * profile.host_count),
         )

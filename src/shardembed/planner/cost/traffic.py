@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shardembed.config.job import Route
-from shardembed.planner.cost.access_profile import LOOKUPS, Demand, FloatArray, IntArray
+from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray, IntArray
 from shardembed.planner.cost.loads import (
     ID_BYTES,
     REPLICA_HEADER_BYTES,
@@ -36,47 +36,47 @@ class Phase(NamedTuple):
     has_rounds: bool = False
 
 
-def get_peer_count(demand: Demand, route: Route) -> float:
+def get_peer_count(profile: AccessProfile, route: Route) -> float:
     """Return the messages that a host sends in one all-to-all."""
     if route == "grid":
-        column_count = math.ceil(math.sqrt(demand.host_count))
-        return column_count + math.ceil(demand.host_count / column_count) - 2
-    frame_count = float(demand.worker_counts.mean()) ** 2 if route == "direct" else 1
-    return (demand.host_count - 1) * frame_count
+        column_count = math.ceil(math.sqrt(profile.host_count))
+        return column_count + math.ceil(profile.host_count / column_count) - 2
+    frame_count = float(profile.worker_counts.mean()) ** 2 if route == "direct" else 1
+    return (profile.host_count - 1) * frame_count
 
 
-def get_hop_count(demand: Demand, route: Route) -> float:
+def get_hop_count(profile: AccessProfile, route: Route) -> float:
     """Return the mean number of links that a payload crosses."""
-    if route != "grid" or demand.host_count == 1:
+    if route != "grid" or profile.host_count == 1:
         return 1.0
-    return 2 - get_peer_count(demand, route) / (demand.host_count - 1)
+    return 2 - get_peer_count(profile, route) / (profile.host_count - 1)
 
 
-def compute_sample_bytes(demand: Demand) -> float:
+def compute_sample_bytes(profile: AccessProfile) -> float:
     """Return the size of a global batch with bit-packed IDs and bag lengths."""
-    job, tables = demand.job, demand.statistics.tables
-    id_bits = demand.access_counts[:, LOOKUPS] @ np.ceil(np.log2(demand.row_counts))
+    job, tables = profile.job, profile.statistics.tables
+    id_bits = profile.access_counts[:, LOOKUPS] @ np.ceil(np.log2(profile.row_counts))
     length_bits = sum(len(tables[feature.table_index].bag_rates) for feature in job.features)
     float_count = len(job.data.dense_features) + len(job.data.label_names)
-    return float(id_bits / 8 + demand.batch_size * (length_bits / 8 + 4 * float_count))
+    return float(id_bits / 8 + profile.batch_size * (length_bits / 8 + 4 * float_count))
 
 
 @dataclass(frozen=True, eq=False)
 class TrafficModel:
     """The traffic of `plan` for any round count. `shapes` and `loads` describe its shards."""
 
-    demand: Demand
+    profile: AccessProfile
     plan: Plan
     shard_hosts: IntArray
     shapes: ShardShapes
     loads: ShardLoads
 
     def sum_by_host(self, values: FloatArray) -> FloatArray:
-        return np.bincount(self.shard_hosts, values, self.demand.host_count).astype(np.float64)
+        return np.bincount(self.shard_hosts, values, self.profile.host_count).astype(np.float64)
 
     def split_by_direction(self, values: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return each host's remote traffic as an owner and as a requester."""
-        owned, shares = self.sum_by_host(values), self.demand.sample_shares
+        owned, shares = self.sum_by_host(values), self.profile.sample_shares
         return owned * (1 - shares), (owned.sum() - owned) * shares
 
     @cached_property
@@ -98,21 +98,21 @@ class TrafficModel:
     @cached_property
     def dense_row_counts(self) -> FloatArray:
         table = self.plan.tables[-1]
-        row_counts = np.zeros(self.demand.host_count)
+        row_counts = np.zeros(self.profile.host_count)
         row_counts[list(table.hosts)] = np.diff(table.position_boundaries)
         return row_counts
 
     def list_control_phases(self) -> list[Phase]:
-        demand, route = self.demand, self.plan.control_route
-        peer_count = demand.host_count - 1
-        dense_rows, width = self.dense_row_counts, demand.layouts[-1].width
-        bits = get_value_bits(demand, self.plan.is_packed)
+        profile, route = self.profile, self.plan.control_route
+        peer_count = profile.host_count - 1
+        dense_rows, width = self.dense_row_counts, profile.layouts[-1].width
+        bits = get_value_bits(profile, self.plan.is_packed)
         header_bytes = VECTOR_HEADER_BYTES + ID_BYTES + REQUEST_BYTES
         gradients = dense_rows * (header_bytes + bits.dense_gradient * width / 8)
         parameters = dense_rows * (REPLICA_HEADER_BYTES + 4 * width)
         parameters = parameters + self.sum_by_host(self.loads.replica_update_bytes)
-        samples = compute_sample_bytes(demand) * demand.sample_shares * demand.remote_share
-        has_samples = demand.sample_shares > 0
+        samples = compute_sample_bytes(profile) * profile.sample_shares * profile.remote_share
+        has_samples = profile.sample_shares > 0
         phases = [
             Phase("samples", route, np.full_like(samples, samples.mean()), samples),
             Phase("parameters", route, parameters * peer_count, parameters.sum() - parameters),
@@ -126,19 +126,19 @@ class TrafficModel:
         if peer_count and self.loads.block_sum_bytes.any():
             block_sums = self.sum_by_host(self.loads.block_sum_bytes)
             phases.append(Phase("block_sums", route, block_sums, block_sums))
-        if self.plan.guest_row_count:
-            moved = self.loads.relocated_bytes.sum() * demand.sample_shares
+        if self.plan.relocation_pool_row_count:
+            moved = self.loads.relocated_bytes.sum() * profile.sample_shares
             phases.append(Phase("relocated_rows", route, moved, moved))
         return phases
 
     def count_messages(self, phase: Phase, round_count: int) -> float:
         """Return the messages that one host sends in `phase`."""
         if phase.name == "samples" and phase.route != "grid":  # One or two hosts send them.
-            return min(self.demand.host_count - 1, 1)
+            return min(self.profile.host_count - 1, 1)
         if phase.name == "block_sums" and phase.route == "host":  # Among the owners of a row.
             pair_count = (self.shapes.column_block_counts - 1).sum()
-            return min(self.demand.host_count - 1, pair_count / self.demand.host_count)
-        return get_peer_count(self.demand, phase.route) * self.count_exchanges(phase, round_count)
+            return min(self.profile.host_count - 1, pair_count / self.profile.host_count)
+        return get_peer_count(self.profile, phase.route) * self.count_exchanges(phase, round_count)
 
     def count_exchanges(self, phase: Phase, round_count: int) -> int:
         """Return the all-to-alls of `phase`."""
@@ -148,7 +148,7 @@ class TrafficModel:
 
     def compute_link_bytes(self, phase: Phase, round_count: int) -> tuple[FloatArray, FloatArray]:
         """Return the bytes that each host's interface sends and receives in `phase`."""
-        extra_bytes = (get_hop_count(self.demand, phase.route) - 1) * phase.sent_bytes.mean()
+        extra_bytes = (get_hop_count(self.profile, phase.route) - 1) * phase.sent_bytes.mean()
         extra_bytes += MESSAGE_HEADER_BYTES * self.count_messages(phase, round_count)
         return (
             (phase.sent_bytes + extra_bytes) * LINK_OVERHEAD_FACTOR,

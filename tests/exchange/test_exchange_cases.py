@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from shardembed import faults
 from shardembed.errors import NumericError, ReplicaMismatchError
 from shardembed.numerics.gradient_exponents import MAX_BOUND_BITS, TARGET_BOUND_BITS
-from shardembed.training.hooks import Vote
+from shardembed.training.hooks import CommitFlags
 from tests.support.hosts import ThreadCluster, build_plan, train_reference
 from tests.support.jobs import create_job
 
@@ -103,7 +103,7 @@ def test_flipped_replica_bit_prevents_the_next_snapshot(
     first = build_plan(cluster.layouts, HOST_COUNT, table_options=table_options).tables[0]
     plan = replace(plan, tables=(first, *plan.tables[1:]))
     with pytest.raises(ReplicaMismatchError, match="after step 5"):
-        cluster.train(plan, lambda step, _: Vote(requests_commit=step % 3 == 2))
+        cluster.train(plan, lambda step, _: CommitFlags(requests_commit=step % 3 == 2))
     assert flipped_steps == [3]
     assert [list(hooks.snapshots) for hooks in cluster.hooks] == [[3]] * HOST_COUNT
 
@@ -112,7 +112,9 @@ def test_diverging_table_ends_the_job_before_a_snapshot(tmp_path):
     job = create_job(tmp_path, optimizer={"sparse": {"name": "adagrad", "lr": 1e4}})
     with ThreadCluster(job, [1, 1]) as cluster:
         with pytest.raises(NumericError, match=r"step 0: the update of table '\w+'"):
-            cluster.train(build_plan(cluster.layouts, 2), lambda *_: Vote(requests_commit=True))
+            cluster.train(
+                build_plan(cluster.layouts, 2), lambda *_: CommitFlags(requests_commit=True)
+            )
         assert not any(hooks.snapshots for hooks in cluster.hooks)
 
 

@@ -1,10 +1,10 @@
-"""Bugs that the campaign must catch. Each patches the product inside its own processes."""
+"""Bugs that the fault injection must catch. Each patches the product inside its own processes."""
 
 import functools
 import os
 import sys
 
-PLANTED_BUG_VARIABLE = "CAMPAIGN_PLANTED_BUG"
+INJECTED_BUG_VARIABLE = "FAULT_INJECTION_BUG"
 PREFETCHED_STEP_COUNT = 2
 
 
@@ -38,28 +38,30 @@ def double_gradient():
 
 def resume_from_prefetch_position():
     """After a recovery, read on from the step that had been prefetched at the commit."""
-    from shardembed.data.feed import HostFeed
+    from shardembed.data.sample_loader import SampleLoader
 
-    initialize = HostFeed.__init__
+    initialize = SampleLoader.__init__
 
-    def initialize_ahead(feed, job, listing, split, host_index, host_count, start_step):
-        feed.step_offset = PREFETCHED_STEP_COUNT if start_step else 0
-        initialize(feed, job, listing, split, host_index, host_count, start_step + feed.step_offset)
+    def initialize_ahead(loader, job, listing, split, host_index, host_count, start_step):
+        loader.step_offset = PREFETCHED_STEP_COUNT if start_step else 0
+        initialize(
+            loader, job, listing, split, host_index, host_count, start_step + loader.step_offset
+        )
 
     def shift_step(method):
         @functools.wraps(method)
-        def call_ahead(feed, step, *arguments):
-            is_shifted = sys._getframe(1).f_globals["__name__"] == HostFeed.__module__
-            return method(feed, step + (0 if is_shifted else feed.step_offset), *arguments)
+        def call_ahead(loader, step, *arguments):
+            is_shifted = sys._getframe(1).f_globals["__name__"] == SampleLoader.__module__
+            return method(loader, step + (0 if is_shifted else loader.step_offset), *arguments)
 
         return call_ahead
 
-    HostFeed.__init__ = initialize_ahead
-    for name in ("get_source_hosts", "read_pieces", "get_share"):
-        setattr(HostFeed, name, shift_step(getattr(HostFeed, name)))
+    SampleLoader.__init__ = initialize_ahead
+    for name in ("get_source_hosts", "read_messages", "get_share"):
+        setattr(SampleLoader, name, shift_step(getattr(SampleLoader, name)))
 
 
-PLANTED_BUGS = {
+INJECTED_BUGS = {
     "no_fsync": remove_fsync,
     "no_fence": remove_worker_fence,
     "doubled_gradient": double_gradient,

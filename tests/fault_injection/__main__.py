@@ -1,6 +1,6 @@
 """Run seeded faults against real agents and etcd, and check what they report.
 
-Example, as root: python -m benchmarks.fault_campaign /tmp/campaign --job-count 14
+Example, as root: python -m tests.fault_injection /tmp/fault injection --job-count 14
 See docs/fault-testing.md.
 """
 
@@ -13,12 +13,12 @@ from typing import Annotated
 
 import typer
 
-from benchmarks.campaign.job_run import RunSettings, run_job
+from tests.fault_injection.job_run import RunSettings, run_job
 
 MAX_PRINTED_VIOLATION_COUNT = 3
 
 
-def run_campaign(
+def run_fault_injection(
     directory: Annotated[Path, typer.Argument(help="A new directory for the logs.")],
     first_seed: int = 0,
     job_count: Annotated[int, typer.Option(help="Each job has its own seed and plan.")] = 14,
@@ -32,7 +32,7 @@ def run_campaign(
     agent_argument: Annotated[
         list[str] | None, typer.Option(help="For each agent. {directory} is the job's directory.")
     ] = None,
-    planted_bug: Annotated[str, typer.Option(help="A name from planted_bugs.py.")] = "",
+    injected_bug: Annotated[str, typer.Option(help="A name from planted_bugs.py.")] = "",
 ):
     fault_counts, totals = collections.Counter(), collections.Counter()
     context = multiprocessing.get_context("spawn")
@@ -48,7 +48,7 @@ def run_campaign(
                 scenario_names=tuple(scenario or ()),
                 fault_free_seconds=fault_free_seconds,
                 agent_arguments=tuple(agent_argument or ()),
-                planted_bug=planted_bug,
+                injected_bug=injected_bug,
             )
             for seed in range(first_seed, first_seed + job_count)
         ]
@@ -70,4 +70,4 @@ def run_campaign(
 
 
 if __name__ == "__main__":
-    typer.run(run_campaign)
+    typer.run(run_fault_injection)

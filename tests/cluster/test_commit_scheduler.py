@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from shardembed.cluster.agent import commit_scheduler
-from shardembed.cluster.agent.commit_scheduler import CommitHooks
+from shardembed.cluster.agent.commit_scheduler import CommitScheduler
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.telemetry.events import EventLog
@@ -22,7 +22,7 @@ class SimulatedHost:
         recorder = SimpleNamespace(progress=TrainingProgress(), record_step=lambda report: None)
         recorder.get_recent_times = lambda: SimpleNamespace(step_seconds=1.0)
         config, events = CommitConfig(interval_seconds=interval_seconds), EventLog(directory)
-        hooks = CommitHooks(config, self, recorder, events, 0, step_count, lambda *_: None)
+        hooks = CommitScheduler(config, self, recorder, events, 0, step_count, lambda *_: None)
         counts = dict.fromkeys(StepReport.__struct_fields__, 0)
         for step in range(1, step_count + 1):
             self.is_commit_running = any(step - start <= 8 for start in self.snapshot_steps)
@@ -32,7 +32,7 @@ class SimulatedHost:
             hooks.report_step(
                 StepReport(**counts | {"progress": progress, "step_seconds": seconds})
             )
-            if step == step_count or hooks.get_vote().requests_commit:
+            if step == step_count or hooks.get_commit_flags().requests_commit:
                 hooks.take_snapshot(progress)
 
     def take_snapshot(self, progress, duration_seconds):

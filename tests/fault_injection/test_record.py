@@ -1,11 +1,11 @@
-"""The campaign's checks report each kind of wrong record."""
+"""The fault injection's checks report each kind of wrong record."""
 
 import json
 
 import pytest
 
-from benchmarks.campaign.record import SUMMARY_KEYS, Record, check_record
-from benchmarks.campaign.workload import Reference
+from tests.fault_injection.record import SUMMARY_KEYS, Record, check_record
+from tests.fault_injection.workload import Reference
 
 SUMMARY = dict.fromkeys(SUMMARY_KEYS, 1)
 REFERENCE = Reference({4: ("aa", 40), 8: ("bb", 80)}, SUMMARY)

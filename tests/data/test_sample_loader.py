@@ -7,15 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
-from shardembed.data import feed as feed_module
 from shardembed.data import parquet
+from shardembed.data import sample_loader as loader_module
 from shardembed.data.batch import concatenate_batches, permute_batch
 from shardembed.data.decode import decode_table
-from shardembed.data.feed import HostFeed
 from shardembed.data.files import InputFile
 from shardembed.data.interleaving import compute_interleaved_order
 from shardembed.data.listing import Listing, list_dataset
 from shardembed.data.reader import iterate_batches, iterate_file_batches
+from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
 from shardembed.data.segments import FileReader
@@ -61,19 +61,21 @@ def create_numbered_job(directory, sample_counts, **options):
 def read_on_cluster(job, listing, host_count, start_step=0, is_interleaved=False):
     """Return the batch of each step, joined from the batches of all hosts."""
     hosts = range(host_count)
-    feeds = [
-        HostFeed(job, listing, "train", host, host_count, start_step, is_interleaved)
+    loaders = [
+        SampleLoader(job, listing, "train", host, host_count, start_step, is_interleaved)
         for host in hosts
     ]
-    schedule = feeds[0].schedule
+    schedule = loaders[0].schedule
     batches = []
     for step in range(start_step, schedule.step_count):
-        sent = [feed.read_pieces(step) for feed in feeds]
+        sent = [loader.read_messages(step) for loader in loaders]
         parts = []
-        for host, feed in enumerate(feeds):
-            pieces = {source: bytes(sent[source][host]) for source in hosts if host in sent[source]}
-            assert list(pieces) == feed.get_source_hosts(step)
-            parts.append(feed.assemble_batch(step, pieces))
+        for host, loader in enumerate(loaders):
+            sample_messages = {
+                source: bytes(sent[source][host]) for source in hosts if host in sent[source]
+            }
+            assert list(sample_messages) == loader.get_source_hosts(step)
+            parts.append(loader.assemble_batch(step, sample_messages))
         assert all(
             part.sample_count % schedule.micro_batch_size == 0
             for part in [part for part in parts if part.sample_count][:-1]
@@ -82,8 +84,8 @@ def read_on_cluster(job, listing, host_count, start_step=0, is_interleaved=False
         assert max(micro_batch_counts) - min(micro_batch_counts) <= 1
         batches.append(concatenate_batches(parts))
         assert batches[-1].sample_count == schedule.get_sample_count(step)
-    for feed in feeds:
-        feed.close()
+    for loader in loaders:
+        loader.close()
     return batches
 
 
@@ -157,7 +159,7 @@ def test_steps_do_not_depend_on_host_count_or_resume_step(tmp_path, monkeypatch,
         )
     monkeypatch.setattr(parquet, "MAX_BATCH_ROW_COUNT", draw(1, 40))
     monkeypatch.setattr(parquet, "MAX_PREBUFFERED_BYTES", draw(0, 2) << 30)
-    monkeypatch.setattr(feed_module, "MAX_BUFFERED_BYTES", draw(0, 5000))
+    monkeypatch.setattr(loader_module, "MAX_BUFFERED_BYTES", draw(0, 5000))
     for host_count in (1, draw(2, 5), draw(5, 20)):
         start_step = draw(0, len(expected) + 1)
         actual = read_on_cluster(job, listing, host_count, start_step)
@@ -200,7 +202,7 @@ def test_resuming_does_not_open_finished_files(tmp_path):
 
 
 def test_lookahead_is_bounded(tmp_path, monkeypatch, decoded_row_counts):
-    monkeypatch.setattr(feed_module, "MAX_BUFFERED_BYTES", 1000)
+    monkeypatch.setattr(loader_module, "MAX_BUFFERED_BYTES", 1000)
     monkeypatch.setattr(parquet, "MAX_BATCH_ROW_COUNT", 64)
     job = create_numbered_job(tmp_path, [6400], row_group_size=6400)
     for step, _ in enumerate(iterate_batches(job, list_dataset(job, "train"), "train")):
@@ -244,24 +246,29 @@ def test_close_unblocks_a_reader_while_the_file_read_hangs(tmp_path):
 
     fault_handlers.append(hang)
     try:
-        feed = HostFeed(job, list_dataset(job, "train"), "train", 0, 1, 0)
-        threading.Thread(target=lambda: is_reading.wait() and feed.close()).start()
+        loader = SampleLoader(job, list_dataset(job, "train"), "train", 0, 1, 0)
+        threading.Thread(target=lambda: is_reading.wait() and loader.close()).start()
         with pytest.raises(AbortedError):
-            feed.read_pieces(0)
+            loader.read_messages(0)
     finally:
         may_continue.set()
         fault_handlers.remove(hang)
-    feed.thread.join()
+    loader.thread.join()
 
 
-def test_missing_repeated_and_truncated_pieces_are_refused(tmp_path):
+def test_missing_repeated_and_truncated_sample_messages_are_refused(tmp_path):
     job = create_job(tmp_path)
-    feed = HostFeed(job, list_dataset(job, "train"), "train", 0, 1, 0)
-    piece = feed.read_pieces(0)[0]
-    feed.close()
-    for pieces in ({}, {0: piece, 1: piece}, {0: piece[:-8]}, {0: piece[:5]}):
+    loader = SampleLoader(job, list_dataset(job, "train"), "train", 0, 1, 0)
+    sample_message = loader.read_messages(0)[0]
+    loader.close()
+    for sample_messages in (
+        {},
+        {0: sample_message, 1: sample_message},
+        {0: sample_message[:-8]},
+        {0: sample_message[:5]},
+    ):
         with pytest.raises(PeerError):
-            feed.assemble_batch(0, pieces)
+            loader.assemble_batch(0, sample_messages)
 
 
 def test_eval_fraction_holds_out_the_last_rows(tmp_path):

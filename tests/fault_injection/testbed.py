@@ -13,10 +13,10 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.campaign.disks import LoopDisk, run_command
-from benchmarks.campaign.handler import FIRED_NAME, TRIGGER_DIRECTORY_VARIABLE
-from benchmarks.campaign.record import Record, Violation
 from shardembed.launcher.namespaces import NAMESPACE_DIRECTORY, create_test_hosts
+from tests.fault_injection.disks import LoopDisk, run_command
+from tests.fault_injection.handler import FIRED_NAME, TRIGGER_DIRECTORY_VARIABLE
+from tests.fault_injection.record import Record, Violation
 
 ETCD_MEMBER_COUNT = 3
 POLL_SECONDS = 0.05
@@ -195,7 +195,7 @@ class Testbed:
         python_path = [*filter(None, [os.environ.get("PYTHONPATH")]), str(REPOSITORY_DIRECTORY)]
         self._environment = environment | {
             "SHARDEMBED_TOKEN": secrets.token_hex(16),
-            "SHARDEMBED_FAULT_HANDLER": "benchmarks.campaign.handler:handle_fault",
+            "SHARDEMBED_FAULT_HANDLER": "tests.fault_injection.handler:handle_fault",
             "PYTHONPATH": os.pathsep.join(python_path),
         }
 

@@ -1,7 +1,8 @@
 """The encoding of the samples that one host decodes for another.
 
-A piece is a concatenation of fragments. A fragment holds consecutive samples of one step: a header,
-the float32 labels, sample weights and dense features, and the bags of `data.kernels.bit_packing`.
+A sample message is a concatenation of sample ranges. A sample range holds consecutive samples of
+one step: a header, the float32 labels, sample weights and dense features, and the bags of
+`data.kernels.bit_packing`.
 """
 
 import struct
@@ -19,17 +20,17 @@ from shardembed.errors import PeerError
 Buffer = bytes | bytearray | memoryview | NDArray[np.uint8]
 
 # Byte count, position in the step, sample count, ID count.
-FRAGMENT_HEADER = struct.Struct("<qqqq")
+SAMPLE_RANGE_HEADER = struct.Struct("<qqqq")
 
 
-class Fragment(NamedTuple):
+class EncodedSampleRange(NamedTuple):
     position: int
     sample_count: int
     id_count: int
     content: NDArray[np.uint8]
 
 
-class PieceCodec:
+class SampleCodec:
     def __init__(self, job: Job) -> None:
         tables, features = job.tables, job.features
         row_counts = [tables[feature.table_index].num_embeddings for feature in features]
@@ -46,35 +47,40 @@ class PieceCodec:
         self.float_count = self.dense_start + len(job.data.dense_features)
 
     def get_prefix_bytes(self, sample_count: int) -> int:
-        return FRAGMENT_HEADER.size + 4 * self.float_count * sample_count
+        return SAMPLE_RANGE_HEADER.size + 4 * self.float_count * sample_count
 
     def view_floats(self, content: NDArray[np.uint8], sample_count: int) -> NDArray[np.float32]:
         shape = (sample_count, self.float_count)
-        return np.ndarray(shape, np.float32, content.data, FRAGMENT_HEADER.size)
+        return np.ndarray(shape, np.float32, content.data, SAMPLE_RANGE_HEADER.size)
 
-    def encode_fragment(
+    def encode_sample_range(
         self, batch: SampleBatch, start: int, stop: int, position: int
     ) -> NDArray[np.uint8]:
         """Encode samples `start` to `stop` of `batch`, which belong at `position` in their step."""
         selection = (self.id_widths, self.has_weights, start, stop)
         headers, bag_bytes, id_count = measure_bags(batch.offsets, *selection)
         prefix_bytes = self.get_prefix_bytes(stop - start)
-        # A multiple of 8 bytes keeps the floats of the next fragment of a piece aligned.
+        # A multiple of 8 bytes keeps the floats of the next sample range of a sample message
+        # aligned.
         content = allocate_array(np.uint8, (prefix_bytes + bag_bytes + 7) & -8)
         output = content[prefix_bytes:]
         pack_bags(batch.offsets, batch.ids, batch.id_weights, *selection, headers, output)
-        FRAGMENT_HEADER.pack_into(content.data, 0, len(content), position, stop - start, id_count)
+        SAMPLE_RANGE_HEADER.pack_into(
+            content.data, 0, len(content), position, stop - start, id_count
+        )
         floats = self.view_floats(content, stop - start)
         floats[:, : self.label_count] = batch.labels[start:stop]
         floats[:, self.label_count : self.dense_start] = batch.sample_weights[start:stop, None]
         floats[:, self.dense_start :] = batch.dense[start:stop]
         return content
 
-    def split_piece(self, piece: Buffer) -> Iterable[Fragment]:
-        content = np.frombuffer(piece, np.uint8)
+    def split_message(self, sample_message: Buffer) -> Iterable[EncodedSampleRange]:
+        content = np.frombuffer(sample_message, np.uint8)
         while len(content):
-            header = content[: FRAGMENT_HEADER.size].tobytes().ljust(FRAGMENT_HEADER.size, b"\0")
-            byte_count, position, sample_count, id_count = FRAGMENT_HEADER.unpack(header)
+            header = (
+                content[: SAMPLE_RANGE_HEADER.size].tobytes().ljust(SAMPLE_RANGE_HEADER.size, b"\0")
+            )
+            byte_count, position, sample_count, id_count = SAMPLE_RANGE_HEADER.unpack(header)
             if sample_count <= 0 or not self.get_prefix_bytes(sample_count) < byte_count <= len(
                 content
             ):
@@ -85,17 +91,23 @@ class PieceCodec:
                 <= 8 * byte_count + sample_count * self.max_zero_width_ids_per_sample
             ):
                 raise PeerError(f"A fragment of {byte_count} bytes has an ID count of {id_count}.")
-            yield Fragment(position, sample_count, id_count, content[:byte_count])
+            yield EncodedSampleRange(position, sample_count, id_count, content[:byte_count])
             content = content[byte_count:]
 
-    def decode_pieces(
-        self, pieces: Iterable[Buffer], start: int, stop: int, allocate: Allocator
+    def decode_messages(
+        self, sample_messages: Iterable[Buffer], start: int, stop: int, allocate: Allocator
     ) -> SampleBatch:
-        """Return the samples of `pieces`, which must cover positions `start` to `stop` once."""
-        fragments = [fragment for piece in pieces for fragment in self.split_piece(piece)]
-        fragments.sort(key=lambda fragment: fragment.position)
-        positions = [fragment.position for fragment in fragments]
-        stops = [fragment.position + fragment.sample_count for fragment in fragments]
+        """Return the decoded samples, which must cover positions `start` to `stop` once."""
+        sample_ranges = [
+            sample_range
+            for sample_message in sample_messages
+            for sample_range in self.split_message(sample_message)
+        ]
+        sample_ranges.sort(key=lambda sample_range: sample_range.position)
+        positions = [sample_range.position for sample_range in sample_ranges]
+        stops = [
+            sample_range.position + sample_range.sample_count for sample_range in sample_ranges
+        ]
         if [*positions, stop] != [start, *stops]:
             raise PeerError(
                 f"Expected samples {start} to {stop} of a step, but received "
@@ -103,13 +115,13 @@ class PieceCodec:
             )
         offsets, ids, id_weights = allocate_bags(
             len(self.id_widths) * (stop - start),
-            sum(fragment.id_count for fragment in fragments),
+            sum(sample_range.id_count for sample_range in sample_ranges),
             self.has_id_weights,
             allocate,
         )
         floats = np.empty((stop - start, self.float_count), np.float32)
-        addresses, end_addresses, sample_counts = np.empty((3, len(fragments)), np.int64)
-        for index, (position, count, _, content) in enumerate(fragments):
+        addresses, end_addresses, sample_counts = np.empty((3, len(sample_ranges)), np.int64)
+        for index, (position, count, _, content) in enumerate(sample_ranges):
             floats[position - start : position - start + count] = self.view_floats(content, count)
             address = content.ctypes.data
             addresses[index] = address + self.get_prefix_bytes(count)

@@ -59,7 +59,7 @@ def draw_job_options(seed, rng):
     }
 
 
-def write_campaign_job(directory, options):
+def write_fault_job(directory, options):
     """The job does not end until `training.max_steps` is set."""
     return write_job(
         directory,

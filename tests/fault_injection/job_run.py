@@ -1,4 +1,4 @@
-"""One job of the campaign: train under faults, finish on another host count, check the record."""
+"""One job: train under faults, finish on another host count, check the record."""
 
 import collections
 import json
@@ -9,15 +9,15 @@ import traceback
 from pathlib import Path
 from typing import NamedTuple
 
-from benchmarks.campaign.disks import enter_private_mount_namespace
-from benchmarks.campaign.injector import REDUNDANT_HOST_COUNT
-from benchmarks.campaign.planted_bugs import PLANTED_BUG_VARIABLE
-from benchmarks.campaign.record import Violation, check_record
-from benchmarks.campaign.scenarios import SCENARIO_WEIGHTS, Scenarios
-from benchmarks.campaign.testbed import ViolationError, create_testbed
-from benchmarks.campaign.workload import compute_reference, draw_job_options, write_campaign_job
 from shardembed.errors import ShardembedError
 from shardembed.export.inspection import describe_export, verify_export
+from tests.fault_injection.disks import enter_private_mount_namespace
+from tests.fault_injection.injected_bugs import INJECTED_BUG_VARIABLE
+from tests.fault_injection.injector import REDUNDANT_HOST_COUNT
+from tests.fault_injection.record import Violation, check_record
+from tests.fault_injection.scenarios import SCENARIO_WEIGHTS, Scenarios
+from tests.fault_injection.testbed import ViolationError, create_testbed
+from tests.fault_injection.workload import compute_reference, draw_job_options, write_fault_job
 
 PROGRESS_TIMEOUT_SECONDS = 20
 FINAL_STEP_COUNT = 40
@@ -33,7 +33,7 @@ class RunSettings(NamedTuple):
     # Runs these scenarios in order instead of drawing `fault_count` faults.
     scenario_names: tuple[str, ...] = ()
     fault_free_seconds: float = 0
-    planted_bug: str = ""
+    injected_bug: str = ""
     # More arguments of `shardembed agent`.
     agent_arguments: tuple[str, ...] = ()
     ends_with_export: bool = True
@@ -109,13 +109,13 @@ def run_job(settings):
     enter_private_mount_namespace()
     directory, start_time = settings.directory, time.time()
     options = draw_job_options(settings.seed, random.Random(settings.seed))
-    job_path = write_campaign_job(directory / "job", options)
+    job_path = write_fault_job(directory / "job", options)
     arguments = [
         *(job_path, "--workers", settings.worker_count, "--output", directory / "model"),
         *("--min-hosts", REDUNDANT_HOST_COUNT, "--progress-timeout", PROGRESS_TIMEOUT_SECONDS),
         *(argument.format(directory=directory) for argument in settings.agent_arguments),
     ]
-    environment = {PLANTED_BUG_VARIABLE: settings.planted_bug}
+    environment = {INJECTED_BUG_VARIABLE: settings.injected_bug}
     violations, export_digest = [], None
     with create_testbed(directory, settings.host_count, arguments, environment) as testbed:
         scenarios = Scenarios(testbed, random.Random(settings.seed))

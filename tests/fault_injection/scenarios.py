@@ -9,9 +9,9 @@ import shutil
 import signal
 import time
 
-from benchmarks.campaign.injector import FaultInjector
-from benchmarks.campaign.record import Violation
-from benchmarks.campaign.testbed import ViolationError, is_running, is_stopped, send_signal
+from tests.fault_injection.injector import FaultInjector
+from tests.fault_injection.record import Violation
+from tests.fault_injection.testbed import ViolationError, is_running, is_stopped, send_signal
 
 SLOW_HOST_SECONDS = 15
 SLOW_HOST_SLICE_SECONDS = 0.02
@@ -210,7 +210,7 @@ class Scenarios(FaultInjector):
         fault_time = self.kill_hosts(f"lost_disks_{len(hosts)}", hosts)
         for host in hosts:
             host.disk.replace()
-        self.restart_damaged_hosts(hosts, fault_time)
+        self.restart_corrupt_hosts(hosts, fault_time)
 
     @register_scenario(2)
     def restore_old_disk(self):
@@ -218,25 +218,25 @@ class Scenarios(FaultInjector):
         if not host.disk.has_backup:
             fault_time = self.kill_hosts("kill_host", [host])
             host.disk.save_backup()
-            self.restart_damaged_hosts([host], fault_time)
+            self.restart_corrupt_hosts([host], fault_time)
             self.testbed.wait_for_commit()
         fault_time = self.kill_hosts("old_disk", [host])
         host.disk.restore_backup()
-        self.restart_damaged_hosts([host], fault_time)
+        self.restart_corrupt_hosts([host], fault_time)
 
     @register_scenario(2)
     def corrupt_disk(self):
-        """Damage files under a running agent, and lose another disk so that they are needed."""
-        damaged, lost = self.choose_members(2)
-        damaged.disk.corrupt_files(self.rng)
-        self.record_fault("corrupt_disk", damaged)
+        """Corruption files under a running agent, and lose another disk so that they are needed."""
+        corrupt, lost = self.choose_members(2)
+        corrupt.disk.corrupt_files(self.rng)
+        self.record_fault("corrupt_disk", corrupt)
         self.testbed.sleep(self.rng.uniform(0, 2))
         fault_time = self.kill_hosts("lost_disks_1", [lost])
         lost.disk.replace()
         self.require_recovery(fault_time, [lost])
-        # A host verifies its files when it joins, which ends the silent damage.
-        fault_time = self.kill_hosts("kill_host", [damaged])
-        self.restart_damaged_hosts([damaged, lost], fault_time)
+        # A host verifies its files when it joins, which ends the silent corruption.
+        fault_time = self.kill_hosts("kill_host", [corrupt])
+        self.restart_corrupt_hosts([corrupt, lost], fault_time)
 
     @register_scenario(3)
     def fill_disk(self):

@@ -15,7 +15,7 @@ from shardembed.exchange.request_messages import Incoming
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import locate_vectors
 from shardembed.numerics.codec import ABSENT_HEADER, FLOAT32_HEADER
-from shardembed.storage.plan import get_max_guest_quota
+from shardembed.storage.plan import get_max_pool_quota
 from shardembed.storage.shards import ShardStore
 from shardembed.system.arena import Arena, Scope
 from tests.support.hosts import build_plan
@@ -77,21 +77,28 @@ def test_split_reply_may_be_absent_from_only_one_message(incoming, is_absent_fir
 
 
 @pytest.mark.parametrize("host_count", [2, 3, 4, 5, 100, 128])
-def test_largest_guest_location_fits_in_an_int32(host_count):
-    quota = get_max_guest_quota(host_count)
+def test_largest_relocated_row_location_fits_in_an_int32(host_count):
+    quota = get_max_pool_quota(host_count)
     assert 2**30 <= (host_count - 1) << quota.bit_length() | quota - 1 < 2**31
 
 
 @pytest.mark.parametrize(
-    ("row_count", "guest_row_count", "message"),
+    ("row_count", "relocation_pool_row_count", "message"),
     [(10, 2**30, "1073741824 guest slots"), (2**33, 10, "4294967296 relocated rows")],
 )
 def test_plan_that_overflows_the_directory_is_refused(
-    tmp_path, row_count, guest_row_count, message
+    tmp_path, row_count, relocation_pool_row_count, message
 ):
     tables = [{"name": "item", "num_embeddings": row_count, "embedding_dim": 1}]
     job, arena = create_job(tmp_path, tables=tables), Arena()
     layouts = build_table_layouts(job, 1)
-    plan = build_plan(layouts, 2, 8, 1, {"is_relocated": True}, guest_row_count=guest_row_count)
+    plan = build_plan(
+        layouts,
+        2,
+        8,
+        1,
+        {"is_relocated": True},
+        relocation_pool_row_count=relocation_pool_row_count,
+    )
     with Scope(arena) as scope, pytest.raises(PeerError, match=message):
         Routing(job, plan, 0, ShardStore(arena, layouts), scope)

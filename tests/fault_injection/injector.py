@@ -4,8 +4,8 @@ import json
 import signal
 import time
 
-from benchmarks.campaign.record import Violation
-from benchmarks.campaign.testbed import ViolationError, send_signal
+from tests.fault_injection.record import Violation
+from tests.fault_injection.testbed import ViolationError, send_signal
 
 REDUNDANT_HOST_COUNT = 3
 # A trigger that no process reaches within this time is disarmed, and is not counted as a fault.
@@ -61,7 +61,7 @@ class FaultInjector:
         self.testbed.start_agents(hosts)
         self.testbed.wait_for_commit()
 
-    def restart_damaged_hosts(self, hosts, fault_time):
+    def restart_corrupt_hosts(self, hosts, fault_time):
         self.restart_hosts(hosts, fault_time)
         self.testbed.wait_for_members(hosts, fault_time)
 

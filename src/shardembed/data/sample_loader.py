@@ -24,7 +24,7 @@ from shardembed.data.batch import (
 from shardembed.data.interleaving import PREDICTION_STEP, compute_interleaved_order
 from shardembed.data.invalid_rows import SkippedSample, SkippedSampleQueue, read_valid_batches
 from shardembed.data.listing import Listing, Split
-from shardembed.data.pieces import Buffer, PieceCodec
+from shardembed.data.sample_messages import Buffer, SampleCodec
 from shardembed.data.schedule import Run, StepSchedule, draw_permutation
 from shardembed.data.segments import FileReader
 from shardembed.errors import AbortedError
@@ -35,15 +35,15 @@ MAX_BUFFERED_BYTES = 32 << 20
 MAX_LOOKAHEAD_STEPS = 256
 EXIT_TIMEOUT_SECONDS = 5
 
-live_feeds: "weakref.WeakSet[HostFeed]" = weakref.WeakSet()
+live_loaders: "weakref.WeakSet[SampleLoader]" = weakref.WeakSet()
 
 
 @atexit.register
-def stop_live_feeds() -> None:
+def stop_live_loaders() -> None:
     """A thread that is inside Arrow while the interpreter exits can abort the process."""
-    for feed in list(live_feeds):
-        feed.close()
-        feed.thread.join(EXIT_TIMEOUT_SECONDS)
+    for loader in list(live_loaders):
+        loader.close()
+        loader.thread.join(EXIT_TIMEOUT_SECONDS)
 
 
 class HostShare(NamedTuple):
@@ -55,16 +55,16 @@ class HostShare(NamedTuple):
     order: NDArray[np.int64] | None
 
     def assemble_batch(
-        self, codec: PieceCodec, pieces: Iterable[Buffer], allocate: Allocator
+        self, codec: SampleCodec, sample_messages: Iterable[Buffer], allocate: Allocator
     ) -> SampleBatch:
-        """Return a copy of the samples in `pieces`. `allocate` provides the memory of its bags."""
+        """Return a copy of the samples. `allocate` provides the memory of its bags."""
         if self.order is None:
-            return codec.decode_pieces(pieces, self.start, self.stop, allocate)
-        batch = codec.decode_pieces(pieces, self.start, self.stop, allocate_array)
+            return codec.decode_messages(sample_messages, self.start, self.stop, allocate)
+        batch = codec.decode_messages(sample_messages, self.start, self.stop, allocate_array)
         return permute_batch(batch, self.order, allocate)
 
 
-class HostFeed:
+class SampleLoader:
     """Turn `t` of the schedule is decoded by host `t % host_count`, in a background thread.
 
     With `is_interleaved`, hosts train on ranges of the order of `data.interleaving`. A host's
@@ -91,11 +91,11 @@ class HostFeed:
         self.host_count = host_count
         self.start_step = start_step
         self.shuffle_buffer_size = job.data.shuffle_buffer_size
-        self.codec = PieceCodec(job)
+        self.codec = SampleCodec(job)
         self.reader = FileReader.create_for_listing(job, listing)
         self.condition = threading.Condition()
         # The following attributes are guarded by `condition`.
-        self.fragments: dict[int, list[tuple[int, NDArray[np.uint8]]]] = defaultdict(list)
+        self.sample_ranges: dict[int, list[tuple[int, NDArray[np.uint8]]]] = defaultdict(list)
         self.buffered_bytes = 0
         self.next_step = start_step
         self.first_incomplete_step = start_step
@@ -103,10 +103,10 @@ class HostFeed:
         self.is_closed = False
         self.thread = threading.Thread(target=self.run_decoder, name="feed", daemon=True)
         self.thread.start()
-        live_feeds.add(self)
+        live_loaders.add(self)
 
     def get_source_hosts(self, step: int) -> list[int]:
-        """Return the hosts, possibly this one too, that have a piece of `step` for this host."""
+        """Return the hosts, possibly this one too, that have samples of `step` for this host."""
         start, stop = self.schedule.get_host_range(step, self.host_index, self.host_count)
         if self.is_interleaved:
             indices = np.sort(self.compute_order(step, start, stop))
@@ -122,8 +122,8 @@ class HostFeed:
         order_step = step if self.is_training else PREDICTION_STEP
         return compute_interleaved_order(self.job, order_step, sample_count, start, stop)
 
-    def read_pieces(self, step: int) -> dict[int, Buffer]:
-        """Return this host's pieces of `step` by destination host. Call it for each step in order.
+    def read_messages(self, step: int) -> dict[int, Buffer]:
+        """Return this host's messages of `step` by destination host. Call it for steps in order.
 
         An input error is raised at the first step that needs the batch of rows with the error.
         """
@@ -135,17 +135,17 @@ class HostFeed:
                 raise AbortedError("The input feed was closed.")
             if self.error and step >= self.first_incomplete_step:
                 raise self.error
-            fragments = self.fragments.pop(step, [])
-            self.buffered_bytes -= sum(len(fragment) for _, fragment in fragments)
+            sample_ranges = self.sample_ranges.pop(step, [])
+            self.buffered_bytes -= sum(len(sample_range) for _, sample_range in sample_ranges)
             self.next_step = step + 1
             if self.may_decode():
                 self.condition.notify_all()
-        pieces = defaultdict(list)
-        for host_index, fragment in fragments:
-            pieces[host_index].append(fragment)
+        sample_messages = defaultdict(list)
+        for host_index, sample_range in sample_ranges:
+            sample_messages[host_index].append(sample_range)
         return {
             host_index: (parts[0] if len(parts) == 1 else np.concatenate(parts)).data
-            for host_index, parts in pieces.items()
+            for host_index, parts in sample_messages.items()
         }
 
     def get_share(self, step: int) -> HostShare:
@@ -154,15 +154,17 @@ class HostFeed:
             return HostShare(start, stop, None)
         return HostShare(start, stop, np.argsort(np.argsort(self.compute_order(step, start, stop))))
 
-    def assemble_batch(self, step: int, pieces: Mapping[int, Buffer]) -> SampleBatch:
-        """Return a copy of this host's samples of `step`, from the pieces by source host."""
-        return self.get_share(step).assemble_batch(self.codec, pieces.values(), allocate_array)
+    def assemble_batch(self, step: int, sample_messages: Mapping[int, Buffer]) -> SampleBatch:
+        """Return a copy of this host's samples of `step`, from the messages by source host."""
+        return self.get_share(step).assemble_batch(
+            self.codec, sample_messages.values(), allocate_array
+        )
 
     def close(self) -> None:
-        """Make `read_pieces` raise AbortedError. The thread ends after its current read."""
+        """Make `read_messages` raise AbortedError. The thread ends after its current read."""
         with self.condition:
             self.is_closed = True
-            self.fragments.clear()
+            self.sample_ranges.clear()
             self.condition.notify_all()
 
     def may_decode(self) -> bool:
@@ -247,13 +249,15 @@ class HostFeed:
         else:
             parts = list(self.schedule.split_run(step, run, self.host_count))
         for host_index, part in parts:
-            fragment = self.codec.encode_fragment(batch, part.start, part.stop, part.position)
+            sample_range = self.codec.encode_sample_range(
+                batch, part.start, part.stop, part.position
+            )
             with self.condition:
-                self.fragments[step].append((host_index, fragment))
-                self.buffered_bytes += len(fragment)
+                self.sample_ranges[step].append((host_index, sample_range))
+                self.buffered_bytes += len(sample_range)
 
     def decode_segment(self, turn: int) -> Iterator[int]:
-        """Encode the fragments of `turn`, and yield the step that needs each read before it."""
+        """Encode the sample ranges of `turn`, and yield the step that needs each read before it."""
         batches = batch = None
         batch_start = batch_stop = 0
         errors: dict[int, str] = {}
@@ -263,7 +267,7 @@ class HostFeed:
                 batches, batch_stop = self.read_segment(turn, start, errors), start
             while start < run.stop:
                 if batch is None or start == batch_stop:
-                    batch = None  # Only compact fragments stay in memory while this waits.
+                    batch = None  # Only compact sample ranges stay in memory while this waits.
                     yield step
                     reach_fault_point("feed_read", step=step, host_index=self.host_index)
                     batch = next(batches)

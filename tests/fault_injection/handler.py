@@ -1,7 +1,7 @@
 """The fault handler that agents and workers load through SHARDEMBED_FAULT_HANDLER.
 
-The campaign arms a trigger by creating a file named after a fault point, whose content is the
-action. The first process of the host that reaches the point claims the file by renaming it.
+The fault injection arms a trigger by creating a file named after a fault point, whose content is
+the action. The first process of the host that reaches the point claims the file by renaming it.
 """
 
 import errno
@@ -11,9 +11,9 @@ import threading
 import time
 from pathlib import Path
 
-from benchmarks.campaign.planted_bugs import PLANTED_BUG_VARIABLE, PLANTED_BUGS
+from tests.fault_injection.injected_bugs import INJECTED_BUG_VARIABLE, INJECTED_BUGS
 
-TRIGGER_DIRECTORY_VARIABLE = "CAMPAIGN_TRIGGER_DIRECTORY"
+TRIGGER_DIRECTORY_VARIABLE = "FAULT_INJECTION_TRIGGER_DIRECTORY"
 FIRED_NAME = "fired"
 POLL_SECONDS = 0.02
 FLIP_DELAY_SECONDS = 0.01
@@ -33,7 +33,9 @@ def run_action(action, fired_path, context):
         os.kill(os.getpid(), signal.SIGKILL)
     elif action == "pause":
         os.kill(os.getpid(), signal.SIGSTOP)
-    elif action == "block":  # Only this thread hangs, until the campaign disarms the trigger.
+    elif (
+        action == "block"
+    ):  # Only this thread hangs, until the fault injection disarms the trigger.
         while fired_path.exists():
             time.sleep(POLL_SECONDS)
     elif action == "io_error":
@@ -59,5 +61,5 @@ def handle_fault(point, **context):
             run_action(action, fired_path, context)
 
 
-if planted_bug := os.environ.get(PLANTED_BUG_VARIABLE):
-    PLANTED_BUGS[planted_bug]()
+if injected_bug := os.environ.get(INJECTED_BUG_VARIABLE):
+    INJECTED_BUGS[injected_bug]()

@@ -1,4 +1,4 @@
-"""A short fault campaign passes, and fails for each planted bug."""
+"""A short fault fault injection passes, and fails for each injected bug."""
 
 import json
 import os
@@ -19,9 +19,9 @@ pytestmark = [
 ]
 
 
-def run_campaign(directory, seed, host_count, scenario_names, *options):
+def run_fault_injection(directory, seed, host_count, scenario_names, *options):
     arguments = [
-        *(sys.executable, "-m", "benchmarks.fault_campaign", directory, "--job-count", 1),
+        *(sys.executable, "-m", "tests.fault_injection.__main__", directory, "--job-count", 1),
         *("--first-seed", seed, "--host-count", host_count, "--worker-count", 1, *options),
         *(f"--scenario={name}" for name in scenario_names),
     ]
@@ -31,7 +31,7 @@ def run_campaign(directory, seed, host_count, scenario_names, *options):
     return result
 
 
-def test_short_campaign_has_no_violation(tmp_path):
+def test_short_fault_injection_has_no_violation(tmp_path):
     scenario_names = (
         "hang_worker_in_update",
         "partition_pair",
@@ -40,7 +40,7 @@ def test_short_campaign_has_no_violation(tmp_path):
         "fail_etcd_leader",
         "lose_power_and_etcd",
     )
-    result = run_campaign(tmp_path, 1, 4, scenario_names, "--no-export")
+    result = run_fault_injection(tmp_path, 1, 4, scenario_names, "--no-export")
     assert result["violations"] == []
     assert len(result["fault_counts"]) == len(scenario_names)
 
@@ -54,7 +54,7 @@ def test_short_campaign_has_no_violation(tmp_path):
         ("prefetch_position", "kill_worker", {"P4"}),
     ],
 )
-def test_planted_bug_is_caught(tmp_path, planted_bug, scenario_name, expected_promises):
-    options = ("--no-export", "--planted-bug", planted_bug)
-    result = run_campaign(tmp_path, 0, 3, [scenario_name], *options)
+def test_injected_bug_is_caught(tmp_path, injected_bug, scenario_name, expected_promises):
+    options = ("--no-export", "--planted-bug", injected_bug)
+    result = run_fault_injection(tmp_path, 0, 3, [scenario_name], *options)
     assert expected_promises & {promise for promise, _ in result["violations"]}

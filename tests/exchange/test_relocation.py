@@ -1,11 +1,11 @@
-"""Relocated rows cross fewer links, and are all at home in every snapshot."""
+"""Relocated rows cross fewer links, and are all at the owner in every snapshot."""
 
 import msgspec
 import pytest
 
 from shardembed.config.job import CommitConfig
 from shardembed.exchange.relocation import location_table
-from shardembed.training.hooks import Vote
+from shardembed.training.hooks import CommitFlags
 from tests.support.hosts import ThreadCluster, build_plan, list_reference_digests
 from tests.support.jobs import create_job
 
@@ -38,13 +38,13 @@ def reference_digests(cluster):
     return list_reference_digests(cluster.job)
 
 
-def build_relocating_plan(cluster, guest_row_count):
+def build_relocating_plan(cluster, relocation_pool_row_count):
     return build_plan(
         cluster.layouts,
         HOST_COUNT,
         row_blocks=HOST_COUNT,
         table_options={"is_relocated": True},
-        guest_row_count=guest_row_count,
+        relocation_pool_row_count=relocation_pool_row_count,
         round_count=2,
     )
 
@@ -57,9 +57,9 @@ def get_checked_snapshot_steps(cluster, reference_digests):
 
 def test_relocation_sends_fewer_bytes(cluster, reference_digests):
     sent_bytes = []
-    for guest_row_count in (0, 200, 4000):
+    for relocation_pool_row_count in (0, 200, 4000):
         assert (
-            cluster.train(build_relocating_plan(cluster, guest_row_count))[0]
+            cluster.train(build_relocating_plan(cluster, relocation_pool_row_count))[0]
             == reference_digests[-1]
         )
         sent_bytes.append(cluster.sent_bytes)
@@ -67,11 +67,13 @@ def test_relocation_sends_fewer_bytes(cluster, reference_digests):
     assert sent_bytes[2] < sent_bytes[1] < sent_bytes[0]
 
 
-@pytest.mark.parametrize("guest_row_count", [20, 4000])
-def test_requested_snapshots_wait_for_guests(cluster, reference_digests, guest_row_count):
+@pytest.mark.parametrize("relocation_pool_row_count", [20, 4000])
+def test_requested_snapshots_wait_for_relocated_rows(
+    cluster, reference_digests, relocation_pool_row_count
+):
     cluster.train(
-        build_relocating_plan(cluster, guest_row_count),
-        lambda step, snapshot_step: Vote(requests_commit=step >= snapshot_step + 8),
+        build_relocating_plan(cluster, relocation_pool_row_count),
+        lambda step, snapshot_step: CommitFlags(requests_commit=step >= snapshot_step + 8),
     )
     steps = get_checked_snapshot_steps(cluster, reference_digests)
     assert len(steps) >= 3
@@ -89,22 +91,28 @@ def test_scheduled_snapshots_are_on_time(cluster, reference_digests, interval_st
 
 def test_stop_with_early_replies_in_flight(cluster, reference_digests):
     plan = build_relocating_plan(cluster, 0)
-    _, progress, evaluation = cluster.train(plan, lambda step, _: Vote(requires_stop=step >= 30))
+    _, progress, evaluation = cluster.train(
+        plan, lambda step, _: CommitFlags(requires_stop=step >= 30)
+    )
     assert get_checked_snapshot_steps(cluster, reference_digests) == [progress.step] == [31]
     assert evaluation.sample_count == 50
 
 
-def test_stop_returns_a_small_guest_pool_at_once(cluster, reference_digests):
+def test_stop_returns_a_small_relocated_row_pool_at_once(cluster, reference_digests):
     plan = build_relocating_plan(cluster, 4000)
-    _, progress, evaluation = cluster.train(plan, lambda step, _: Vote(requires_stop=step >= 30))
+    _, progress, evaluation = cluster.train(
+        plan, lambda step, _: CommitFlags(requires_stop=step >= 30)
+    )
     assert get_checked_snapshot_steps(cluster, reference_digests) == [progress.step]
     assert 31 < progress.step <= 36
     assert evaluation.sample_count == 50
 
 
-def test_stop_returns_a_large_guest_pool_in_several_steps(cluster, reference_digests, monkeypatch):
+def test_stop_returns_a_large_relocated_row_pool_in_several_steps(
+    cluster, reference_digests, monkeypatch
+):
     monkeypatch.setattr(location_table, "MIN_STOP_RETURN_COUNT", 1)
     plan = build_relocating_plan(cluster, 4000)
-    _, progress, _ = cluster.train(plan, lambda step, _: Vote(requires_stop=step >= 30))
+    _, progress, _ = cluster.train(plan, lambda step, _: CommitFlags(requires_stop=step >= 30))
     assert get_checked_snapshot_steps(cluster, reference_digests) == [progress.step]
     assert 36 < progress.step < 50

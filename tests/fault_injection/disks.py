@@ -92,14 +92,14 @@ class LoopDisk:
     def corrupt_files(self, rng):
         """Flip a bit in, truncate or delete each commit file, with a probability of 3 in 4."""
         for path in sorted(self.state_directory.glob("commits/*")):
-            damage, position = rng.choice(["flip", "truncate", "delete", "none"]), rng.random()
+            corruption, position = rng.choice(["flip", "truncate", "delete", "none"]), rng.random()
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
                 offset = int(position * os.fstat(file.fileno()).st_size)
-                if damage == "flip" and (content := os.pread(file.fileno(), 1, offset)):
+                if corruption == "flip" and (content := os.pread(file.fileno(), 1, offset)):
                     os.pwrite(file.fileno(), bytes([content[0] ^ 4]), offset)
-                elif damage == "truncate":
+                elif corruption == "truncate":
                     file.truncate(offset)
-                elif damage == "delete":
+                elif corruption == "delete":
                     path.unlink()
 
     def unmount(self):

@@ -1,1 +1,0 @@
-"""The parts of the fault campaign. See docs/fault-testing.md."""
