@@ -67,6 +67,8 @@ def kernel(function: Function, releases_gil: bool = True) -> Function:
     index_file = dispatcher._cache._cache_file
     source_hash = hash_inlined_sources(Path(function.__code__.co_filename))
     index_file._source_stamp = source_hash, bool(cast(Any, numba.config).BOUNDSCHECK)
+    # Only the version is compared before Numba unpickles argument types that may no longer exist.
+    index_file._version = index_file._version, index_file._source_stamp
     return cast(Function, dispatcher)
 
 
