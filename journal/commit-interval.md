@@ -24,7 +24,7 @@ earlier by the measured delay. Those steps count as part of the commit.
 
 ## Measurement
 
-`benchmarks/commit_cost.py` on `marketplace`, 4 hosts at 5 Gbit/s, one run of 300 s: the intervals
+`benchmarks/throughput/commit_cost.py` on `marketplace`, 4 hosts at 5 Gbit/s, one run of 300 s: the intervals
 were 10, 30, 32, 74, 56 and 85 s, and commits cost 5.07% of the training time. At the mean cost of
 2.4 s per commit, the first three intervals lost 10% and the last three 3.4%; the costs of single
 commits were not recorded. The interval follows a measurement by one commit, hence 30 and 32 s.

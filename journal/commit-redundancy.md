@@ -5,7 +5,7 @@
 Both survive any two lost hosts. Three copies is the stripe code with one data stripe, whose parity
 equals the data, so both use the same code (`commit.redundancy`).
 
-`benchmarks/commits.py`, 4 hosts with 380 MiB each, 5 Gbit/s, two runs each, on a machine with a load
+`benchmarks/micro/commits.py`, 4 hosts with 380 MiB each, 5 Gbit/s, two runs each, on a machine with a load
 average near 100 and a disk shared with other work:
 
 | | Three copies | Local copy and 2 + 1 stripes |

@@ -1,7 +1,7 @@
 # Restore
 
 **Problem.** After a fault, a surviving host should be back at the commit within 1 s for 2 GiB, when
-nearly all of its rows have changed. `benchmarks/commits.py --hosts 1` on 4 cores; the machine's load
+nearly all of its rows have changed. `benchmarks/micro/commits.py --hosts 1` on 4 cores; the machine's load
 average was 20 to 90, so wall times are upper bounds and CPU times include contention.
 
 | Version | Rollback of all rows | CPU |

@@ -4,7 +4,7 @@
 of 130 ms, and nearly all between commits. A commit must hold one step's values, and its transfer
 should be spread over 40 s so that no step pays for it.
 
-All figures are from `benchmarks/commits.py` on a shared 32-core virtual machine whose load average
+All figures are from `benchmarks/micro/commits.py` on a shared 32-core virtual machine whose load average
 was 20 to 110 during the runs. They compare options; they are not the limits of the hardware.
 
 ## Where the snapshot goes

@@ -89,7 +89,7 @@ probe on separate machines.
 
 ## The critical path
 
-`benchmarks/fit_cost_model.py` fits 26 dimensionless constants to 25 runs. Each run gives six
+`benchmarks/planner/fit_cost_model.py` fits 26 dimensionless constants to 25 runs. Each run gives six
 values: the step time, and the CPU time of the model tasks, the other tasks, encoding, indexing and
 the agent. Fitting step times alone would let one cost stand in for another, and mislead the choice
 between plans.

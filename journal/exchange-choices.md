@@ -5,7 +5,7 @@
 The planner combines deduplication, pooling, host aggregation, column splits, hot rows, packing and
 relocation. A combined figure does not say which of them deserve their code.
 
-Measured with `benchmarks/planner_accuracy.py --suite gains`: interface bytes and median step time,
+Measured with `benchmarks/planner/accuracy.py --suite gains`: interface bytes and median step time,
 one run each, on an otherwise idle AMD EPYC (family 25), before the socket loops and task dispatch
 left the interpreter. Links are 1 Gbit/s.
 

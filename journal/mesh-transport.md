@@ -7,7 +7,7 @@ exchanges, on 4 cores that it shares with its workers. At 5 Gbit/s that is 112 m
 headers limit the payload to 99.3% of the link rate. The goals: over 95% utilization, an urgent
 message overtakes within a few ms, and over 1.3 GB/s each way without a limit.
 
-All figures are from `benchmarks/all_to_all.py` on a 32-core AMD EPYC virtual machine (Linux 7.3,
+All figures are from `benchmarks/micro/all_to_all.py` on a 32-core AMD EPYC virtual machine (Linux 7.3,
 default congestion control BBR). Other jobs shared its cores, so each table states the load.
 "Utilization" is payload over link rate, with a barrier after each step. "Urgent" is the one-way time
 of an 8-byte exchange to the last of 3 peers.

@@ -20,7 +20,7 @@ user's positives. `data.shuffle` is off by default, and mixes rows only within a
 
 ## Quality
 
-`python -m benchmarks.sample_mixing u.data`: MovieLens-100K in time order, a random fifth held out,
+`python -m benchmarks.micro.sample_mixing u.data`: MovieLens-100K in time order, a random fifth held out,
 batch 4,096, mean of 3 seeds, in the reference. The stride and the permutation were patched in.
 Each cell is AUC of a model with BatchNorm, then recall@50 of a two-tower model with in-batch softmax.
 

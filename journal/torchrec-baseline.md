@@ -8,7 +8,7 @@ had to match it.
 
 ## Result
 
-`benchmarks/compare.py --peer-launcher` ran both in turn on 4 hosts of 4 workers at 5 Gbit/s. Other
+`benchmarks/throughput/compare.py --peer-launcher` ran both in turn on 4 hosts of 4 workers at 5 Gbit/s. Other
 jobs shared the machine; when idle, the tuned program reaches 11,700 and 45,000 samples/s. One run each:
 
 | | Samples/s: ours; tuned | kB per sample | Loss at step 25 | Peak GiB |

@@ -4,13 +4,12 @@ import itertools
 import json
 import subprocess
 import sys
-from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 
-from benchmarks.resource_monitor import MemoryMeter
+from benchmarks.throughput.resource_monitor import MemoryMeter
 from benchmarks.torchrec_baseline.heads import Head
 from shardembed.system.linux import create_memfd
 from tests.support.etcd import reserve_addresses
@@ -62,7 +61,7 @@ def test_shared_memory_of_several_processes_counts_once():
 
 def test_all_to_all_benchmark_runs_on_given_addresses():
     methods = ["plain", "host", "grid", "direct"]
-    command = [sys.executable, Path(__file__).parents[2] / "benchmarks" / "all_to_all.py"]
+    command = [sys.executable, "-m", "benchmarks.micro.all_to_all"]
     command += ["--addresses", ",".join(reserve_addresses(3)), "--methods", *methods]
     command += ["--pair-bytes=10kB", "--steps=2", "--urgent"]
     processes = [

@@ -14,9 +14,9 @@ import time
 from pathlib import Path
 
 import numpy as np
-from resource_monitor import ResourceMonitor
-from torchrec_baseline.inputs import write_inputs
 
+from benchmarks.throughput.resource_monitor import ResourceMonitor
+from benchmarks.torchrec_baseline.inputs import write_inputs
 from shardembed.config.loader import load_job
 from shardembed.launcher.namespaces import INTERFACE, TestHost, create_test_hosts
 from shardembed.telemetry.events import EVENT_FILE_NAME
@@ -141,7 +141,7 @@ def run_ranks(conditions: Conditions, hosts: list[TestHost], python: str, direct
     """Each host's ranks share its cores. The first failure ends all ranks."""
     environment = build_rank_environment(INTERFACE, conditions.worker_count)
     rendezvous_url = f"file://{directory}/rendezvous"
-    script = Path(__file__).parent / "torchrec_baseline" / "rank.py"
+    script = Path(__file__).parents[1] / "torchrec_baseline" / "rank.py"
     cores = np.array(sorted(os.sched_getaffinity(0))[: len(hosts) * conditions.worker_count])
     with contextlib.ExitStack() as stack:
         log = stack.enter_context(tempfile.TemporaryFile("a+"))

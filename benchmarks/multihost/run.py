@@ -1,12 +1,13 @@
 """Run one host's agent for each case, and record its events and resource use.
 
 Run the same command on every machine, with its own --address:
-    multihost_run.py job.toml --result-directory results --state-directory /data \\
+    python -m benchmarks.multihost.run job.toml --result-directory results \\
+        --state-directory /data \\
         --case auto --case grid,plan.route=grid \\
         -- --etcd http://etcd:2379 --address host3:7700 --workers 8 --min-hosts 64
 
 A case is a job ID followed by job settings. The arguments after `--` go to `shardembed agent`.
-multihost_report.py summarizes the files `CASE.json.gz` of all hosts.
+report.py summarizes the files `CASE.json.gz` of all hosts.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Runs one case of planner_accuracy.py. Needs root for the network namespaces.
+"""Runs one case of accuracy.py. Needs root for the network namespaces.
 
 Bytes are read from the hosts' network interfaces, times from the step trace, and memory from /proc.
 """

@@ -1,6 +1,6 @@
 """Compares models that mix samples with plain PyTorch, on MovieLens-100K in time order.
 
-Usage: python -m benchmarks.sample_mixing RATINGS
+Usage: python -m benchmarks.micro.sample_mixing RATINGS
 
 RATINGS is the data set's `u.data`: user, item, rating and timestamp, separated by tabs. A random
 fifth of the rows is held out. Plain PyTorch runs each batch of 4,096 rows in one forward pass.
@@ -134,8 +134,8 @@ def compare_model(rows: Tensors, is_two_tower: bool, seed: int, overrides: list[
         "seed": seed,
         "data": {"train": "train.parquet"},
         "model": {
-            "factory": f"benchmarks.sample_mixing:{factory.__name__}",
-            "loss": f"benchmarks.sample_mixing:{loss.__name__}",
+            "factory": f"benchmarks.micro.sample_mixing:{factory.__name__}",
+            "loss": f"benchmarks.micro.sample_mixing:{loss.__name__}",
         },
         "tables": [
             {"name": name, "num_embeddings": count, "embedding_dim": EMBEDDING_DIM}

@@ -1,6 +1,6 @@
 """Check the event logs of a job that ran anywhere against the promises and the reference.
 
-Example: python -m benchmarks.check_events job.toml logs
+Example: python -m benchmarks.multihost.check_events job.toml logs
 `logs` has one directory per host, each with that host's events.jsonl. The hosts' clocks must agree.
 """
 

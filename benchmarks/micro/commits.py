@@ -1,7 +1,8 @@
 """Measure snapshots, commits and restores by themselves, without a model or an exchange.
 
 As root:
-    commits.py --directory /data/scratch --hosts 4 --host-bytes 2GiB --link-bandwidth 5gbit
+    python -m benchmarks.micro.commits --directory /data/scratch --hosts 4 \\
+        --host-bytes 2GiB --link-bandwidth 5gbit
 
 Each host is a process on its own cores. A step marks --rows-per-step random rows and sleeps for
 the rest of --step-seconds. Host 0 prints one JSON line per phase.

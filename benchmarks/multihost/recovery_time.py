@@ -1,6 +1,6 @@
 """Measure how long training pauses for each kind of fault, and how many steps it replays.
 
-Example, as root: python -m benchmarks.recovery_time /tmp/recovery clicks/job.toml
+Example, as root: python -m benchmarks.multihost.recovery_time /tmp/recovery clicks/job.toml
 One run makes a commit. Each fault then hits a new run that has resumed from that commit.
 The hosts divide the cores of this process among themselves. See docs/fault-testing.md.
 """

@@ -1,6 +1,6 @@
 """Plot each run of docs/performance.csv as a multiple of TorchRec's median in the same case.
 
-Usage: plot_comparison.py docs/performance.csv docs/performance.svg
+Usage: python -m benchmarks.throughput.plot_comparison docs/performance.csv docs/performance.svg
 """
 
 import csv

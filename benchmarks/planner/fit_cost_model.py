@@ -1,6 +1,6 @@
-"""Fit the cost model's constants to the records of `planner_accuracy.py DIRECTORY --suite fit`.
+"""Fit the cost model's constants to the records of `accuracy.py DIRECTORY --suite fit`.
 
-    fit_cost_model.py DIRECTORY...
+    python -m benchmarks.planner.fit_cost_model DIRECTORY...
 
 Prints new defaults for `ModelConstants`. Run it after a change to the speed of the step pipeline.
 """
@@ -10,9 +10,9 @@ from pathlib import Path
 
 import numpy as np
 from msgspec.structs import asdict, replace
-from planner_accuracy import collect_records, list_fit_cases
-from planner_runs import Record
 
+from benchmarks.planner.accuracy import collect_records, list_fit_cases
+from benchmarks.planner.runs import Record
 from shardembed.planner.cluster import ModelConstants
 from shardembed.planner.cost.estimate import CostModel
 from shardembed.planner.cost.loads import compute_shard_loads

@@ -1,4 +1,7 @@
-"""Draw the weak-scaling plot: plot_scaling.py docs/scaling.csv docs/scaling.svg."""
+"""Draw the weak-scaling plot.
+
+Usage: python -m benchmarks.multihost.plot_scaling docs/scaling.csv docs/scaling.svg
+"""
 
 import csv
 import itertools

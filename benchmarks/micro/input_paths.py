@@ -1,6 +1,6 @@
 """Time each input path on one host, and print one JSON line each.
 
-    python benchmarks/input_paths.py SCRATCH_DIRECTORY --samples 65536
+    python -m benchmarks.micro.input_paths SCRATCH_DIRECTORY --samples 65536
 
 Each path runs in its own process. `read_cpu_us` is the CPU time per sample of reading, decoding,
 encoding and assembling. `memory_mib` is the growth of the peak resident memory after the kernels
@@ -27,7 +27,7 @@ from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.data.synthetic import generate_workload
 
-CRITEO_JOB = Path(__file__).parents[1] / "examples/criteo/job.toml"
+CRITEO_JOB = Path(__file__).parents[2] / "examples/criteo/job.toml"
 WARMUP_SAMPLE_COUNT = 64
 
 

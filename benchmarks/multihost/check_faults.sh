@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Run the whole fault check on this machine, as root. See docs/fault-testing.md.
-# Usage: benchmarks/check_faults.sh NEW_DIRECTORY [PARALLEL_JOB_COUNT]
+# Usage: benchmarks/multihost/check_faults.sh NEW_DIRECTORY [PARALLEL_JOB_COUNT]
 set -uo pipefail
 directory=$(realpath -m "${1:?pass a new directory for the logs}")
 parallel_job_count=${2:-7}
-cd "$(dirname "$0")/.." || exit
+cd "$(dirname "$0")/../.." || exit
 python=${PYTHON:-.venv/bin/python}
 mkdir -p "$(dirname "$directory")" && mkdir "$directory" || exit
 

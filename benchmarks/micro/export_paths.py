@@ -1,6 +1,6 @@
 """Time each path through an export of the `marketplace` workload, and print one JSON line each.
 
-    python benchmarks/export_paths.py SCRATCH_DIRECTORY --rows 1200000 --samples 65536
+    python -m benchmarks.micro.export_paths SCRATCH_DIRECTORY --rows 1200000 --samples 65536
 
 Each path runs in its own process. `memory_mib` is the peak anonymous memory of that process and
 its children, without the shards that the writer reads and without mapped files.

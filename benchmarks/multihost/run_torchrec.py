@@ -1,7 +1,8 @@
 """Run one machine's ranks of the TorchRec baseline. Host 0 prints the result as JSON.
 
 Run the same command on every machine, with its own --host-index:
-    multihost_torchrec.py job.toml --rendezvous host0:7800 --hosts 16 --host-index 3 --workers 4
+    python -m benchmarks.multihost.run_torchrec job.toml --rendezvous host0:7800 \\
+        --hosts 16 --host-index 3 --workers 4
 """
 
 import argparse
@@ -12,9 +13,9 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
-from torchrec_baseline.inputs import write_inputs
-from training_runs import build_rank_environment, parse_baseline_options
 
+from benchmarks.throughput.training_runs import build_rank_environment, parse_baseline_options
+from benchmarks.torchrec_baseline.inputs import write_inputs
 from shardembed.config.loader import load_job
 
 
@@ -35,7 +36,7 @@ def main() -> None:
     arguments = parser.parse_args()
     job, options = load_job(arguments.job, arguments.set), arguments.baseline
     environment = build_rank_environment(arguments.interface, arguments.workers)
-    script = Path(__file__).parent / "torchrec_baseline" / "rank.py"
+    script = Path(__file__).parents[1] / "torchrec_baseline" / "rank.py"
     first_rank = arguments.host_index * arguments.workers
     with tempfile.TemporaryDirectory() as directory:
         write_inputs(Path(directory), job, arguments.hosts, arguments.workers, options)

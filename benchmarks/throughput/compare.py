@@ -1,7 +1,7 @@
 """Run shardembed and tuned TorchRec alternately on rate-limited hosts, and compare them.
 
 As root, with one core for each worker:
-    compare.py marketplace --torchrec-python torchrec-venv/bin/python
+    python -m benchmarks.throughput.compare marketplace --torchrec-python torchrec-venv/bin/python
 
 The exit status is 1 if a model digest differs from that of `shardembed reference`.
 """
@@ -19,7 +19,8 @@ from pathlib import Path
 
 import rich.console
 import rich.table
-from training_runs import (
+
+from benchmarks.throughput.training_runs import (
     SHARDEMBED_COMMAND,
     Conditions,
     Measurements,
@@ -28,7 +29,6 @@ from training_runs import (
     run_json_command,
     run_product,
 )
-
 from shardembed.data.synthetic import generate_workload
 from shardembed.errors import ShardembedError
 from shardembed.planner.cluster import parse_bandwidth

@@ -1,8 +1,10 @@
 """Compare the planner's predictions and choices with measured runs. Needs root and 16 cores.
 
-    planner_accuracy.py DIRECTORY --suite accuracy   run each case that has no record, then report
-    planner_accuracy.py DIRECTORY --match multihot   only the cases whose name matches this pattern
-    planner_accuracy.py DIRECTORY --report-only      predict again from the stored plans
+Usage: python -m benchmarks.planner.accuracy DIRECTORY OPTIONS
+
+    --suite accuracy   run each case that has no record, then report
+    --match multihot   only the cases whose name matches this pattern
+    --report-only      predict again from the stored plans
 
 DIRECTORY holds the generated workloads and one record per case. The suites are:
 
@@ -20,8 +22,8 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from planner_runs import Case, Record, measure_case
 
+from benchmarks.planner.runs import Case, Record, measure_case
 from shardembed.planner.cost.estimate import compute_imbalance
 
 STANDARD_WORKLOADS = ("marketplace", "multihot", "uniform", "mixed", "long_bags", "low_skew")

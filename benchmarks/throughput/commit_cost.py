@@ -1,7 +1,8 @@
 """Measure what commits cost a training run, and whether its memory and disk use stay bounded.
 
 Other arguments are passed to `shardembed train`:
-    commit_cost.py JOB --hosts 4 --workers-per-host 4 --pin-cores --link-bandwidth 5gbit
+    python -m benchmarks.throughput.commit_cost JOB --hosts 4 --workers-per-host 4 \\
+        --pin-cores --link-bandwidth 5gbit
 
 The last line of the output is a JSON object. See docs/commit-format.md.
 """
@@ -16,9 +17,9 @@ from pathlib import Path
 
 import numpy as np
 import psutil
-from resource_monitor import MemoryMeter
-from training_runs import SHARDEMBED_COMMAND, run_json_command
 
+from benchmarks.throughput.resource_monitor import MemoryMeter
+from benchmarks.throughput.training_runs import SHARDEMBED_COMMAND, run_json_command
 from shardembed.telemetry.events import EVENT_FILE_NAME
 
 SAMPLE_SECONDS = 0.5

@@ -1,9 +1,9 @@
 """Measure the mesh beside an all-to-all on plain sockets.
 
 On one machine, as root:
-    all_to_all.py --test-hosts 4 --link-bandwidth 5gbit --busy-processes 4
+    python -m benchmarks.micro.all_to_all --test-hosts 4 --link-bandwidth 5gbit --busy-processes 4
 On each of several machines, with the same SHARDEMBED_TOKEN:
-    all_to_all.py --addresses host0:7000,host1:7000 --host-index 0
+    python -m benchmarks.micro.all_to_all --addresses host0:7000,host1:7000 --host-index 0
 
 A step is --exchanges all-to-alls, of which --in-flight overlap, and ends when all are complete.
 `plain` sends a step's bytes as one stream per peer, without frames or checksums. Host 0 prints one

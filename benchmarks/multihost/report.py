@@ -1,4 +1,6 @@
-"""Summarize one case of multihost_run.py as JSON: multihost_report.py results/*/CASE.json.gz.
+"""Summarize one case of run.py as JSON.
+
+Usage: python -m benchmarks.multihost.report results/*/CASE.json.gz
 
 Rates are measured per generation, between its first and last `progress` event, so they include
 the commits in that time but not the start or the final commit.
