@@ -15,6 +15,8 @@ SHAPES = {
     "mixed": (80, 130),
     "long_bags": (24, 928),
     "low_skew": (100, 82),
+    "narrow": (160, 154),
+    "tapered": (120, 199),
     "demo": (10, 13.8),
 }
 

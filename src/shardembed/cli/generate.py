@@ -15,7 +15,10 @@ def create_size_option(description: str) -> Any:
 def run_generate(
     workload: Annotated[
         str,
-        typer.Argument(help="marketplace, uniform, multihot, mixed, long_bags, low_skew or demo."),
+        typer.Argument(
+            help="marketplace, uniform, multihot, mixed, long_bags, low_skew, narrow, tapered "
+            "or demo."
+        ),
     ],
     output_directory: Annotated[Path, typer.Argument(help="Receives train/, eval/ and job.toml.")],
     rows: Annotated[int | None, create_size_option("Rows in all tables together.")] = None,

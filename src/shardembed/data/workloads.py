@@ -109,6 +109,26 @@ def build_low_skew_tables(rows: int) -> list[SyntheticTable]:
     ]
 
 
+def build_narrow_tables(rows: int) -> list[SyntheticTable]:
+    return [
+        *build_group("history", 6, 0.3 * rows, 5, presence=0.8, mean_length=15, max_length=100),
+        *build_group("entity", 34, 0.6 * rows, 200),
+        *build_group("cross", 120, 0.1 * rows, 100, presence=0.4),
+    ]
+
+
+def build_tapered_tables(rows: int) -> list[SyntheticTable]:
+    """Smaller tables have narrower rows."""
+    tags = {"presence": 0.7, "mean_length": 3, "max_length": 20}
+    return [
+        *build_group("history", 3, 0.35 * rows, 3, presence=0.9, mean_length=30, max_length=200),
+        *build_group("entity", 7, 0.45 * rows, 10, dimension_divisor=2),
+        *build_group("cross", 30, 0.18 * rows, 20, presence=0.5, dimension_divisor=4),
+        *build_group("tags", 20, 0.018 * rows, 30, dimension_divisor=8, **tags),
+        *build_group("attribute", 60, 0.002 * rows, 300, presence=0.9, dimension_divisor=16),
+    ]
+
+
 def build_demo_tables(rows: int) -> list[SyntheticTable]:
     return [
         *build_group("entity", 3, 0.6 * rows, 10),
@@ -124,6 +144,8 @@ WORKLOADS = {
     "mixed": Workload(build_mixed_tables, model_name="mlp"),
     "long_bags": Workload(build_long_bag_tables),
     "low_skew": Workload(build_low_skew_tables, hot_lookup_fraction=0.02),
+    "narrow": Workload(build_narrow_tables, rows=64_000_000, embedding_dim=16),
+    "tapered": Workload(build_tapered_tables, model_name="mlp", rows=32_000_000, embedding_dim=64),
     "demo": Workload(
         build_demo_tables,
         hot_lookup_fraction=0.5,
