@@ -149,7 +149,7 @@ CORRUPTIONS = {
 }
 
 
-@pytest.mark.parametrize("damage", CORRUPTIONS)
+@pytest.mark.parametrize("corruption", CORRUPTIONS)
 @pytest.mark.parametrize("pattern", ["*-h0-*.full", "*-h0-*.parity", "*manifest*.full"])
 def test_verification_finds_corruption_and_commits_repair_it(cluster, corruption, pattern):
     cluster.begin_generation(range(4))
@@ -166,7 +166,7 @@ def test_verification_finds_corruption_and_commits_repair_it(cluster, corruption
     check_two_host_tolerance(cluster, range(4))
 
 
-@pytest.mark.parametrize("damage", CORRUPTIONS)
+@pytest.mark.parametrize("corruption", CORRUPTIONS)
 @pytest.mark.parametrize("stripe", ["1of2", "2of2", "parity"])
 def test_restore_reads_around_two_corrupt_pieces(cluster, corruption, stripe):
     cluster.begin_generation(range(4))
@@ -178,7 +178,7 @@ def test_restore_reads_around_two_corrupt_pieces(cluster, corruption, stripe):
     assert cluster.needs_commit
 
 
-@pytest.mark.parametrize("damage", CORRUPTIONS)
+@pytest.mark.parametrize("corruption", CORRUPTIONS)
 def test_corruption_without_another_copy_names_the_file(cluster, corruption):
     cluster.begin_generation([0])
     cluster.train()

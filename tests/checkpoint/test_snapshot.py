@@ -136,7 +136,7 @@ def test_changes_are_kept_until_their_commit_is_confirmed(cluster, is_committed)
     cluster.begin_generation(range(3), is_full=True)
 
 
-@pytest.mark.parametrize("reason", ["expedite", "full buffer"])
+@pytest.mark.parametrize("reason", ["no rate limit", "full buffer"])
 def test_paused_sweep_resumes_when_training_needs_it(tmp_path, monkeypatch, reason):
     monkeypatch.setattr(committer, "MAX_SWEEP_CPU_FRACTION", 1e-12)
     monkeypatch.setattr(host, "get_snapshot_budget", lambda *_: 2**20)

@@ -169,7 +169,7 @@ def test_loss_of_the_etcd_leader_causes_no_recovery(harness, tmp_path):
         assert finish_job(harness, agents)["recovery_count"] == 0
 
 
-@pytest.mark.parametrize("damage", ["emptied", "restored", "deleted keys"])
+@pytest.mark.parametrize("corruption", ["emptied", "restored", "deleted keys"])
 def test_etcd_that_loses_its_records_loses_no_commit(harness, etcd, tmp_path, corruption):
     agents = start_slow_job(harness, etcd, 3)
     data_directory, backup_directory = etcd.directory / "member0", tmp_path / "backup"

@@ -96,7 +96,7 @@ def test_description_has_no_credentials(tmp_path):
     assert not is_export(tmp_path / "train") and not is_export(tmp_path / "job.toml")
 
 
-@pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
+@pytest.mark.parametrize("corruption", ["flip", "truncate", "delete"])
 def test_corruption_to_any_file_is_named(tmp_path, corruption):
     directory, rng = tmp_path / "model", np.random.default_rng(0)
     write_sharded_export(directory, create_job(tmp_path))

@@ -46,7 +46,7 @@ def test_short_fault_injection_has_no_violation(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("planted_bug", "scenario_name", "expected_promises"),
+    ("injected_bug", "scenario_name", "expected_promises"),
     [
         ("no_fsync", "lose_power_and_etcd", {"P1"}),
         ("no_fence", "hang_worker_in_update", {"fencing"}),

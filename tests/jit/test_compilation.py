@@ -23,16 +23,16 @@ print(get_value(), sum(get_value.stats.cache_hits.values()))
 @pytest.mark.parametrize(
     "statement",
     [
-        "from shardembed.kernels.example_constant import VALUE",
+        "from shardembed.jit.example_constant import VALUE",
         "from .example_constant import VALUE",
-        "if True: import shardembed.kernels.example_constant as module; VALUE = module.VALUE",
+        "if True: import shardembed.jit.example_constant as module; VALUE = module.VALUE",
         "from .example_package import VALUE",
     ],
 )
 def test_cache_is_used_until_an_inlined_file_changes(tmp_path, statement):
     ignore = shutil.ignore_patterns("__pycache__")
     shutil.copytree(Path(shardembed.__file__).parent, tmp_path / "shardembed", ignore=ignore)
-    directory = tmp_path / "shardembed" / "kernels"
+    directory = tmp_path / "shardembed" / "jit"
     (directory / "example.py").write_text(KERNEL_SOURCE.format(statement=statement))
     (directory / "example_package").mkdir()
     (directory / "example_package" / "__init__.py").write_text(
@@ -41,7 +41,7 @@ def test_cache_is_used_until_an_inlined_file_changes(tmp_path, statement):
 
     def run_kernel(value):
         (directory / "example_constant.py").write_text(f"VALUE = {value}\n")
-        command = [sys.executable, "-B", "-c", "import shardembed.kernels.example"]
+        command = [sys.executable, "-B", "-c", "import shardembed.jit.example"]
         environment = os.environ | {"PYTHONPATH": str(tmp_path)}
         return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True).strip()
 

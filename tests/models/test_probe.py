@@ -86,7 +86,12 @@ def test_fingerprint_covers_imported_code_but_not_comments_or_paths(tmp_path):
 
 
 def test_agent_side_modules_do_not_import_torch():
-    modules = ["models.layout", "models.environment", "models.metrics", "training.grid"]
+    modules = [
+        "models.layout",
+        "models.environment",
+        "models.metrics",
+        "numerics.gradient_exponents",
+    ]
     imports = "; ".join(f"import shardembed.{name}" for name in modules)
     script = f"import sys; {imports}; print('torch' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "False"

@@ -222,7 +222,7 @@ def test_forced_relocation_skips_the_tables_that_do_not_support_it():
 def test_relocated_row_pools_respect_the_limits_of_the_directory(
     monkeypatch, row_count, expected_count
 ):
-    monkeypatch.setattr(AccessProfile, "count_required_guests", lambda *_: row_count / 2)
+    monkeypatch.setattr(AccessProfile, "count_required_relocated_rows", lambda *_: row_count / 2)
     tables = (SyntheticTable("item", row_count),)
     job = force_settings(
         build_job(tables, width=4), relocation=True, scheme="dedup", hot_rows=0, sharding="row_wise"

@@ -3,7 +3,7 @@
 import math
 
 import xxhash
-from msgspec import Struct
+from msgspec import Struct, field
 
 from shardembed.config.job import Job, OptimizerConfig, TableConfig
 
@@ -36,7 +36,7 @@ class TableLayout(Struct, frozen=True):
     initializer_scale: float
     initializer_key: int
     # Weights are multiples of this power of two. 0.0 means that they are not rounded.
-    weight_quantization_step: float
+    weight_quantization_step: float = field(name="weight_grid")
 
     @property
     def weight_limit(self) -> float:

@@ -41,7 +41,7 @@ def create_client(region: str, aws_environment: frozenset[tuple[str, str]]) -> A
         retries={"mode": "standard"},
         request_checksum_calculation="when_required",
     )
-    return boto3.GenerationExecutor().client("s3", region_name=region, config=config)
+    return boto3.Session().client("s3", region_name=region, config=config)
 
 
 @contextlib.contextmanager
