@@ -31,6 +31,7 @@ from shardembed.export.model import load_model
 from shardembed.export.rows import build_array_source, get_table_region
 from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import write_export
+from shardembed.telemetry.summary import Summary
 
 SAMPLES_PER_FILE = 16384
 DISK_BLOCK_BYTES = 2**22
@@ -53,7 +54,9 @@ def prepare_write(directory):
         state = np.ones((layout.row_count, layout.get_state_width(layout.width)), np.float32)
         sources.append(build_array_source(get_table_region(index, layout), weights, state))
     url, progress = str(directory / "model"), TrainingProgress()
-    return lambda: write_export(url, job, layouts, runner.layout, sources, {}, progress)
+    return lambda: write_export(
+        url, job, layouts, runner.layout, sources, Summary(stop_reason="completed"), progress
+    )
 
 
 def prepare_disk(directory):

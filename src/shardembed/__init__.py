@@ -48,7 +48,9 @@ def train(
         state_directory=Path(state_dir),
         output=None if output is None else os.fspath(output),
     )
-    return run_local_cluster(job, cluster).get_summary(time.monotonic() - start_time)
+    return (
+        run_local_cluster(job, cluster).get_summary(time.monotonic() - start_time).build_document()
+    )
 
 
 def load_model(

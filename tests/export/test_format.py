@@ -22,6 +22,7 @@ from shardembed.export.inspection import describe_export, has_model, is_export, 
 from shardembed.export.model import load_model
 from shardembed.export.writer import check_output
 from shardembed.reference.trainer import ReferenceTrainer
+from shardembed.telemetry.summary import Summary
 from tests.support.exports import (
     draw_model_values,
     publish_parts,
@@ -219,7 +220,7 @@ def test_table_larger_than_the_memory_limit(tmp_path):
         expected = trainer.predict_logits(decode_table(job, samples))
         limit = psutil.Process().memory_info().data + 2**29
         resource.setrlimit(resource.RLIMIT_DATA, (limit, limit))
-        trainer.export_model("model", {})
+        trainer.export_model("model", Summary(stop_reason="completed"))
         actual = load_model("model").predict_logits(decode_table(job, samples))
         np.testing.assert_array_equal(actual, expected)
     """
@@ -262,7 +263,7 @@ def test_last_row_of_a_table_with_more_than_2_to_the_31_values(tmp_path, monkeyp
             job, pa.table({"item": [row_count - 1], "dense_0": [1], "dense_1": [1], "label": [1]})
         )
     )
-    trainer.export_model(str(tmp_path / "model"), {})
+    trainer.export_model(str(tmp_path / "model"), Summary(stop_reason="completed"))
     model = load_model(tmp_path / "model", verify_checksums=False)
     rows = model.read_rows("item", [row_count - 2, row_count - 1])
     assert not rows[0].any() and rows[1].any()

@@ -18,6 +18,7 @@ from shardembed.data.decode import decode_table
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.model import load_model
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
+from shardembed.telemetry.summary import Summary
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job, draw_samples, write_job
 
@@ -73,7 +74,7 @@ def test_hashing_and_transforms_match_training(tmp_path):
     )
     trainer, batch = ReferenceTrainer(job), decode_table(job, pa.table(data))
     trainer.run_step(batch)
-    trainer.export_model(str(tmp_path / "model"), {})
+    trainer.export_model(str(tmp_path / "model"), Summary(stop_reason="completed"))
     model = load_model(tmp_path / "model")
     expected = torch.sigmoid(torch.tensor(trainer.predict_logits(batch)).double())[:, 0]
     np.testing.assert_array_equal(model.predict(data), expected.float())

@@ -15,6 +15,7 @@ from shardembed.export.warm_start import WarmStart
 from shardembed.models.runner import DenseRunner
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
+from shardembed.telemetry.summary import Summary
 from tests.support.exports import (
     draw_model_values,
     draw_regions,
@@ -85,7 +86,7 @@ def test_three_nights_equal_uninterrupted_training(tmp_path, optimizer):
         for batch in batches[2 * night : 2 * night + 2]:
             uninterrupted.run_step(batch)
             trainer.run_step(batch)
-        trainer.export_model(str(tmp_path / "model"), {})
+        trainer.export_model(str(tmp_path / "model"), Summary(stop_reason="completed"))
         digest = trainer.get_digest()
         trainer = ReferenceTrainer(add_warm_start(job, tmp_path / "model"))
         assert trainer.get_digest() == digest and trainer.progress.step == 0

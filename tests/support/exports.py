@@ -16,6 +16,7 @@ from shardembed.models.layout import DenseLayout
 from shardembed.models.runner import DenseRunner
 from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.numerics.rows import choose_row_multiplier
+from shardembed.telemetry.summary import Summary
 
 
 class ModelValues(NamedTuple):
@@ -101,7 +102,7 @@ def write_host_parts(url, values, rng, host_count=3):
 
 
 def publish_parts(url, values, parts, step=5):
-    summary = {"model_digest": values.get_digest()}
+    summary = Summary(model_digest=values.get_digest(), stop_reason="completed")
     progress = TrainingProgress(step=step)
     publish_export(
         str(url), values.job, values.layouts, values.dense_layout, parts, summary, progress

@@ -25,6 +25,7 @@ from shardembed.export.writer import check_output, create_attempt_id, publish_ex
 from shardembed.numerics.digest import format_digest
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
+from shardembed.telemetry.summary import Summary
 
 # The rows that are in memory at one time.
 GROUP_BYTES = 2**28
@@ -182,7 +183,7 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
     }
 
 
-def export_commit(commit: StoredCommit, output_url: str) -> dict[str, Any]:
+def export_commit(commit: StoredCommit, output_url: str) -> Summary:
     """Write the commit as an export, which is published only if its digest is the commit's."""
     check_output(output_url)
     head, manifest, attempt_id = commit.head, commit.manifest, create_attempt_id()
@@ -190,13 +191,13 @@ def export_commit(commit: StoredCommit, output_url: str) -> dict[str, Any]:
     for index, shards in enumerate(iterate_restored_shards(commit)):
         sources = [build_array_source(local.shard, local.weights, local.state) for local in shards]
         parts += write_part(output_url, manifest.job, commit.layouts, attempt_id, index, sources)
-    summary = {
-        "committed_step": head.step,
-        "committed_samples": head.sample_count,
-        "model_digest": head.model_digest,
-        "stop_reason": "exported_commit",
-        "train_loss": manifest.progress.train_loss,
-    }
+    summary = Summary(
+        committed_step=head.step,
+        committed_samples=head.sample_count,
+        model_digest=head.model_digest,
+        stop_reason="exported_commit",
+        train_loss=manifest.progress.train_loss,
+    )
     publish_export(
         output_url,
         manifest.job,

@@ -51,10 +51,10 @@ def run_demo(
         with ProgressDisplay() as display:
             outcome = run_local_cluster(job, cluster, display.update)
     summary = outcome.summary
-    if summary and summary["eval_auc"] is not None:
+    if summary and isinstance(summary.eval_auc, float):
         error_console.print(
-            f"Committed {summary['committed_samples']:,} samples in {summary['committed_step']} "
-            f"steps. AUC is {summary['eval_auc']:.3f} on {summary['eval_sample_count']:,} "
+            f"Committed {summary.committed_samples:,} samples in {summary.committed_step} "
+            f"steps. AUC is {summary.eval_auc:.3f} on {summary.eval_sample_count:,} "
             "evaluation samples."
         )
         hint = f"The model is in {root / 'model'}." if directory else "--directory keeps the model."

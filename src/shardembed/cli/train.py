@@ -31,12 +31,12 @@ RESTART_ADVICE = "Run the same command again to resume."
 def report_outcome(outcome: Outcome, resume_advice: str = RESTART_ADVICE) -> int:
     """Print the summary and return the exit status, or raise the error that ended the run."""
     summary = outcome.get_summary(time.monotonic() - LAUNCH_TIME)
-    for line in summary.get("warm_start_report", ()):
+    for line in summary.warm_start_report or ():
         error_console.print(line)
-    if skipped_count := summary.get("skipped_sample_count"):
+    if skipped_count := summary.skipped_sample_count:
         error_console.print(f"Invalid samples skipped: {skipped_count:,}. See skipped_rows below.")
     if outcome.message:
-        advice = resume_advice if summary["stop_reason"] == "stopped" else RESTART_ADVICE
+        advice = resume_advice if summary.stop_reason == "stopped" else RESTART_ADVICE
         error_console.print(f"{outcome.message} {advice}")
     print_json(summary)
     return outcome.exit_status

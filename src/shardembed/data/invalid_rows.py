@@ -5,7 +5,6 @@ A skipped row is replaced by a placeholder sample of weight 0, so no other sampl
 
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any
 
 import numpy as np
 from msgspec import Struct
@@ -53,9 +52,6 @@ class SkippedRows(Struct, frozen=True):
                 f"data.max_invalid_rows is {job.data.max_invalid_rows}, but the job has already "
                 f"skipped more rows. Set it to {self.row_count} or more."
             )
-
-    def build_summary(self) -> dict[str, Any]:
-        return {"skipped_sample_count": self.sample_count, "skipped_rows": list(self.messages)}
 
 
 class SkippedSampleQueue:

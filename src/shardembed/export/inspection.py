@@ -21,7 +21,7 @@ def is_export(url: str | os.PathLike[str]) -> bool:
     return INDEX_FILE_NAME in names or any(map(get_export_id, names))
 
 
-def has_model(url: str | os.PathLike[str], model_digest: str) -> bool:
+def has_model(url: str | os.PathLike[str], model_digest: str | None) -> bool:
     """Return whether `url` has all files of a published export of the model with this digest."""
     directory = ExportDirectory(url)
     try:

@@ -25,6 +25,7 @@ from shardembed.export.writer import check_output, create_attempt_id, publish_ex
 from shardembed.models.code_description import build_stored_layout
 from shardembed.models.runner import DenseRunner
 from shardembed.numerics.rows import initialize_rows
+from shardembed.telemetry.summary import Summary
 
 # The keys of EmbeddingBagCollection and EmbeddingCollection, below any parent modules.
 TABLE_KEY_PATTERN = re.compile(r"(?:^|\.)(?:embedding_bags|embeddings)\.([^.]+)\.weight$")
@@ -212,6 +213,6 @@ def import_checkpoint(
         sources = [build_table_source(checkpoint, table_index, layouts[table_index], keys)]
         parts += write_part(output_url, job, layouts, attempt_id, table_index, sources)
         del sources  # Free this table before the next one is read.
-    summary = {"stop_reason": "imported"}
+    summary = Summary(stop_reason="imported")
     publish_export(output_url, job, layouts, dense_layout, parts, summary, TrainingProgress())
     return entries

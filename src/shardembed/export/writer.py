@@ -6,7 +6,6 @@ import secrets
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor, as_completed
-from typing import Any
 
 import msgspec
 import safetensors.numpy
@@ -40,6 +39,7 @@ from shardembed.export.publication import (
 from shardembed.export.reader import create_table_readers, verify_part
 from shardembed.export.rows import RowSource
 from shardembed.models.layout import DenseLayout
+from shardembed.telemetry.summary import Summary
 
 # While one thread waits in fsync, the others copy into the page cache. See journal/export.md.
 WRITER_THREAD_COUNT = 4
@@ -141,7 +141,7 @@ def publish_export(
     layouts: Sequence[TableLayout],
     dense_layout: DenseLayout,
     parts: Sequence[PartInfo],
-    summary: dict[str, Any],
+    summary: Summary,
     progress: TrainingProgress,
 ) -> None:
     """Make the `parts` of all hosts the directory's export, and delete any earlier export."""
@@ -163,7 +163,7 @@ def publish_export(
             version=FORMAT_VERSION,
             export_id=export_id,
             created_at=datetime.datetime.now(datetime.UTC).isoformat(timespec="seconds"),
-            summary=summary,
+            summary=summary.build_document(),
             progress=progress,
             job=remove_url_credentials(job),
             tables=tuple(layouts),
@@ -181,7 +181,7 @@ def write_export(
     layouts: Sequence[TableLayout],
     dense_layout: DenseLayout,
     sources: Sequence[RowSource],
-    summary: dict[str, Any],
+    summary: Summary,
     progress: TrainingProgress,
 ) -> None:
     """Write and publish an export from one process."""

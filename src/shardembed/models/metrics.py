@@ -14,38 +14,12 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from shardembed.errors import NumericError, PeerError
+from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
 from shardembed.models.exact_sums import ExactSums
 
 # AUC treats the logits in one bin as ties. A bin is 6e-5 wide at logit 0, and 2e-4 at logit 4.
 BIN_COUNT = 2**17
 BIN_LOGIT_SCALE = 4.0
-
-
-class LabelMetrics(Struct, frozen=True, omit_defaults=True):
-    """A metric is None if it is undefined, such as the AUC of samples that are all negative."""
-
-    auc: float | None
-    log_loss: float | None
-    # The sum of predictions divided by the sum of labels.
-    calibration: float | None
-    # Root mean squared error and mean absolute error. A raw output has them instead of `log_loss`.
-    rmse: float | None = None
-    mae: float | None = None
-
-
-class EvaluationResult(Struct, frozen=True):
-    sample_count: int
-    labels: dict[str, LabelMetrics]
-    # The IDs outside their tables, which were scored as null.
-    unseen_id_count: int = 0
-
-    @property
-    def auc(self) -> float | None:
-        return next(iter(self.labels.values())).auc
-
-    @property
-    def log_loss(self) -> float | None:
-        return next(iter(self.labels.values())).log_loss
 
 
 class EncodedMetrics(Struct, array_like=True):

@@ -12,8 +12,8 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
@@ -46,6 +46,7 @@ from shardembed.numerics.pooling import pool_rows
 from shardembed.reference.kernels import sum_gradients_by_slot
 from shardembed.reference.table import SparseTable
 from shardembed.system.linux import get_core_count
+from shardembed.telemetry.summary import Summary
 
 MAX_THREAD_COUNT = 4
 
@@ -146,7 +147,7 @@ class ReferenceTrainer:
         )
         return format_digest(total % 2**64)
 
-    def export_model(self, output: str, summary: dict[str, Any]) -> None:
+    def export_model(self, output: str, summary: Summary) -> None:
         sources = list(map(build_sparse_source, self.layouts, self.get_chunks()))
         write_export(
             output, self.job, self.layouts, self._dense_layout, sources, summary, self.progress
@@ -310,24 +311,27 @@ def run_reference(
     skipped = skipped.add_samples(eval_samples := eval_loader.skipped_samples.take_samples(), job)
     progress = trainer.progress
     is_complete = progress.sample_count == train_listing.sample_count * job.training.epochs
-    summary: dict[str, Any] = {
-        "committed_step": progress.step,
-        "committed_samples": progress.sample_count,
-        **skipped.build_summary(),
-        "model_digest": trainer.get_digest(),
-        "stop_reason": "completed" if is_complete else "max_steps",
-        "train_loss": progress.train_loss,
-        "eval_auc": evaluation.auc,
-        "eval_log_loss": evaluation.log_loss,
-        "eval_sample_count": evaluation.sample_count - len(eval_samples),
-        "eval_unseen_id_count": eval_loader.reader.decoder.unseen_id_count,
-        "eval_metrics": msgspec.to_builtins(evaluation.labels),
-    }
+    evaluation = replace(
+        evaluation,
+        sample_count=evaluation.sample_count - len(eval_samples),
+        unseen_id_count=eval_loader.reader.decoder.unseen_id_count,
+    )
+    summary = Summary(
+        committed_step=progress.step,
+        committed_samples=progress.sample_count,
+        model_digest=trainer.get_digest(),
+        stop_reason="completed" if is_complete else "max_steps",
+        train_loss=progress.train_loss,
+    )
+    summary = summary.add_skipped_rows(skipped).add_evaluation(evaluation)
     if progress.step:
-        percentiles = np.percentile(np.diff(step_times), [50, 99]).tolist()
-        summary["step_seconds_p50"], summary["step_seconds_p99"] = percentiles
-        train_seconds = step_times[-1] - step_times[0]
-        summary["committed_samples_per_second"] = progress.sample_count / train_seconds
+        median, tail = np.percentile(np.diff(step_times), [50, 99]).tolist()
+        summary = replace(
+            summary,
+            step_seconds_p50=median,
+            step_seconds_p99=tail,
+            committed_samples_per_second=progress.sample_count / (step_times[-1] - step_times[0]),
+        )
     if output is not None:
         trainer.export_model(os.fspath(output), summary)
-    return summary | {"wall_seconds": time.monotonic() - launch_time}
+    return replace(summary, wall_seconds=time.monotonic() - launch_time).build_document()

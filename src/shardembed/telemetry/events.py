@@ -1,8 +1,14 @@
-"""The event log of one agent. docs/operations.md lists the events and their fields."""
+"""The events of an agent and their log. docs/operations.md describes them."""
 
 import logging
+import re
 import time
+from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct
 
 from shardembed.config.redaction import encode_redacted_json
 
@@ -11,15 +17,140 @@ EVENT_FILE_NAME = "events.jsonl"
 logger = logging.getLogger(__name__)
 
 
+def get_event_name(class_name: str) -> str:
+    return re.sub(r"\B(?=[A-Z])", "_", class_name.removesuffix("Event")).lower()
+
+
+class Event(Struct, frozen=True, kw_only=True, tag_field="event", tag=get_event_name):
+    """Each direct subclass is one type of line: `StepCommittedEvent` is `step_committed`."""
+
+    time: float = msgspec.field(default_factory=time.time)
+
+
+class AgentStartedEvent(Event, frozen=True):
+    pid: int
+
+
+class WorkerStartedEvent(Event, frozen=True):
+    pid: int
+
+
+class InputListedEvent(Event, frozen=True):
+    file_count: int
+    opened_file_count: int
+    seconds: float
+
+
+class CoordinatorElectedEvent(Event, frozen=True):
+    pass
+
+
+class CoordinatorResignedEvent(Event, frozen=True):
+    reason: str
+
+
+class WaitingEvent(Event, frozen=True):
+    reason: str
+
+
+class PhaseStartedEvent(Event, frozen=True):
+    phase: str
+
+
+class PlanChosenEvent(Event, frozen=True):
+    """Its details are the plan's settings and predicted costs."""
+
+
+class LoadMeasuredEvent(Event, frozen=True):
+    """Its details are the imbalances between hosts."""
+
+    step: int
+    has_drifted: bool
+
+
+class ShardsRestoredEvent(Event, frozen=True):
+    connect_seconds: float
+    load_seconds: float
+    setup_seconds: float
+
+
+class TrainingStartedEvent(Event, frozen=True):
+    generation: int
+    step: int
+    host_count: int = 0
+    host_index: int = 0
+
+
+class FirstStepFinishedEvent(Event, frozen=True):
+    step_seconds: float
+
+
+class ProgressEvent(Event, frozen=True):
+    step: int = 0
+    sample_count: int = 0
+    train_loss: float | None = None
+    samples_per_second: float | None = None
+    host_index: int = 0
+    step_seconds: float | None = None
+    read_wait_seconds: float | None = None
+    compute_seconds: float | None = None
+    exchange_wait_seconds: float | None = None
+    commit_wait_seconds: float | None = None
+
+
+class RowSkippedEvent(Event, frozen=True):
+    reason: str
+
+
+class StepCommittedEvent(Event, frozen=True):
+    step: int
+    model_digest: str = ""
+    sample_count: int | None = None
+    commit_bytes: int = 0
+
+
+class CommitCostEvent(Event, frozen=True):
+    cost_seconds: float
+    blocked_seconds: float
+    busy_step_count: int
+    busy_seconds: float
+    longest_busy_step_seconds: float
+    idle_step_count: int
+    idle_seconds: float
+    longest_idle_step_seconds: float
+
+
+class StopRequestedEvent(Event, frozen=True):
+    reason: str
+
+
+class TrainingPausedEvent(Event, frozen=True):
+    reason: str
+    step: int | None = None
+    is_fault: bool = True
+
+
+class JobFinishedEvent(Event, frozen=True):
+    summary: dict[str, Any]  # A `Summary` of any release.
+
+
+class AgentStoppedEvent(Event, frozen=True):
+    message: str
+    exit_status: int = 1
+
+
 class EventLog:
     def __init__(self, directory: Path) -> None:
         self._path = directory / EVENT_FILE_NAME
 
-    def append(self, event: str, **fields: object) -> None:
-        """Append one line from any thread. A full disk loses the line but not the job."""
-        line = encode_redacted_json({"event": event, "time": time.time(), **fields})
+    def append(self, event: Event, details: Mapping[str, object] = {}) -> None:
+        """Append one line from any thread. A full disk loses the line but not the job.
+
+        `details` are further fields, for diagnosis. They have no schema and are never decoded.
+        """
+        line = encode_redacted_json({**msgspec.to_builtins(event), **details})
         try:
             with self._path.open("ab", buffering=0) as file:
                 file.write(line + b"\n")
         except OSError as error:
-            logger.warning("Cannot append the event %s to %s: %s", event, self._path, error)
+            logger.warning("Cannot append %s to %s: %s", type(event).__name__, self._path, error)

@@ -1,5 +1,7 @@
 """The history of a job, aggregated from its agents' event logs in one streaming pass."""
 
+import functools
+import operator
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -10,32 +12,19 @@ import msgspec
 from msgspec import Struct
 
 from shardembed.errors import InvalidInputError
-from shardembed.telemetry.events import EVENT_FILE_NAME
+from shardembed.telemetry.events import (
+    EVENT_FILE_NAME,
+    AgentStoppedEvent,
+    Event,
+    JobFinishedEvent,
+    ProgressEvent,
+    StepCommittedEvent,
+    TrainingPausedEvent,
+    TrainingStartedEvent,
+)
 
 STEP_PARTS = ("read_wait", "compute", "exchange_wait", "commit_wait")
 SERIES_NAMES = ("train_loss", "samples_per_second", *(f"{part}_seconds" for part in STEP_PARTS))
-
-
-class Event(Struct):
-    """The fields of all event types that the history uses."""
-
-    event: str
-    time: float
-    step: int | None = None
-    generation: int = 0
-    host_count: int = 0
-    model_digest: str = ""
-    sample_count: int | None = None
-    reason: str = ""
-    is_fault: bool = True
-    summary: dict[str, Any] = {}
-    message: str = ""
-    train_loss: float | None = None
-    samples_per_second: float | None = None
-    read_wait_seconds: float | None = None
-    compute_seconds: float | None = None
-    exchange_wait_seconds: float | None = None
-    commit_wait_seconds: float | None = None
 
 
 @dataclass
@@ -45,7 +34,7 @@ class Means:
     sums: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     counts: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
 
-    def add(self, event: Event) -> None:
+    def add(self, event: ProgressEvent) -> None:
         for name in SERIES_NAMES:
             if (value := getattr(event, name)) is not None:
                 self.sums[name] += value
@@ -58,12 +47,12 @@ class Means:
 class Interruption(Struct):
     """A pause, and the start of the next generation unless the job never resumed."""
 
-    pause: Event
-    resumption: Event | None
+    pause: TrainingPausedEvent
+    resumption: TrainingStartedEvent | None
 
     @property
     def replayed_step_count(self) -> int | None:
-        if self.resumption is None or self.resumption.step is None or self.pause.step is None:
+        if self.resumption is None or self.pause.step is None:
             return None
         return max(0, self.pause.step - self.resumption.step)
 
@@ -77,26 +66,27 @@ class JobHistory:
     means_by_second: defaultdict[int, Means] = field(default_factory=lambda: defaultdict(Means))
     means_by_host: defaultdict[str, Means] = field(default_factory=lambda: defaultdict(Means))
     # Every host logs these events. The earliest of each is kept.
-    commits: dict[tuple[int | None, str], Event] = field(default_factory=dict)
-    starts: dict[tuple[int, int | None], Event] = field(default_factory=dict)
-    pauses: list[Event] = field(default_factory=list)
-    # The last `job_finished`, `agent_stopped` with a message, or `training_started`.
+    commits: dict[tuple[int, str], StepCommittedEvent] = field(default_factory=dict)
+    starts: dict[tuple[int, int], TrainingStartedEvent] = field(default_factory=dict)
+    pauses: list[TrainingPausedEvent] = field(default_factory=list)
+    # The last `job_finished`, `agent_stopped` or `training_started`.
     outcome: Event | None = None
     invalid_line_count: int = 0
 
     def add(self, host_name: str, event: Event) -> None:
         self.start_time = min(self.start_time, event.time)
         self.stop_time = max(self.stop_time, event.time)
-        if event.event == "progress":
-            self.means_by_second[int(event.time)].add(event)
-            self.means_by_host[host_name].add(event)
-        elif event.event == "step_committed":
-            keep_earliest(self.commits, (event.step, event.model_digest), event)
-        elif event.event == "training_started":
-            keep_earliest(self.starts, (event.generation, event.step), event)
-        elif event.event == "training_paused":
-            self.pauses.append(event)
-        is_outcome = event.event in ("job_finished", "training_started") or event.message
+        match event:
+            case ProgressEvent():
+                self.means_by_second[int(event.time)].add(event)
+                self.means_by_host[host_name].add(event)
+            case StepCommittedEvent():
+                keep_earliest(self.commits, (event.step, event.model_digest), event)
+            case TrainingStartedEvent():
+                keep_earliest(self.starts, (event.generation, event.step), event)
+            case TrainingPausedEvent():
+                self.pauses.append(event)
+        is_outcome = isinstance(event, JobFinishedEvent | AgentStoppedEvent | TrainingStartedEvent)
         if is_outcome and (self.outcome is None or event.time > self.outcome.time):
             self.outcome = event
 
@@ -112,8 +102,12 @@ class JobHistory:
         """Return one entry for the pauses that the hosts logged after each start of training."""
         interruptions: list[Interruption] = []
         is_training = False
-        for event in sorted([*self.starts.values(), *self.pauses], key=lambda event: event.time):
-            if event.event == "training_started":
+        events: list[TrainingStartedEvent | TrainingPausedEvent] = [
+            *self.starts.values(),
+            *self.pauses,
+        ]
+        for event in sorted(events, key=lambda event: event.time):
+            if isinstance(event, TrainingStartedEvent):
                 if is_training:
                     interruptions.append(Interruption(self._infer_pause(event), event))
                 elif interruptions:
@@ -124,14 +118,14 @@ class JobHistory:
                 is_training = False
         return interruptions
 
-    def _infer_pause(self, start: Event) -> Event:
+    def _infer_pause(self, start: Event) -> TrainingPausedEvent:
         """Return a pause at the last sign of training before `start`."""
         times = [*self.means_by_second, *(event.time for event in self.starts.values())]
         last_time = max((time for time in times if time < start.time), default=start.time)
-        return Event("training_paused", last_time, reason="all agents ended without an event")
+        return TrainingPausedEvent(time=last_time, reason="all agents ended without an event")
 
 
-def keep_earliest(events: dict[Any, Event], key: object, event: Event) -> None:
+def keep_earliest(events: dict[Any, Any], key: object, event: Event) -> None:
     if key not in events or event.time < events[key].time:
         events[key] = event
 
@@ -151,7 +145,8 @@ def read_history(paths: Sequence[Path]) -> JobHistory:
     names = [file.parent.name if file.name == EVENT_FILE_NAME else file.stem for file in files]
     if len(set(names)) < len(names):
         names = [str(file) for file in files]
-    history, decoder = JobHistory(), msgspec.json.Decoder(Event)
+    event_types: Any = functools.reduce(operator.or_, Event.__subclasses__())
+    history, decoder = JobHistory(), msgspec.json.Decoder(event_types)
     for name, file in zip(names, files, strict=True):
         with file.open("rb") as lines:
             for line in lines:

@@ -1,36 +1,35 @@
 """How a run of a job ended."""
 
 import secrets
-from typing import Any, Literal
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from shardembed.config.redaction import redact_text
 from shardembed.errors import InvalidJobError, JobStoppedError, RecoverableError, ShardembedError
 from shardembed.outages import get_exit_status
+from shardembed.telemetry.summary import Summary
 
 RESUME_ADVICE = "To continue, run `shardembed resume` and start the agents again."
-
-StopReason = Literal["completed", "max_steps", "deadline", "stopped", "signal"]
 
 
 class Outcome(Struct, frozen=True, kw_only=True):
     exit_status: int
     message: str = ""
-    # The JSON summary. None after an error.
-    summary: dict[str, Any] | None = None
+    # None after an error.
+    summary: Summary | None = None
     # False if only this agent ends and the job continues.
     is_job_ended: bool = True
     # For a completed job, a hash of the job and the output location.
     completed_fingerprint: str = ""
     nonce: str = field(default_factory=lambda: secrets.token_hex(8))
 
-    def get_summary(self, wall_seconds: float) -> dict[str, Any]:
+    def get_summary(self, wall_seconds: float) -> Summary:
         """Return the summary, or raise the error that ended the run."""
         if self.summary is None:
             error_types = {2: InvalidJobError, 4: JobStoppedError, 75: RecoverableError}
             raise error_types.get(self.exit_status, ShardembedError)(self.message)
-        return self.summary | {"wall_seconds": round(wall_seconds, 3)}
+        return replace(self.summary, wall_seconds=round(wall_seconds, 3))
 
 
 def describe_error(error: BaseException) -> str:

@@ -1,14 +1,20 @@
 """The JSON summary of a run."""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any, Literal, Self
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
 
-from shardembed.checkpoint.format.records import CommitHead
-from shardembed.models.metrics import EvaluationResult
-from shardembed.telemetry.outcome import StopReason
+from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
+
+if TYPE_CHECKING:
+    from shardembed.data.invalid_rows import SkippedRows
+
+StopReason = Literal[
+    "completed", "max_steps", "deadline", "stopped", "signal", "exported_commit", "imported"
+]
 
 
 class HostTotals(Struct, kw_only=True):
@@ -34,52 +40,80 @@ def compute_ratio(numerator: float, denominator: float) -> float | None:
     return numerator / denominator if denominator else None
 
 
-def build_summary(
-    head: CommitHead | None,
-    stop_reason: StopReason,
-    recovery_count: int,
-    train_loss: float | None = None,
-    totals: Sequence[HostTotals] = (),
-    evaluation: EvaluationResult | None = None,
-) -> dict[str, Any]:
-    """Return the summary without `wall_seconds`. A value that was not measured is None."""
-    active = [host for host in totals if host.step_count]
-    oldest = max(active, key=lambda host: host.committed_seconds, default=HostTotals())
+class Summary(Struct, frozen=True, kw_only=True):
+    """A value that was not measured is None. One that does not apply is UNSET and is omitted."""
 
-    def sum_rates(count_field: str, unit_field: str) -> float | None:
-        """Hosts may have joined at different steps, so each count has its own denominator."""
-        rates = [getattr(host, count_field) / getattr(host, unit_field) for host in active]
-        return sum(rates) if rates else None
+    committed_step: int | None = None
+    committed_samples: int = 0
+    skipped_sample_count: int | UnsetType | None = UNSET
+    skipped_rows: list[str] | UnsetType | None = UNSET
+    model_digest: str | None = None
+    stop_reason: StopReason
+    train_loss: float | None = None
+    eval_auc: float | UnsetType | None = UNSET
+    eval_log_loss: float | UnsetType | None = UNSET
+    eval_sample_count: int | UnsetType = UNSET
+    eval_unseen_id_count: int | UnsetType = UNSET
+    eval_metrics: dict[str, LabelMetrics] | UnsetType = UNSET
+    committed_samples_per_second: float | UnsetType | None = UNSET
+    step_seconds_p50: float | UnsetType | None = UNSET
+    step_seconds_p99: float | UnsetType | None = UNSET
+    exchange_wait_fraction: float | UnsetType | None = UNSET
+    exchange_bytes_per_sample: float | UnsetType | None = UNSET
+    commit_bytes_per_sample: float | UnsetType | None = UNSET
+    messages_per_step: float | UnsetType | None = UNSET
+    unique_row_fraction: float | UnsetType | None = UNSET
+    recovery_count: int | UnsetType = UNSET
+    host_count: int | UnsetType = UNSET
+    warm_start_report: list[str] | UnsetType = UNSET
+    wall_seconds: float | UnsetType = UNSET
 
-    return {
-        "committed_step": head.step if head else None,
-        "committed_samples": head.sample_count if head else 0,
-        "skipped_sample_count": None,
-        "skipped_rows": None,
-        "model_digest": head.model_digest if head else None,
-        "stop_reason": stop_reason,
-        "train_loss": train_loss,
-        "eval_auc": evaluation.auc if evaluation else None,
-        "eval_log_loss": evaluation.log_loss if evaluation else None,
-        "eval_sample_count": evaluation.sample_count if evaluation else 0,
-        "eval_unseen_id_count": evaluation.unseen_id_count if evaluation else 0,
-        "eval_metrics": msgspec.to_builtins(evaluation.labels) if evaluation else {},
-        "committed_samples_per_second": compute_ratio(
-            oldest.committed_sample_count, oldest.committed_seconds
-        ),
-        "step_seconds_p50": oldest.step_seconds_p50,
-        "step_seconds_p99": oldest.step_seconds_p99,
-        "exchange_wait_fraction": compute_ratio(
-            sum(host.exchange_wait_seconds for host in active),
-            sum(host.step_seconds for host in active),
-        ),
-        "exchange_bytes_per_sample": sum_rates("exchange_bytes", "sample_count"),
-        "commit_bytes_per_sample": sum_rates("commit_bytes", "sample_count"),
-        "messages_per_step": sum_rates("message_count", "step_count"),
-        "unique_row_fraction": compute_ratio(
-            sum(host.updated_row_count for host in active),
-            sum(host.lookup_count for host in active),
-        ),
-        "recovery_count": recovery_count,
-        "host_count": len(totals),
-    }
+    def add_skipped_rows(self, skipped: "SkippedRows | None") -> Self:
+        return replace(
+            self,
+            skipped_sample_count=skipped.sample_count if skipped else None,
+            skipped_rows=list(skipped.messages) if skipped else None,
+        )
+
+    def add_evaluation(self, evaluation: EvaluationResult | None) -> Self:
+        return replace(
+            self,
+            eval_auc=evaluation.auc if evaluation else None,
+            eval_log_loss=evaluation.log_loss if evaluation else None,
+            eval_sample_count=evaluation.sample_count if evaluation else 0,
+            eval_unseen_id_count=evaluation.unseen_id_count if evaluation else 0,
+            eval_metrics=evaluation.labels if evaluation else {},
+        )
+
+    def add_host_totals(self, totals: Sequence[HostTotals]) -> Self:
+        active = [host for host in totals if host.step_count]
+        oldest = max(active, key=lambda host: host.committed_seconds, default=HostTotals())
+
+        def sum_rates(count_field: str, unit_field: str) -> float | None:
+            """Hosts may have joined at different steps, so each count has its own denominator."""
+            rates = [getattr(host, count_field) / getattr(host, unit_field) for host in active]
+            return sum(rates) if rates else None
+
+        return replace(
+            self,
+            committed_samples_per_second=compute_ratio(
+                oldest.committed_sample_count, oldest.committed_seconds
+            ),
+            step_seconds_p50=oldest.step_seconds_p50,
+            step_seconds_p99=oldest.step_seconds_p99,
+            exchange_wait_fraction=compute_ratio(
+                sum(host.exchange_wait_seconds for host in active),
+                sum(host.step_seconds for host in active),
+            ),
+            exchange_bytes_per_sample=sum_rates("exchange_bytes", "sample_count"),
+            commit_bytes_per_sample=sum_rates("commit_bytes", "sample_count"),
+            messages_per_step=sum_rates("message_count", "step_count"),
+            unique_row_fraction=compute_ratio(
+                sum(host.updated_row_count for host in active),
+                sum(host.lookup_count for host in active),
+            ),
+            host_count=len(totals),
+        )
+
+    def build_document(self) -> dict[str, Any]:
+        return msgspec.to_builtins(self)

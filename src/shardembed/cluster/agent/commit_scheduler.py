@@ -20,7 +20,7 @@ from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.faults import reach_fault_point
 from shardembed.planner.drift import TrafficCounters
-from shardembed.telemetry.events import EventLog
+from shardembed.telemetry.events import CommitCostEvent, EventLog
 from shardembed.training.hooks import CommitFlags, StepReport
 
 # A commit is sent over this part of the interval, so that no single step pays for it.
@@ -130,15 +130,16 @@ class CommitScheduler:
 
     def _log_cost(self, cost_seconds: float) -> None:
         self._events.append(
-            "commit_cost",
-            cost_seconds=cost_seconds,
-            blocked_seconds=self._blocked_seconds,
-            busy_step_count=self._busy.count,
-            busy_seconds=self._busy.total,
-            longest_busy_step_seconds=self._busy.longest,
-            idle_step_count=self._idle.count,
-            idle_seconds=self._idle.total,
-            longest_idle_step_seconds=self._idle.longest,
+            CommitCostEvent(
+                cost_seconds=cost_seconds,
+                blocked_seconds=self._blocked_seconds,
+                busy_step_count=self._busy.count,
+                busy_seconds=self._busy.total,
+                longest_busy_step_seconds=self._busy.longest,
+                idle_step_count=self._idle.count,
+                idle_seconds=self._idle.total,
+                longest_idle_step_seconds=self._idle.longest,
+            )
         )
 
     def _is_commit_due(self) -> bool:

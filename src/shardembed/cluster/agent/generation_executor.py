@@ -45,6 +45,11 @@ from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import write_part
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import LinkDescription
+from shardembed.telemetry.events import (
+    ShardsRestoredEvent,
+    TrainingPausedEvent,
+    TrainingStartedEvent,
+)
 from shardembed.training.host_trainer import HostTrainer
 from shardembed.transport.mesh import Mesh
 
@@ -146,7 +151,9 @@ class GenerationExecutor:
             self._abort_signal.set_result(None)
             if reason is not None and (failure or self.has_unfinished_work):
                 step = self._host.recorder.progress.step
-                self._host.events.append("training_paused", reason=reason, step=step, is_fault=True)
+                self._host.events.append(
+                    TrainingPausedEvent(reason=reason, step=step, is_fault=True)
+                )
             if failure:
                 self._on_failure()
             if self.trainer:
@@ -273,10 +280,11 @@ class GenerationExecutor:
             self.trainer = trainer
             self._check_aborted()
         host.events.append(
-            "shards_restored",
-            connect_seconds=connect_time - start_time,
-            load_seconds=load_time - connect_time,
-            setup_seconds=time.monotonic() - load_time,
+            ShardsRestoredEvent(
+                connect_seconds=connect_time - start_time,
+                load_seconds=load_time - connect_time,
+                setup_seconds=time.monotonic() - load_time,
+            )
         )
         return result
 
@@ -305,11 +313,12 @@ class GenerationExecutor:
         if command.starts_with_commit:
             self.hooks.start_commit(command.progress, is_rate_limited=False)
         host.events.append(
-            "training_started",
-            generation=self.generation.number,
-            step=command.progress.step,
-            host_count=len(self.addresses),
-            host_index=self.host_index,
+            TrainingStartedEvent(
+                generation=self.generation.number,
+                step=command.progress.step,
+                host_count=len(self.addresses),
+                host_index=self.host_index,
+            )
         )
         try:
             progress = trainer.train(
@@ -328,7 +337,7 @@ class GenerationExecutor:
         step = self._host.recorder.progress.step
         if step < self._prepared.step_count:
             self._host.events.append(
-                "training_paused", reason="stopped at a commit", step=step, is_fault=False
+                TrainingPausedEvent(reason="stopped at a commit", step=step, is_fault=False)
             )
 
     def _export_shards(self, output: str) -> object:

@@ -14,7 +14,12 @@ from shardembed.cluster.common.workers import Workers
 from shardembed.config.job import Job
 from shardembed.errors import ShardembedError
 from shardembed.metadata.store import MetadataStore
-from shardembed.telemetry.events import EventLog
+from shardembed.telemetry.events import (
+    AgentStartedEvent,
+    AgentStoppedEvent,
+    EventLog,
+    JobFinishedEvent,
+)
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
 from shardembed.telemetry.status import JobStatus
 
@@ -37,7 +42,7 @@ def run_agent(
         stack.enter_context(lock_directory(directory))
         disk_id = load_disk_id(directory, settings.job_id)
         events = EventLog(directory)
-        events.append("agent_started", pid=os.getpid())
+        events.append(AgentStartedEvent(pid=os.getpid()))
         try:
             workers = None
             if settings.worker_count:
@@ -62,8 +67,10 @@ def run_agent(
             outcome = supervisor.run()
         except ShardembedError as error:
             outcome = build_error_outcome(error, is_job_ended=False)
-        if outcome.exit_status == 0:
-            events.append("job_finished", summary=outcome.summary)
+        if outcome.exit_status == 0 and outcome.summary:
+            events.append(JobFinishedEvent(summary=outcome.summary.build_document()))
         else:
-            events.append("agent_stopped", exit_status=outcome.exit_status, message=outcome.message)
+            events.append(
+                AgentStoppedEvent(exit_status=outcome.exit_status, message=outcome.message)
+            )
         return outcome

@@ -9,7 +9,7 @@ import numpy as np
 
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.config.progress import TrainingProgress
-from shardembed.telemetry.events import EventLog
+from shardembed.telemetry.events import EventLog, FirstStepFinishedEvent
 from shardembed.telemetry.status import StepTimes
 from shardembed.telemetry.summary import HostTotals
 from shardembed.training.hooks import StepReport
@@ -35,7 +35,7 @@ class StepRecorder:
             start_time = time.monotonic() - report.step_seconds
             self._start = (start_time, report.progress.sample_count - report.sample_count)
         if not self._recent_reports:
-            self._events.append("first_step_finished", step_seconds=report.step_seconds)
+            self._events.append(FirstStepFinishedEvent(step_seconds=report.step_seconds))
         self.progress = report.progress
         self._recent_reports.append(report)
         self._step_durations.append(report.step_seconds)

@@ -22,15 +22,16 @@ from shardembed.cluster.common.job_metadata import (
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
 from shardembed.cluster.common.rpc import start_task
+from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.common.workers import Workers
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.errors import JobStoppedError, PeerError, RecoverableError
 from shardembed.export.inspection import has_model
 from shardembed.metadata.store import MetadataUnavailableError
+from shardembed.telemetry.events import ProgressEvent
 from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome, build_error_outcome
 from shardembed.telemetry.status import JobStatus, write_status
-from shardembed.telemetry.summary import build_summary
 
 PASS_SECONDS = 0.25
 PROGRESS_EVENT_SECONDS = 2.0
@@ -166,7 +167,7 @@ class Supervisor:
             and (
                 output is None
                 or host.retry_storage(
-                    functools.partial(has_model, output, previous.summary["model_digest"])
+                    functools.partial(has_model, output, previous.summary.model_digest)
                 )
             )
         ):
@@ -268,18 +269,20 @@ class Supervisor:
         status = self._coordinator.status if self._coordinator else self.get_status()
         if not outcome.is_job_ended:
             return status
-        summary = outcome.summary or {}
-        step = summary.get("committed_step", status.committed_step)
+        if summary := outcome.summary:
+            status = msgspec.structs.replace(
+                status,
+                committed_step=summary.committed_step,
+                sample_count=summary.committed_samples,
+                model_digest=summary.model_digest,
+                train_loss=summary.train_loss,
+            )
         return msgspec.structs.replace(
             status,
             time=time.time(),
             phase="finished" if outcome.exit_status == 0 else "waiting",
             waiting_for=f"a restart. {outcome.message}" if outcome.exit_status else "",
-            step=step or 0,
-            committed_step=step,
-            sample_count=summary.get("committed_samples", status.sample_count),
-            model_digest=summary.get("model_digest", status.model_digest),
-            train_loss=summary.get("train_loss", status.train_loss),
+            step=status.committed_step or 0,
             remaining_seconds=None,
         )
 
@@ -291,15 +294,16 @@ class Supervisor:
         if times.step_seconds and now - self._progress_event_time >= PROGRESS_EVENT_SECONDS:
             self._progress_event_time = now
             self._host.events.append(
-                "progress",
-                step=recorder.progress.step,
-                sample_count=recorder.progress.sample_count,
-                train_loss=recorder.progress.train_loss,
-                samples_per_second=recorder.get_samples_per_second(),
-                host_index=executor.host_index,
-                step_seconds=times.step_seconds,
-                read_wait_seconds=times.read_seconds,
-                compute_seconds=times.compute_seconds,
-                exchange_wait_seconds=times.exchange_seconds,
-                commit_wait_seconds=times.commit_seconds,
+                ProgressEvent(
+                    step=recorder.progress.step,
+                    sample_count=recorder.progress.sample_count,
+                    train_loss=recorder.progress.train_loss,
+                    samples_per_second=recorder.get_samples_per_second(),
+                    host_index=executor.host_index,
+                    step_seconds=times.step_seconds,
+                    read_wait_seconds=times.read_seconds,
+                    compute_seconds=times.compute_seconds,
+                    exchange_wait_seconds=times.exchange_seconds,
+                    commit_wait_seconds=times.commit_seconds,
+                )
             )

@@ -29,7 +29,7 @@ from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
 from shardembed.storage.shards import ShardStore
-from shardembed.telemetry.events import EventLog
+from shardembed.telemetry.events import EventLog, StepCommittedEvent, WaitingEvent
 from shardembed.training.kernel_loading import load_agent_kernels
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
@@ -133,7 +133,7 @@ class Host:
 
         def report_wait(reason: str) -> None:
             self.startup_wait_reason = reason
-            self.events.append("waiting", reason=reason)
+            self.events.append(WaitingEvent(reason=reason))
 
         result = retry_during_outage(operation, self.timeouts.wait, report_wait)
         self.startup_wait_reason = ""
@@ -157,10 +157,11 @@ class Host:
         self.recorder.record_commit(head)
         sent_bytes = self.checkpointer.get_sent_bytes()
         self.events.append(
-            "step_committed",
-            step=head.step,
-            model_digest=head.model_digest,
-            sample_count=head.sample_count,
-            commit_bytes=sent_bytes - self._reported_commit_bytes,
+            StepCommittedEvent(
+                step=head.step,
+                model_digest=head.model_digest,
+                sample_count=head.sample_count,
+                commit_bytes=sent_bytes - self._reported_commit_bytes,
+            )
         )
         self._reported_commit_bytes = sent_bytes

@@ -39,7 +39,7 @@ from shardembed.data.listing import (
 )
 from shardembed.errors import InvalidInputError, PeerError
 from shardembed.faults import reach_fault_point
-from shardembed.telemetry.events import EventLog
+from shardembed.telemetry.events import EventLog, InputListedEvent
 
 SPLITS: tuple[Split, ...] = ("train", "eval")
 MIN_POLL_SECONDS = 0.02
@@ -95,10 +95,11 @@ class ListingProvider:
         )
         self._on_progress("")
         self._events.append(
-            "input_listed",
-            file_count=sum(map(len, files.values())),
-            opened_file_count=self._opened_file_count,
-            seconds=time.monotonic() - start_time,
+            InputListedEvent(
+                file_count=sum(map(len, files.values())),
+                opened_file_count=self._opened_file_count,
+                seconds=time.monotonic() - start_time,
+            )
         )
         return self.listings
 

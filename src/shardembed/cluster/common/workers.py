@@ -8,7 +8,7 @@ from shardembed.config.job import Job
 from shardembed.errors import WorkerError
 from shardembed.models.layout import ModelDescription
 from shardembed.system.arena import Arena
-from shardembed.telemetry.events import EventLog
+from shardembed.telemetry.events import EventLog, WorkerStartedEvent
 from shardembed.workers.pool import WorkerPool
 
 START_ATTEMPT_COUNT = 3
@@ -18,7 +18,7 @@ class Workers:
     def __init__(self, job: Job, worker_count: int, events: EventLog) -> None:
         self.arena = Arena()
         self.pool = WorkerPool(
-            job, self.arena, worker_count, lambda pid: events.append("worker_started", pid=pid)
+            job, self.arena, worker_count, lambda pid: events.append(WorkerStartedEvent(pid=pid))
         )
 
     def describe_model(self) -> ModelDescription:

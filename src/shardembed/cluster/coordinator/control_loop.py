@@ -17,6 +17,7 @@ from shardembed.cluster.common.job_metadata import RETRY_SECONDS, FencedError, J
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import Heartbeat, HeartbeatResponse, ResultHeader
 from shardembed.cluster.common.rpc import start_task
+from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry, lengthen_switch_interval
 from shardembed.cluster.coordinator.decisions import Observation, Policy, ProbeResult, decide_action
@@ -28,8 +29,14 @@ from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot, StoreWatcher
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
-from shardembed.telemetry.outcome import Outcome, StopReason, build_error_outcome
-from shardembed.telemetry.summary import build_summary
+from shardembed.telemetry.events import (
+    CoordinatorElectedEvent,
+    CoordinatorResignedEvent,
+    StopRequestedEvent,
+    WaitingEvent,
+)
+from shardembed.telemetry.outcome import Outcome, build_error_outcome
+from shardembed.telemetry.summary import StopReason, Summary
 
 # A worker may crash this often between two commits before its host backs off.
 FREE_WORKER_FAULT_COUNT = 5
@@ -78,7 +85,7 @@ class Coordinator:
         self.is_announcing = False
         self.status = build_job_status(host, (), None, None, None, "")
         self._heartbeat_response = HeartbeatResponse(status=self.status)
-        host.events.append("coordinator_elected")
+        host.events.append(CoordinatorElectedEvent())
         lengthen_switch_interval(host.settings.min_host_count)
         threading.Thread(target=self._run_loop, name="coordinator", daemon=True).start()
 
@@ -256,7 +263,7 @@ class Coordinator:
                 return
             case decisions.Wait(reason):
                 if reason != self._logged_wait_reason:
-                    self._host.events.append("waiting", reason=reason)
+                    self._host.events.append(WaitingEvent(reason=reason))
                 self._waiting_for = self._logged_wait_reason = reason
                 return
             case decisions.Probe(agent_ids):
@@ -286,7 +293,7 @@ class Coordinator:
             case decisions.Stop():
                 self._stop_generation(decision)
             case decisions.Resign(reason):
-                self._host.events.append("coordinator_resigned", reason=reason)
+                self._host.events.append(CoordinatorResignedEvent(reason=reason))
                 self.resign()
             case decisions.End(exit_status, message, stop_reason):
                 summary = self._build_stop_summary(stop_reason) if stop_reason else None
@@ -351,11 +358,11 @@ class Coordinator:
 
     def _stop_generation(self, decision: decisions.Stop) -> None:
         assert self._monitor
-        self._host.events.append("stop_requested", reason=decision.description)
+        self._host.events.append(StopRequestedEvent(reason=decision.description))
         self._monitor.driver.request_stop(decision.stop_reason)
         self._waiting_for = f"a commit, because {decision.description}"
 
-    def _build_stop_summary(self, stop_reason: StopReason) -> dict[str, object]:
+    def _build_stop_summary(self, stop_reason: StopReason) -> Summary:
         driver = self._last_monitor.driver if self._last_monitor else None
         if driver and driver.progress:
             return driver.build_summary(stop_reason)

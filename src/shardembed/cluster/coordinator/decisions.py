@@ -9,8 +9,8 @@ from dataclasses import dataclass, field
 
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.common.settings import Timeouts
-from shardembed.telemetry.outcome import StopReason
 from shardembed.telemetry.status import Phase
+from shardembed.telemetry.summary import StopReason
 
 MAX_LISTED_NAME_COUNT = 5
 # On a cluster that no other host can join, an attempt that failed this often cannot succeed.

@@ -32,6 +32,7 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.common.resume import check_commit
 from shardembed.cluster.common.rpc import map_concurrently
+from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator.planning import (
     ClusterState,
     Planning,
@@ -46,9 +47,10 @@ from shardembed.export.index import PartInfo
 from shardembed.export.writer import publish_export
 from shardembed.faults import reach_fault_point
 from shardembed.models.metrics import EvaluationResult
-from shardembed.telemetry.outcome import Outcome, StopReason
+from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
+from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
-from shardembed.telemetry.summary import HostTotals, build_summary
+from shardembed.telemetry.summary import HostTotals, StopReason, Summary
 
 SLOW_STORE_SECONDS = 1.0
 
@@ -148,7 +150,7 @@ class GenerationDriver:
         )
         placement = self._planning.choose_placement(members, hardware, manifest, attachment)
         plan = placement.result.plan
-        self._host.events.append("plan_chosen", **placement.describe_prediction())
+        self._host.events.append(PlanChosenEvent(), placement.describe_prediction())
         if manifest is None or manifest.plan != plan:
             release_heap_memory()
 
@@ -194,16 +196,16 @@ class GenerationDriver:
 
     def build_summary(
         self, stop_reason: StopReason, evaluation: EvaluationResult | None = None
-    ) -> dict[str, Any]:
+    ) -> Summary:
         train_loss = self.progress.train_loss if self.progress else None
         recovery_count = self.generation.recovery_count if self.generation else 0
-        summary = build_summary(
-            self.head, stop_reason, recovery_count, train_loss, self.totals, evaluation
+        summary = msgspec.structs.replace(
+            build_summary(self.head, stop_reason, recovery_count),
+            train_loss=train_loss,
+            warm_start_report=list(self._warm_start_report) or msgspec.UNSET,
         )
-        if self._skipped_rows:
-            summary |= self._skipped_rows.build_summary()
-        report = list(self._warm_start_report)
-        return summary | {"warm_start_report": report} if report else summary
+        summary = summary.add_skipped_rows(self._skipped_rows)
+        return summary.add_evaluation(evaluation).add_host_totals(self.totals)
 
     def _get_generation(self) -> GenerationRecord:
         assert self.generation
@@ -213,7 +215,7 @@ class GenerationDriver:
         self.result_collector.wait_until(lambda: True)
         reach_fault_point("cluster.phase", phase=phase)
         self.phase = phase
-        self._host.events.append("phase_started", phase=phase)
+        self._host.events.append(PhaseStartedEvent(phase=phase))
         self._on_change()
 
     def _broadcast_command(self, command: Command) -> None:
@@ -332,7 +334,7 @@ class GenerationDriver:
         skipped_rows = self._skipped_rows.add_samples(samples, self._host.job)
         for sample in samples:
             if sample.message:
-                self._host.events.append("row_skipped", reason=sample.message)
+                self._host.events.append(RowSkippedEvent(reason=sample.message))
         return skipped_rows
 
     def _finish_job(self, progress: TrainingProgress, stop_reason: StopReason) -> Outcome:

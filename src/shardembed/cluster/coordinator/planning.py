@@ -32,6 +32,7 @@ from shardembed.planner.statistics import (
     list_vector_rates,
 )
 from shardembed.system.arena import libc
+from shardembed.telemetry.events import LoadMeasuredEvent
 
 # The hosts of a larger cluster do not all connect to each other only for the measurement.
 LINK_MEASUREMENT_HOST_COUNT = 64
@@ -189,7 +190,7 @@ class Planning:
             return
         has_drifted = has_traffic_drifted(placement.result.estimate, totals)
         imbalances = describe_imbalance(totals)
-        self._host.events.append("load_measured", step=step, has_drifted=has_drifted, **imbalances)
+        self._host.events.append(LoadMeasuredEvent(step=step, has_drifted=has_drifted), imbalances)
         if has_drifted and not self._review and step < self._host.get_prepared_job().step_count:
             self._review = start_task("plan review", self._propose_placement, placement, step)
 

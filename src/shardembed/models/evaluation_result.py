@@ -1,0 +1,30 @@
+"""The result of an evaluation. Does not import NumPy."""
+
+from msgspec import Struct
+
+
+class LabelMetrics(Struct, frozen=True, omit_defaults=True):
+    """A metric is None if it is undefined, such as the AUC of samples that are all negative."""
+
+    auc: float | None
+    log_loss: float | None
+    # The sum of predictions divided by the sum of labels.
+    calibration: float | None
+    # Root mean squared error and mean absolute error. A raw output has them instead of `log_loss`.
+    rmse: float | None = None
+    mae: float | None = None
+
+
+class EvaluationResult(Struct, frozen=True):
+    sample_count: int
+    labels: dict[str, LabelMetrics]
+    # The IDs outside their tables, which were scored as null.
+    unseen_id_count: int = 0
+
+    @property
+    def auc(self) -> float | None:
+        return next(iter(self.labels.values())).auc
+
+    @property
+    def log_loss(self) -> float | None:
+        return next(iter(self.labels.values())).log_loss
