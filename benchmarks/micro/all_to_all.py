@@ -1,7 +1,7 @@
-"""Measure the mesh beside an all-to-all on plain sockets.
+"""Measure the messages of the engine beside an all-to-all on plain sockets.
 
 On one machine, as root:
-    python -m benchmarks.micro.all_to_all --test-hosts 4 --link-bandwidth 5gbit --busy-processes 4
+    python -m benchmarks.micro.all_to_all --test-hosts 4 --link-bandwidth 5gbit
 On each of several machines, with the same SHARDEMBED_TOKEN:
     python -m benchmarks.micro.all_to_all --addresses host0:7000,host1:7000 --host-index 0
 
@@ -11,9 +11,10 @@ JSON line per method and size.
 """
 
 import argparse
-import collections
 import contextlib
 import dataclasses
+import functools
+import itertools
 import json
 import os
 import secrets
@@ -21,31 +22,30 @@ import select
 import socket
 import subprocess
 import sys
-import threading
 import time
-from collections.abc import Iterator
-from concurrent.futures import Future
+from collections.abc import Callable, Iterator
 
 import numpy as np
+import psutil
 
+from shardembed.engine.engine import Engine
+from shardembed.engine.gather import GatherGraph
+from shardembed.engine.graph import Graph, Messages, Node
+from shardembed.engine.kernels.messages import NO_MESSAGE
+from shardembed.engine.task import Ranges, Task
 from shardembed.launcher.namespaces import create_test_hosts
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
-from shardembed.system.arena import Arena
+from shardembed.system.arena import Arena, Scope
 from shardembed.transport.connector import Connector
-from shardembed.transport.mesh import Mesh, Received
+from shardembed.transport.mesh import Mesh
 from shardembed.transport.server import Server
 from shardembed.transport.tuning import MeshTuning
+from tests.support.engines import ForkedPool
 
 TIMEOUT_SECONDS = 180
 WARMUP_STEP_COUNT = 3
 TEST_HOST_PORT = 7000
-BUSY_SCRIPT = """
-import os
-os.nice(19)
-parent = os.getppid()
-while os.getppid() == parent:
-    sum(range(10**5))
-"""
+QUEUE_NAME = "steps"
 
 
 class Host:
@@ -54,36 +54,36 @@ class Host:
         self.index = arguments.host_index
         self.addresses = arguments.addresses.split(",")
         self.peers = [*range(self.index + 1, len(self.addresses)), *range(self.index)]
+        self.arena = Arena()
+        # The workers are forked before any socket exists.
+        self.pool = ForkedPool(self.arena, arguments.workers)
+        self.control_pool = ForkedPool(self.arena, 1)
         token = os.environ.get("SHARDEMBED_TOKEN")
         self.server = Server(self.addresses[self.index], "all-to-all", token)
-        self.arena = Arena()
 
-    def connect_mesh(self, generation: str, route: str) -> Mesh:
+    @contextlib.contextmanager
+    def start_engine(
+        self, generation: str, route: str, graph: Graph, pool: ForkedPool
+    ) -> Iterator[Engine]:
         tuning = MeshTuning(**json.loads(self.arguments.tuning))
-        identity = (self.server, generation, self.index, self.addresses)
-        mesh = Mesh(*identity, {route}, self.arguments.workers, self.arena, tuning)
-        mesh.connect(TIMEOUT_SECONDS)
-        return mesh
+        mesh = Mesh(self.server, generation, self.index, self.addresses, {route}, tuning)
+        with contextlib.closing(mesh):
+            mesh.connect(TIMEOUT_SECONDS)
+            scope = Scope(self.arena)
+            with contextlib.closing(Engine([graph], pool, mesh, scope)) as engine:
+                yield engine
+                engine.stop_workers(TIMEOUT_SECONDS)
+            scope.free()
+
+    def read_cpu_seconds(self) -> float:
+        workers = map(psutil.Process, self.pool.get_worker_pids())
+        return time.process_time() + sum(sum(worker.cpu_times()[:2]) for worker in workers)
 
     def allocate_buffers(self, byte_count: int) -> list[np.ndarray]:
         return [
             self.arena.get_array(self.arena.allocate(byte_count), np.uint8, byte_count)
             for _ in self.addresses
         ]
-
-    def read_rows(self, received: Received) -> list[np.ndarray]:
-        """Return each peer's payload as float64 values."""
-        rows = [
-            self.arena.get_array(offset, np.float64, length // 8).copy()
-            for offset, length in zip(received.offsets, received.lengths, strict=True)
-            if length
-        ]
-        self.free_blocks(received)
-        return rows
-
-    def free_blocks(self, received: Received) -> None:
-        for block in received.blocks:
-            self.arena.free(block)
 
 
 class PlainMethod:
@@ -94,12 +94,8 @@ class PlainMethod:
         for connection in self._sockets.values():
             connection.setblocking(False)
         self._host = host
-        self._byte_count = pair_bytes * host.arguments.exchanges
-        self.urgent_latencies: list[float] = []
-
-    def allocate_buffers(self) -> None:
-        self._outputs = self._host.allocate_buffers(self._byte_count)
-        self._inputs = self._host.allocate_buffers(self._byte_count)
+        self._outputs = host.allocate_buffers(pair_bytes * host.arguments.exchanges)
+        self._inputs = host.allocate_buffers(pair_bytes * host.arguments.exchanges)
 
     def run_step(self, step: int) -> None:
         pending = {}
@@ -134,116 +130,88 @@ class PlainMethod:
             connection.close()
 
 
-class MeshMethod:
-    def __init__(self, host: Host, generation: str, pair_bytes: int, route: str) -> None:
-        self._mesh = host.connect_mesh(generation, route)
-        self._host = host
-        self._route = route
-        self._pair_bytes = pair_bytes
-        self.urgent_latencies: list[float] = []
-        self.close = self._mesh.close
+class AllToAllGraph(Graph):
+    """One iteration is one step. Workers copy, checksum, send and receive the messages."""
 
-    def allocate_buffers(self) -> None:
-        self._payloads = [
-            [[buffer] for buffer in self._host.allocate_buffers(self._pair_bytes)]
-            for _ in range(self._host.arguments.exchanges)
-        ]
+    def __init__(self, host: Host, pair_bytes: int, route: str) -> None:
+        super().__init__(open_iteration_count=1)
+        offsets = np.array(list(map(host.arena.get_offset, host.allocate_buffers(pair_bytes))))
+        self._ranges = Ranges(offsets, np.full(len(offsets), pair_bytes))
+        self._ranges.lengths[host.index] = NO_MESSAGE
+        started = self.add_node("start_step", action=QUEUE_NAME)
+        previous = [started] * host.arguments.in_flight
+        for index in range(host.arguments.exchanges):
+            sent = self.add_node("send", [previous[index]], self._send_ranges, priority=index)
+            messages = Messages(len(host.peers), route, index)
+            previous.append(self.add_node("receive", [sent], messages=messages))
+            sent.action = functools.partial(self._send_ranges, previous[-1])
+        self.add_node("end_step", previous[host.arguments.in_flight :], QUEUE_NAME)
+
+    def _send_ranges(self, receiver: Node, task: Task) -> None:
+        task.send_messages(receiver, self._ranges)
+
+
+class EngineMethod:
+    def __init__(self, host: Host, generation: str, pair_bytes: int, route: str) -> None:
+        graph, stack = AllToAllGraph(host, pair_bytes, route), contextlib.ExitStack()
+        self._engine = stack.enter_context(host.start_engine(generation, route, graph, host.pool))
+        self.close = stack.close
 
     def run_step(self, step: int) -> None:
-        futures: collections.deque[Future[Received]] = collections.deque()
-        urgent_futures = []
-        for index, payloads in enumerate(self._payloads):
-            if len(futures) == self._host.arguments.in_flight:
-                self._host.free_blocks(futures.popleft().result(TIMEOUT_SECONDS))
-                if self._host.arguments.urgent:
-                    urgent_futures.append(self._send_urgent_message((step, 1, index)))
-            futures.append(self._mesh.exchange((step, 0, index), self._route, payloads, 1 + index))
-        for future in futures:
-            self._host.free_blocks(future.result(TIMEOUT_SECONDS))
-        for future in urgent_futures:
-            future.result(TIMEOUT_SECONDS)
-
-    def _send_urgent_message(self, tag: tuple[int, int, int]) -> Future[Received]:
-        send_time = np.array([time.time()])
-
-        def record_latency(future: Future[Received]) -> None:
-            last_send_time = np.max([send_time, *self._host.read_rows(future.result())])
-            self.urgent_latencies.append(time.time() - last_send_time)
-
-        future = self._mesh.exchange(tag, self._route, [[send_time]] * self._mesh.host_count, 0)
-        future.add_done_callback(record_latency)
-        return future
+        for _ in ("start_step", "end_step"):
+            self._engine.finish_request(self._engine.take_request(QUEUE_NAME))
 
 
-@contextlib.contextmanager
-def run_busy_load(process_count: int, gil_fraction: float) -> Iterator[None]:
-    """Occupy cores as workers do, and the GIL as the step driver does, in bursts of 0.2 ms."""
-    stop_event = threading.Event()
-
-    def hold_gil() -> None:
-        while not stop_event.wait(0.0002 * (1 / gil_fraction - 1)):
-            stop_time = time.perf_counter() + 0.0002
-            while time.perf_counter() < stop_time:
-                pass
-
-    with contextlib.ExitStack() as stack:
-        for _ in range(process_count):
-            process = stack.enter_context(subprocess.Popen([sys.executable, "-c", BUSY_SCRIPT]))
-            stack.callback(process.kill)
-        if gil_fraction:
-            threading.Thread(target=hold_gil).start()
-            stack.callback(stop_event.set)
-        yield
+def measure_method(
+    host: Host, name: str, pair_bytes: int, gather_maxima: Callable[..., np.ndarray]
+) -> dict[str, object]:
+    arguments = host.arguments
+    gather_maxima(0)
+    start_time = time.perf_counter()
+    options = (host, f"{name}-{pair_bytes}", pair_bytes)
+    method = PlainMethod(*options) if name == "plain" else EngineMethod(*options, name)
+    setup_seconds = time.perf_counter() - start_time
+    gather_maxima(0)
+    for step in range(WARMUP_STEP_COUNT):
+        method.run_step(step)
+    start_cpu_seconds, times = host.read_cpu_seconds(), [time.perf_counter()]
+    for step in range(arguments.steps):
+        method.run_step(WARMUP_STEP_COUNT + step)
+        times.append(time.perf_counter())
+    durations = np.diff(times)
+    figures = {
+        "setup_ms": setup_seconds,
+        "step_ms_mean": durations.mean(),
+        "step_ms_p50": np.median(durations),
+        "step_ms_max": durations.max(),
+        "cpu_ms_per_step": (host.read_cpu_seconds() - start_cpu_seconds) / arguments.steps,
+    }
+    slowest = 1000 * gather_maxima(*figures.values())
+    method.close()
+    rate = pair_bytes * arguments.exchanges * len(host.peers) / (slowest[1] / 1000)
+    result = {"method": name, "pair_bytes": pair_bytes, "mb_per_second": round(rate / 1e6, 1)}
+    if arguments.link_bandwidth:
+        result["link_utilization"] = round(rate / arguments.link_bandwidth, 3)
+    return result | dict(zip(figures, slowest.round(1), strict=True))
 
 
 def run_host(arguments: argparse.Namespace) -> None:
     host = Host(arguments)
-    control_mesh = host.connect_mesh("control", "grid")
-    control_tags = ((index, 0, 0) for index in range(2**32))
+    gather = GatherGraph(len(host.addresses), "grid")
+    with (
+        contextlib.closing(host.pool),
+        contextlib.closing(host.control_pool),
+        host.start_engine("control", "grid", gather.graph, host.control_pool) as engine,
+    ):
 
-    def gather_rows(*values: float) -> np.ndarray:
-        row = np.array(values, np.float64)
-        future = control_mesh.exchange(next(control_tags), "grid", [[row]] * len(host.addresses), 0)
-        return np.array([row, *host.read_rows(future.result(TIMEOUT_SECONDS))])
+        def gather_maxima(*values: float) -> np.ndarray:
+            rows = gather.gather_values(engine, np.array(values, np.float64).tobytes())
+            return np.max([np.frombuffer(row) for row in rows], axis=0)
 
-    cases = [(size, name) for size in arguments.pair_bytes for name in arguments.methods]
-    for case_index, (pair_bytes, name) in enumerate(cases):
-        gather_rows(0)
-        start_time = time.perf_counter()
-        options = (host, f"case-{case_index}", pair_bytes)
-        method = PlainMethod(*options) if name == "plain" else MeshMethod(*options, name)
-        connect_seconds = time.perf_counter() - start_time
-        method.allocate_buffers()
-        gather_rows(0)
-        for step in range(WARMUP_STEP_COUNT):
-            method.run_step(step)
-        method.urgent_latencies.clear()
-        start_cpu_seconds, times = time.process_time(), [time.perf_counter()]
-        for step in range(arguments.steps):
-            method.run_step(WARMUP_STEP_COUNT + step)
-            times.append(time.perf_counter())
-        cpu_seconds = (time.process_time() - start_cpu_seconds) / arguments.steps
-        durations = np.diff(times)
-        figures = {
-            "connect_ms": connect_seconds,
-            "step_ms_mean": durations.mean(),
-            "step_ms_p50": np.median(durations),
-            "step_ms_max": durations.max(),
-            "cpu_ms_per_step": cpu_seconds,
-        }
-        if latencies := method.urgent_latencies:
-            figures |= {f"urgent_ms_p{q}": np.percentile(latencies, q) for q in (50, 99)}
-        slowest = 1000 * gather_rows(*figures.values()).max(axis=0)
-        method.close()
-        rate = pair_bytes * arguments.exchanges * len(host.peers) / (slowest[1] / 1000)
-        result = {"method": name, "pair_bytes": pair_bytes, "mb_per_second": round(rate / 1e6, 1)}
-        if arguments.link_bandwidth:
-            result["link_utilization"] = round(rate / arguments.link_bandwidth, 3)
-        if host.index == 0:
-            print(
-                json.dumps(result | dict(zip(figures, slowest.round(1), strict=True))), flush=True
-            )
-    control_mesh.close()
+        for pair_bytes, name in itertools.product(arguments.pair_bytes, arguments.methods):
+            result = measure_method(host, name, pair_bytes, gather_maxima)
+            if host.index == 0:
+                print(json.dumps(result), flush=True)
 
 
 def launch_test_hosts(arguments: argparse.Namespace) -> None:
@@ -260,7 +228,8 @@ def launch_test_hosts(arguments: argparse.Namespace) -> None:
         for index, host in enumerate(hosts):
             positions = range(index * arguments.workers, (index + 1) * arguments.workers)
             core_list = ",".join(str(cores[position % len(cores)]) for position in positions)
-            command = [*host.command_prefix, "taskset", "-c", core_list, sys.executable, *sys.argv]
+            command = [*host.command_prefix, "taskset", "-c", core_list, sys.executable]
+            command += ["-m", __spec__.name, *sys.argv[1:]]
             command += ["--addresses", addresses, "--host-index", str(index)]
             processes.append(stack.enter_context(subprocess.Popen(command, env=environment)))
             stack.callback(processes[-1].kill)
@@ -283,9 +252,6 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--in-flight", type=int, default=3, help="overlapping exchanges")
     add_option("--steps", type=int, default=20)
     add_option("--workers", type=int, default=4, help="workers per host")
-    add_option("--busy-processes", type=int, default=0, help="processes that occupy a core each")
-    add_option("--busy-gil", type=float, default=0, help="fraction of time that the GIL is held")
-    add_option("--urgent", action="store_true", help="time small messages; needs equal clocks")
     fields = ", ".join(field.name for field in dataclasses.fields(MeshTuning))
     add_option("--tuning", default="{}", help=f"JSON object with any of: {fields}")
     return parser.parse_args()
@@ -294,8 +260,7 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     if arguments.addresses:
-        with run_busy_load(arguments.busy_processes, arguments.busy_gil):
-            run_host(arguments)
+        run_host(arguments)
     else:
         launch_test_hosts(arguments)
 

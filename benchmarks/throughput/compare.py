@@ -1,55 +1,73 @@
-"""Run shardembed and tuned TorchRec alternately on rate-limited hosts, and compare them.
+"""Run this tree, another checkout and tuned TorchRec alternately, and compare them.
 
 As root, with one core for each worker:
-    python -m benchmarks.throughput.compare marketplace --torchrec-python torchrec-venv/bin/python
+    python -m benchmarks.throughput.compare marketplace multihot --checkout ../release \\
+        --torchrec-python torchrec-venv/bin/python
 
-The exit status is 1 if a model digest differs from that of `shardembed reference`.
+The exit status is 1 if a run fails, or if this tree's model digests differ from each other or from
+that of `shardembed reference`.
 """
 
 import argparse
+import dataclasses
 import functools
 import json
+import math
 import os
 import secrets
-import statistics
 import sys
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-import rich.console
-import rich.table
-
+from benchmarks.throughput.cases import CASE_GROUPS, CASES, Case, Targets
+from benchmarks.throughput.report import (
+    CHECKOUT_NAME,
+    PRODUCT_NAME,
+    CaseResult,
+    format_summary,
+    print_runs,
+)
 from benchmarks.throughput.training_runs import (
-    SHARDEMBED_COMMAND,
+    REPOSITORY_DIRECTORY,
     Conditions,
     Measurements,
+    RunError,
     run_baseline,
     run_external_peer,
-    run_json_command,
     run_product,
+    run_shardembed,
 )
+from shardembed.config.loader import load_job
 from shardembed.data.synthetic import generate_workload
 from shardembed.errors import ShardembedError
 from shardembed.planner.cluster import parse_bandwidth
 
-PRODUCT_NAME = "shardembed"
 SLOW_LINK_BYTES_PER_SECOND = 250e6
+CLUSTER_FIELDS = ("host_count", "worker_count", "link_bandwidth")
 
 
 def choose_baseline_options(conditions: Conditions) -> list[str]:
     """Return the TorchRec configurations that can be the fastest under `conditions`."""
     if conditions.host_count * conditions.worker_count == 1:
-        return ["", "--sequence-threshold 0"]
+        return ["--steps 200", "--steps 200 --sequence-threshold 0"]
     if (conditions.link_bytes_per_second or float("inf")) <= SLOW_LINK_BYTES_PER_SECOND:
         return ["", "--replication-ratio 0.2 --sequence-threshold 1"]
     return [""]
 
 
+def list_checkouts(arguments: argparse.Namespace) -> dict[str, Path]:
+    checkouts = {PRODUCT_NAME: REPOSITORY_DIRECTORY, CHECKOUT_NAME: arguments.checkout}
+    return {name: path for name, path in checkouts.items() if path and name in arguments.systems}
+
+
 def list_systems(
     arguments: argparse.Namespace, conditions: Conditions
 ) -> dict[str, Callable[[], Measurements]]:
-    systems = {PRODUCT_NAME: functools.partial(run_product, conditions, not arguments.no_export)}
+    systems = {
+        name: functools.partial(run_product, conditions, not arguments.no_export, checkout)
+        for name, checkout in list_checkouts(arguments).items()
+    }
     python = arguments.torchrec_python
     for options in arguments.baseline or choose_baseline_options(conditions):
         if "torchrec" in arguments.systems:
@@ -58,88 +76,77 @@ def list_systems(
         if "peer" in arguments.systems and (launcher := arguments.peer_launcher):
             run = functools.partial(run_external_peer, conditions, python, launcher, options)
             systems[f"peer {options}".strip()] = run
-    if PRODUCT_NAME not in arguments.systems:
-        del systems[PRODUCT_NAME]
     return systems
 
 
-def get_median(runs: list[Measurements], key: str) -> float | None:
-    values = [value for run in runs if isinstance(value := run.get(key), int | float)]
-    return statistics.median(values) if values else None
+@functools.cache
+def warm_kernel_cache(checkout: Path, model_name: str | None, overrides: tuple[str, ...]) -> None:
+    """Train a small job with the same model, so that no measured run compiles kernels."""
+    with tempfile.TemporaryDirectory() as directory:
+        job_path = generate_workload("demo", directory, files=1, samples_per_file=1024)
+        overrides += (f"model.name={model_name}",) if model_name else ()
+        options = ["--hosts=2", "--workers-per-host=1", f"--state-dir={directory}/state"]
+        options += [f"--output={directory}/model", *(f"--set={item}" for item in overrides)]
+        run_shardembed(checkout, ["train", str(job_path), *options])
 
 
-def format_number(value: float) -> str:
-    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+def prepare_workload(workload: str, directory: Path, seed: int) -> Path:
+    """Return the job file, after generating the workload unless `directory` has it."""
+    path = Path(workload) if workload.endswith(".toml") else directory / workload / "job.toml"
+    if not workload.endswith(".toml") and not path.exists():
+        print(f"Generating {workload} with seed {seed}.", file=sys.stderr)
+        generate_workload(workload, path.parent, seed=seed)
+    return path.absolute()
 
 
-def format_runs(runs: list[Measurements], key: str) -> str:
-    if (median := get_median(runs, key)) is None:
-        return ""
-    texts = [format_number(run[key]) for run in runs]
-    return format_number(median) + (f" ({'; '.join(texts)})" if len(set(texts)) > 1 else "")
-
-
-def compute_ratios(results: dict[str, list[Measurements]]) -> dict[str, float]:
-    rates = {name: get_median(runs, "samples_per_second") for name, runs in results.items()}
-    if (product_rate := rates.pop(PRODUCT_NAME, None)) is None:
-        return {}
-    ratios = {f"ratio to {name}": product_rate / rate for name, rate in rates.items()}
-    if rates:
-        ratios["ratio to the best baseline"] = product_rate / max(rates.values())
-    for key in ("link_roofline", "compute_roofline"):
-        if roofline := get_median(results[PRODUCT_NAME], key):
-            ratios[f"fraction of {key}"] = product_rate / roofline
-    return ratios
-
-
-def print_results(results: dict[str, list[Measurements]], ratios: dict[str, float]) -> None:
-    table = rich.table.Table("median (each run)", *results)
-    for key in dict.fromkeys(key for runs in results.values() for key in runs[0]):
-        if any(cells := [format_runs(runs, key) for runs in results.values()]):
-            table.add_row(key, *cells)
-    rich.console.Console(width=160).print(table)
-    for name, ratio in ratios.items():
-        print(f"{name}: {ratio:.2f}")
-
-
-def compare_systems(arguments: argparse.Namespace, job_path: Path) -> bool:
-    """Return whether all digests equal the reference's."""
-    overrides = [f"training.max_steps={arguments.steps}", f"training.epochs={arguments.steps}"]
-    overrides += [f"commit.interval_seconds={arguments.commit_seconds}", *arguments.set]
-    bandwidth = arguments.link_bandwidth
+def measure_case(arguments: argparse.Namespace, case: Case, job_path: Path) -> CaseResult:
+    job = load_job(job_path, case.overrides)
+    sample_count = arguments.seconds * case.nominal_rate
+    step_count = arguments.steps or math.ceil(sample_count / job.training.batch_size)
+    overrides = [f"training.max_steps={step_count}", f"training.epochs={step_count}"]
+    overrides += [f"commit.interval_seconds={arguments.commit_seconds}", *case.overrides]
+    bandwidth = case.link_bandwidth
     conditions = Conditions(
         job_path=job_path,
-        overrides=overrides,
-        host_count=arguments.hosts,
-        worker_count=arguments.workers_per_host,
+        overrides=[*overrides, *arguments.set],
+        host_count=case.host_count,
+        worker_count=case.worker_count,
         link_bytes_per_second=None if bandwidth == "none" else parse_bandwidth(bandwidth),
         work_directory=arguments.work_directory,
     )
-    systems = list_systems(arguments, conditions)
-    results: dict[str, list[Measurements]] = {name: [] for name in systems}
+    for checkout in list_checkouts(arguments).values():
+        warm_kernel_cache(checkout, job.model.name, case.overrides)
+    result = CaseResult(case.targets, step_count, reference_digest=arguments.reference_digest)
     for run_index in range(arguments.repeats):
-        for name, run_system in systems.items():
-            results[name].append(run_system())
-            print(
-                f"run {run_index + 1} of {name}: {json.dumps(results[name][-1])}", file=sys.stderr
-            )
-    ratios = compute_ratios(results)
-    print_results(results, ratios)
-    digests = {run["model_digest"] for run in results.get(PRODUCT_NAME, ())}
-    expected_digest = arguments.reference_digest
-    if digests and not expected_digest:
+        for name, run_system in list_systems(arguments, conditions).items():
+            try:
+                measurements = run_system()
+            except RunError as error:
+                result.failures.append(message := str(error))
+            else:
+                result.runs.setdefault(name, []).append(measurements)
+                message = json.dumps(measurements)
+            print(f"run {run_index + 1} of {name}: {message}", file=sys.stderr)
+    if PRODUCT_NAME in result.runs and not (arguments.no_reference or result.reference_digest):
         print("Running the single-process reference.", file=sys.stderr)
-        command = [*SHARDEMBED_COMMAND, "reference", *conditions.get_job_arguments()]
-        expected_digest = run_json_command(command)["model_digest"]
-    is_exact = digests <= {expected_digest}
-    if digests:
-        verdict = "equal to" if is_exact else "DIFFERENT from"
-        print(f"digest: {', '.join(sorted(digests))}, {verdict} the reference's {expected_digest}")
-    if arguments.json:
-        record = {"arguments": vars(arguments), "runs": results, "ratios": ratios}
-        record["reference_digest"] = expected_digest
-        arguments.json.write_text(json.dumps(record, indent=1, default=str))
-    return is_exact
+        command = ["reference", *conditions.get_job_arguments()]
+        result.reference_digest = run_shardembed(REPOSITORY_DIRECTORY, command)["model_digest"]
+    return result
+
+
+def select_cases(arguments: argparse.Namespace) -> dict[str, Case]:
+    changes = {key: value for key in CLUSTER_FIELDS if (value := getattr(arguments, key))}
+    if changes:
+        changes["targets"] = Targets()
+    names = [name for group in arguments.cases for name in CASE_GROUPS.get(group, [group])]
+    cases = {name: CASES.get(name, Case(name))._replace(**changes) for name in names}
+    core_count = len(os.sched_getaffinity(0))
+    for name, case in cases.items():
+        if name not in CASES and not name.endswith(".toml"):
+            sys.exit(f"error: {name} is neither a job file nor one of {', '.join(CASES)}")
+        if (worker_count := case.host_count * case.worker_count) > core_count:
+            sys.exit(f"error: {name} needs {worker_count} cores, not {core_count}")
+    return cases
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -147,46 +154,55 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add_option = parser.add_argument
-    add_option("workload", help="a job file, or a workload name of `shardembed generate`")
-    add_option("--seed", type=int, help="of a generated workload; default: a new one")
-    add_option("--hosts", type=int, default=4)
-    add_option("--workers-per-host", type=int, default=4)
-    add_option("--link-bandwidth", default="5gbit", help="a rate, or none; default: 5gbit")
-    add_option("--steps", type=int, default=1500, help="steps of shardembed; default: 1500")
+    add_option("cases", nargs="+", help=f"job files, or of: {', '.join(CASES | CASE_GROUPS)}")
+    add_option("--seed", type=int, default=secrets.randbelow(2**31), help="default: a new one")
+    add_option("--hosts", dest="host_count", type=int)
+    add_option("--workers-per-host", dest="worker_count", type=int)
+    add_option("--link-bandwidth", help="a rate, or none")
+    add_option("--seconds", type=float, default=190, help="rough length of a run; default: 190")
+    add_option("--steps", type=int, help="steps of shardembed, instead of --seconds")
     add_option("--commit-seconds", type=float, default=60, help="default: 60")
-    add_option("--set", action="append", default=[], help="a job override for shardembed")
+    add_option("--set", action="append", default=[], help="a job override")
     add_option("--no-export", action="store_true", help="do not write the model directory")
-    add_option("--repeats", type=int, default=3)
-    names = [PRODUCT_NAME, "torchrec", "peer"]
+    add_option("--repeats", type=int, default=3, help="0 only generates data and compiles kernels")
+    names = [PRODUCT_NAME, CHECKOUT_NAME, "torchrec", "peer"]
     add_option("--systems", nargs="+", choices=names, default=names)
+    add_option("--checkout", type=Path, help="another source tree of shardembed")
     add_option("--torchrec-python", help="a Python with torchrec_baseline/requirements.txt")
     add_option("--baseline", action="append", help="options of one TorchRec configuration")
     add_option("--peer-launcher", help="a program that runs another baseline on the same hosts")
     add_option("--reference-digest", help="the known digest of this job and step count")
+    add_option("--no-reference", action="store_true", help="do not run `shardembed reference`")
+    add_option("--data-directory", type=Path, help="keeps generated workloads for later commands")
     add_option("--work-directory", type=Path, help="for data, commits and the export")
     add_option("--json", type=Path, help="write all measurements to this file")
     arguments = parser.parse_args()
-    if arguments.systems != [PRODUCT_NAME] and not arguments.torchrec_python:
-        parser.error("--torchrec-python is required, unless --systems is shardembed")
-    worker_count = arguments.hosts * arguments.workers_per_host
-    if worker_count > (core_count := len(os.sched_getaffinity(0))):
-        parser.error(f"{worker_count} workers need {worker_count} cores, not {core_count}")
+    if {"torchrec", "peer"} & set(arguments.systems) and not arguments.torchrec_python:
+        parser.error("--torchrec-python is required, unless --systems omits torchrec and peer")
+    if arguments.checkout and not (arguments.checkout / "src/shardembed").is_dir():
+        parser.error(f"--checkout {arguments.checkout} has no directory src/shardembed")
     return arguments
 
 
 def main() -> None:
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory(prefix="workload-", dir=arguments.work_directory) as directory:
-        job_path = Path(arguments.workload)
-        if job_path.suffix != ".toml":
-            arguments.seed = secrets.randbelow(2**31) if arguments.seed is None else arguments.seed
-            print(f"Generating {arguments.workload} with seed {arguments.seed}.", file=sys.stderr)
-            job_path = generate_workload(arguments.workload, directory, seed=arguments.seed)
-        sys.exit(0 if compare_systems(arguments, job_path.absolute()) else 1)
+    results: dict[str, CaseResult] = {}
+    for name, case in select_cases(arguments).items():
+        with tempfile.TemporaryDirectory(prefix="workload-", dir=arguments.work_directory) as path:
+            data_directory = arguments.data_directory or Path(path)
+            job_path = prepare_workload(case.workload, data_directory, arguments.seed)
+            results[name] = measure_case(arguments, case, job_path)
+        print_runs(name, results[name])
+        if arguments.json:
+            cases = {key: dataclasses.asdict(result) for key, result in results.items()}
+            record = {"arguments": vars(arguments), "cases": cases}
+            arguments.json.write_text(json.dumps(record, indent=1, default=str))
+    print(format_summary(results))
+    sys.exit(any(result.failures or not result.is_exact for result in results.values()))
 
 
 if __name__ == "__main__":
     try:
         main()
-    except ShardembedError as error:
+    except (ShardembedError, RunError) as error:
         sys.exit(f"error: {error}")

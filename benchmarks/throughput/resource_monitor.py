@@ -1,4 +1,4 @@
-"""Samples the memory and the network interfaces of all descendants of this process."""
+"""Samples the cores, the memory and the network interfaces of all descendants of this process."""
 
 import contextlib
 import os
@@ -72,19 +72,26 @@ def read_interface_counters(pid: int, interface: str) -> tuple[int, int]:
     return int(fields[8]), int(fields[0])
 
 
-def read_steal_seconds() -> float:
-    """Return the mean time for which a hypervisor has withheld each core of this process."""
+def read_core_seconds(cores: list[int]) -> tuple[float, float, float]:
+    """Return the Unix time, and the mean idle and steal seconds of `cores`."""
     times = psutil.cpu_times(percpu=True)
-    return float(np.mean([times[core].steal for core in os.sched_getaffinity(0)]))
+    rows = [(times[core].idle + times[core].iowait, times[core].steal) for core in cores]
+    return time.time(), *np.mean(rows, axis=0)
+
+
+def interpolate_increases(rows: list[tuple], start_time: float, stop_time: float) -> list[float]:
+    """Return the increase of each counter. A row is a Unix time followed by the counters."""
+    times, *counters = np.array(rows).T
+    return [np.ptp(np.interp([start_time, stop_time], times, values)) for values in counters]
 
 
 class ResourceMonitor:
     """A context manager. It observes `interface` in each network namespace except its own."""
 
-    def __init__(self, interface: str) -> None:
+    def __init__(self, interface: str, cores: list[int]) -> None:
         self.peak_memory_bytes = 0
-        self.steal_fraction = 0.0
-        self._interface = interface
+        self._interface, self._cores = interface, cores
+        self._core_seconds = [read_core_seconds(cores)]
         self._pids_by_namespace: dict[str, int] = {}
         # Rows of time, sent bytes and received bytes.
         self._counters: dict[str, list[tuple[float, int, int]]] = {}
@@ -95,27 +102,26 @@ class ResourceMonitor:
         ]
 
     def __enter__(self) -> "ResourceMonitor":
-        self._start_time, self._start_steal_seconds = time.monotonic(), read_steal_seconds()
         for thread in self._threads:
             thread.start()
         return self
 
     def __exit__(self, *_: object) -> None:
-        steal_seconds = read_steal_seconds() - self._start_steal_seconds
-        self.steal_fraction = steal_seconds / (time.monotonic() - self._start_time)
         self._stop_event.set()
         for thread in self._threads:
             thread.join()
 
     def get_traffic(self, start_time: float, stop_time: float) -> Traffic:
         """Interpolate the counters at two Unix times."""
-        byte_counts = np.zeros((len(self._counters), 2))
-        for index, rows in enumerate(self._counters.values()):
-            times, *directions = np.array(rows).T
-            for direction, values in enumerate(directions):
-                start_value, stop_value = np.interp([start_time, stop_time], times, values)
-                byte_counts[index, direction] = stop_value - start_value
+        byte_counts = np.array(
+            [interpolate_increases(rows, start_time, stop_time) for rows in self._counters.values()]
+        ).reshape(-1, 2)
         return Traffic(byte_counts[:, 0].sum(), byte_counts.max(initial=0))
+
+    def get_core_fractions(self, start_time: float, stop_time: float) -> list[float]:
+        """Return the fractions of the time in which the cores were idle, and were withheld."""
+        increases = interpolate_increases(self._core_seconds, start_time, stop_time)
+        return [seconds / (stop_time - start_time) for seconds in increases]
 
     def _sample_memory(self) -> None:
         meter = MemoryMeter()
@@ -134,6 +140,7 @@ class ResourceMonitor:
     def _sample_counters(self) -> None:
         start_time = discovery_time = time.monotonic()
         while not self._stop_event.wait(COUNTER_SECONDS):
+            self._core_seconds.append(read_core_seconds(self._cores))
             if (now := time.monotonic()) >= discovery_time:
                 self._discover_namespaces()
                 discovery_time = now + min(DISCOVERY_SECONDS, (now - start_time) / 4)

@@ -1,5 +1,8 @@
 """The dense models of the baseline. They work on the non-empty bags, without padding."""
 
+import itertools
+import pkgutil
+import types
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -63,18 +66,56 @@ class FactorizationTerms(torch.autograd.Function):
         return gradient.addcmul_(vectors, 2 * norm_gradient.unsqueeze(1)), None
 
 
+class CrossLayers(nn.Module):
+    """The low-rank cross network of DCN-V2."""
+
+    def __init__(self, width: int, rank: int, layer_count: int) -> None:
+        super().__init__()
+        self.layers = nn.ModuleList(
+            nn.Sequential(nn.Linear(width, rank, bias=False), nn.Linear(rank, width))
+            for _ in range(layer_count)
+        )
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        hidden = inputs
+        for layer in self.layers:
+            hidden = torch.addcmul(hidden, inputs, layer(hidden))
+        return hidden
+
+
+def build_layers(model: dict, width: int) -> nn.Sequential:
+    layers = nn.Sequential()
+    if model["name"] == "dcn_v2":
+        layers.append(CrossLayers(width, model["cross_rank"], model["cross_layer_count"]))
+    for widths in itertools.pairwise([width, *model["hidden_sizes"], 1]):
+        layers.extend([nn.Linear(*widths), nn.ReLU()])
+    return layers[:-1]
+
+
+def build_user_module(model: dict, feature_dims: list[int], dense_count: int) -> nn.Module:
+    """The module must be importable, and may read its embeddings only with `get_padded`."""
+    spec = types.SimpleNamespace(
+        features=[types.SimpleNamespace(embedding_dim=dim) for dim in feature_dims],
+        padded_width=sum(feature_dims),
+        dense_feature_count=dense_count,
+        label_count=1,
+    )
+    return pkgutil.resolve_name(model["factory"])(spec, **model["kwargs"])
+
+
 class Head(nn.Module):
     """Maps the padded output of the pooled tables, other bags and dense features to logits."""
 
     def __init__(self, model: dict, feature_dims: list[int], dense_count: int) -> None:
         super().__init__()
-        self.group_count = model["group_count"] if model["name"] == "deepfm" else None
-        width = self.group_count * feature_dims[0] if self.group_count else sum(feature_dims)
-        widths = [width + dense_count, *model["hidden_sizes"]]
-        self.mlp = nn.Sequential()
-        for input_width, output_width in zip(widths, widths[1:], strict=False):  # noqa: RUF007
-            self.mlp.extend([nn.Linear(input_width, output_width), nn.ReLU()])
-        self.mlp.append(nn.Linear(widths[-1], 1))
+        self.group_count = self.user_module = None
+        if model.get("factory"):
+            self.user_module = build_user_module(model, feature_dims, dense_count)
+        elif model["name"] in ("mlp", "dcn_v2"):
+            self.mlp = build_layers(model, sum(feature_dims) + dense_count)
+        else:
+            self.group_count = model["group_count"]
+            self.mlp = build_layers(model, self.group_count * feature_dims[0] + dense_count)
 
     def build_layout(
         self, features: np.ndarray, positions: np.ndarray, samples: np.ndarray, sample_count: int
@@ -93,9 +134,13 @@ class Head(nn.Module):
     ) -> Tensor:
         sample_count = len(dense)
         if not self.group_count:
-            # The features are in collection order, which only permutes the first layer's columns.
+            # The features are in collection order, which only permutes the parameters.
             inputs = [SegmentSum.apply(v, b.segments).view(sample_count, -1) for v, b in bags]
             inputs += [padded[0]] if padded else []
+            if self.user_module is not None:
+                values = inputs[0] if len(inputs) == 1 else torch.cat(inputs, 1)
+                embeddings = types.SimpleNamespace(get_padded=lambda: values)
+                return self.user_module(dense, embeddings).squeeze(1)
             return self.mlp(torch.cat([*inputs, dense], 1)).squeeze(1)
         if padded:
             bags = [*bags, (padded[0].reshape(len(padded[1].samples), -1), padded[1])]

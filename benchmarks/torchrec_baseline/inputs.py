@@ -24,7 +24,8 @@ LOOKUP_COST = 0.1
 
 def check_job(job: Job, rank_count: int) -> None:
     requirements = {
-        "model.name is deepfm or mlp": job.model.name in ("deepfm", "mlp"),
+        "model.name is not dlrm": job.model.name != "dlrm",
+        "model.loss is not set": job.model.loss is None,
         "optimizer.sparse.name is not adam": job.optimizer.sparse.name != "adam",
         "there is one label and no sample weight": (
             len(job.data.label_names) == 1 and not job.data.sample_weight

@@ -16,12 +16,19 @@ from model import Batch, ClickModel
 from torchrec.distributed import DistributedModelParallel, sharding_plan
 from torchrec.distributed.embedding import EmbeddingCollectionSharder
 from torchrec.distributed.embeddingbag import EmbeddingBagCollectionSharder
+from torchrec.distributed.fbgemm_qcomm_codec import (
+    CommType,
+    QCommsConfig,
+    get_qcomm_codecs_registry,
+)
 from torchrec.distributed.train_pipeline import TrainPipelineSparseDist
 from torchrec.distributed.types import ShardingPlan
 from torchrec.optim.keyed import CombinedOptimizer, KeyedOptimizerWrapper
 from torchrec.optim.rowwise_adagrad import RowWiseAdagrad
 
 CPU = torch.device("cpu")
+# Unscaled gradients would be subnormal in fp16.
+FP16_TRANSFERS = QCommsConfig(CommType.FP16, CommType.FP16, backward_loss_scale=256.0)
 OPTIMIZERS = {
     "sgd": torch.optim.SGD,
     "adagrad": torch.optim.Adagrad,
@@ -43,8 +50,11 @@ def shard_model(model: ClickModel, setup: dict) -> DistributedModelParallel:
         "learning_rate": settings["lr"],
         "eps": settings["eps"],
     }
-    pooled_sharder = EmbeddingBagCollectionSharder(fused_params=fused_parameters)
-    sequence_sharder = EmbeddingCollectionSharder(fused_params=fused_parameters)
+    options = {"fused_params": fused_parameters}
+    if setup["options"]["transfer_precision"] == "fp16":
+        options["qcomm_codecs_registry"] = get_qcomm_codecs_registry(FP16_TRANSFERS, device=CPU)
+    pooled_sharder = EmbeddingBagCollectionSharder(**options)
+    sequence_sharder = EmbeddingCollectionSharder(**options)
     plans = {}
     for name, tables in model.tables_by_collection.items():
         placements = {

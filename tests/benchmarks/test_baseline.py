@@ -4,13 +4,21 @@ import itertools
 import json
 import subprocess
 import sys
+import types
 
+import msgspec
 import numpy as np
 import pytest
 import torch
 
+from benchmarks.throughput.cases import CASES, Targets
+from benchmarks.throughput.report import CaseResult, format_case
 from benchmarks.throughput.resource_monitor import MemoryMeter
 from benchmarks.torchrec_baseline.heads import Head
+from shardembed.config.loader import load_job
+from shardembed.data.synthetic import generate_workload
+from shardembed.models.factory import build_module
+from shardembed.models.specification import ModelSpec
 from shardembed.system.linux import create_memfd
 from tests.support.etcd import reserve_addresses
 
@@ -48,6 +56,39 @@ def test_head_has_the_logits_and_gradients_of_the_padded_formula(name):
     torch.testing.assert_close(*gradients, rtol=1e-4, atol=1e-4)
 
 
+@pytest.mark.parametrize("name", ["dcn_v2", "attention"])
+def test_head_has_the_parameters_and_logits_of_the_model_that_shardembed_trains(tmp_path, name):
+    job_path = generate_workload("demo", tmp_path, files=1, samples_per_file=64)
+    job = load_job(job_path, CASES[name].overrides)
+    spec = ModelSpec(job)
+    module = build_module(job, spec)
+    head = Head(
+        msgspec.to_builtins(job.model), spec.columns.widths.tolist(), spec.dense_feature_count
+    )
+    head.load_state_dict(dict(zip(head.state_dict(), module.state_dict().values(), strict=True)))
+    dense = torch.randn(SAMPLE_COUNT, spec.dense_feature_count)
+    padded = torch.randn(SAMPLE_COUNT, spec.padded_width)
+    expected = module(dense, types.SimpleNamespace(get_padded=lambda: padded))
+    torch.testing.assert_close(head([], (padded, None), dense), expected[:, 0])
+
+
+def test_summary_compares_medians_with_the_fastest_baseline_and_reports_a_wrong_digest():
+    rates = {
+        "shardembed": [30e3, 10e3, 36e3],
+        "checkout": [20e3],
+        "torchrec": [5e3, 5e3, 50e3],
+        "torchrec --sequence-threshold 0": [12e3],
+    }
+    runs = {
+        system: [{"samples_per_second": rate, "model_digest": "a"} for rate in values]
+        for system, values in rates.items()
+    }
+    result = CaseResult(Targets(3, 1.4), 1, runs)
+    assert format_case("x", result) == "x|30 (10-36),20,12|2.5/3|1.5/1.4|-|-|-|-,-|-|=checkout"
+    result.reference_digest = "b"
+    assert format_case("x", result).endswith("|WRONG")
+
+
 def test_shared_memory_of_several_processes_counts_once():
     byte_count = 2**26
     with open(create_memfd("test"), "wb", buffering=0) as file:
@@ -63,7 +104,7 @@ def test_all_to_all_benchmark_runs_on_given_addresses():
     methods = ["plain", "host", "grid", "direct"]
     command = [sys.executable, "-m", "benchmarks.micro.all_to_all"]
     command += ["--addresses", ",".join(reserve_addresses(3)), "--methods", *methods]
-    command += ["--pair-bytes=10kB", "--steps=2", "--urgent"]
+    command += ["--pair-bytes=10kB", "--steps=2"]
     processes = [
         subprocess.Popen([*command, f"--host-index={index}"], stdout=subprocess.PIPE)
         for index in range(3)
