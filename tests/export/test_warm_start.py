@@ -107,7 +107,7 @@ def test_new_grown_and_removed_tables_are_reported(tmp_path):
         ("table", "item"): "grown",
         ("table", "city"): "initialized",
         ("table", "user"): "unused",
-        ("dense tensor", first_weight): "initialized",
+        ("dense tensor", first_weight): "resized",
         **{("dense tensor", name): "loaded" for name in other_tensors},
         ("optimizer state", "dense"): "initialized",
     }
@@ -121,8 +121,11 @@ def test_new_grown_and_removed_tables_are_reported(tmp_path):
     for name, ids in (("item", range(101, 150)), ("city", range(3))):
         np.testing.assert_array_equal(warm.read_rows(name, ids), cold.read_rows(name, ids))
     for name, tensor in warm.dense_module.state_dict().items():
-        source = cold if name == first_weight else previous
-        np.testing.assert_array_equal(tensor, source.dense_module.state_dict()[name])
+        expected = previous.dense_module.state_dict()[name].numpy()
+        if name == first_weight:
+            item_columns = expected[:, : ITEM["embedding_dim"]]
+            expected = np.hstack([item_columns, np.zeros((len(expected), 5)), expected[:, -2:]])
+        np.testing.assert_array_equal(tensor, expected)
 
 
 def test_other_optimizer_starts_with_zero_state(tmp_path):

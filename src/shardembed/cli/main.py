@@ -9,6 +9,7 @@ from shardembed.cli.console import report_error
 from shardembed.cli.demo import run_demo
 from shardembed.cli.evaluate import run_evaluate
 from shardembed.cli.export import run_export
+from shardembed.cli.export_serving import run_export_serving
 from shardembed.cli.generate import run_generate
 from shardembed.cli.import_torchrec import run_import_torchrec
 from shardembed.cli.inspect import run_inspect
@@ -45,6 +46,7 @@ app.command("generate")(run_generate)
 app.command("inspect")(run_inspect)
 app.command("verify")(run_verify)
 app.command("export")(run_export)
+app.command("export-serving")(run_export_serving)
 app.command("rollback")(run_rollback)
 app.command("evaluate")(run_evaluate)
 app.command("predict")(run_predict)

@@ -101,12 +101,18 @@ class ExportDirectory:
         )
         return {entry.base_name: entry.size for entry in entries if entry.is_file}
 
+    def has_file(self, name: str) -> bool:
+        return self.filesystem.get_file_info(self.get_path(name)).is_file
+
+    def read_file(self, name: str) -> bytes:
+        with self.filesystem.open_input_file(self.get_path(name)) as file:
+            return file.read()
+
     def read_index(self) -> ExportIndex:
         """Raise InvalidExportError unless the directory has a valid index."""
         url = self.get_url(INDEX_FILE_NAME)
         try:
-            with self.filesystem.open_input_file(self.get_path(INDEX_FILE_NAME)) as file:
-                return decode_index(file.read(), url)
+            return decode_index(self.read_file(INDEX_FILE_NAME), url)
         except (FileNotFoundError, NotADirectoryError) as error:
             message = f"{self.url} is not a complete export: {INDEX_FILE_NAME} does not exist"
             raise InvalidExportError(message) from error

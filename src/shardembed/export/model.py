@@ -56,6 +56,7 @@ class ExportedModel:
     def __init__(self, directory: ExportDirectory, index: ExportIndex) -> None:
         """`directory` is local. It is not accessed after this call."""
         self.job = index.job
+        self.export_id = index.export_id
         self.summary = index.summary
         self.label_names = index.job.data.label_names
         *table_readers, dense_reader = create_table_readers(directory, index.tables, index.parts)
@@ -65,6 +66,8 @@ class ExportedModel:
         self._dense_layout = index.dense_layout
         self._dense_values = dense_reader.read_table()
         self._lock = threading.Lock()
+        # It keeps its analysis of the last schema, which takes longer than scoring a few rows.
+        self._decoder = SampleDecoder(self.job, has_labels=False, skips_unseen_ids=True)
         # The IDs outside their tables that all calls of `predict` have scored as null.
         self.unseen_id_count = 0
 
@@ -79,6 +82,12 @@ class ExportedModel:
         """The labels for which `predict` returns the model's output instead of its sigmoid."""
         with self._lock:
             return self._dense_model.raw_labels
+
+    @property
+    def mixes_samples(self) -> bool:
+        """Whether a prediction depends on the other samples of its micro-batch."""
+        with self._lock:
+            return self._dense_model.interleaves_predictions
 
     def read_rows(self, table_name: str, ids: Any, *, hash_ids: bool = True) -> NDArray[np.float32]:
         """Return the vectors of a sequence of IDs, with the shape [len(ids), embedding_dim].
@@ -112,17 +121,15 @@ class ExportedModel:
         `table` is an Arrow table, or a value that `pyarrow.table` accepts, with the job's feature
         columns. Hashing, truncation and transforms are applied as in training.
         """
-        table = pa.table(table)
+        # With 600 columns, even a conversion or a slice that copies no value takes milliseconds.
+        if not isinstance(table, pa.Table | pa.RecordBatch):
+            table = pa.table(table)
         logits = np.empty((table.num_rows, len(self.label_names)), np.float32)
-        decoder = SampleDecoder(self.job, has_labels=False, skips_unseen_ids=True)
         for start in range(0, table.num_rows, CHUNK_ROW_COUNT):
-            rows = table.slice(start, CHUNK_ROW_COUNT)
-            batch = decoder.decode_table(rows, first_row=start)
-            logits[start : start + rows.num_rows] = self.predict_logits(batch)
-        with self._lock:
-            if not self.unseen_id_count:  # A server logs one warning, not one per request.
-                log_unseen_ids(decoder.unseen_id_count)
-            self.unseen_id_count += decoder.unseen_id_count
+            rows = table.slice(start, CHUNK_ROW_COUNT) if len(table) > CHUNK_ROW_COUNT else table
+            logits[start : start + rows.num_rows] = self.predict_logits(
+                self._decode_rows(rows, start)
+            )
         predictions = compute_predictions(logits, self.label_names, self.raw_labels)
         return predictions[:, 0] if len(self.label_names) == 1 else predictions
 
@@ -133,6 +140,16 @@ class ExportedModel:
         if is_interleaved:
             return predict_interleaved(self.job, batch, self._predict_micro_batches)
         return self._predict_micro_batches(batch)
+
+    def _decode_rows(self, rows: pa.Table, first_row: int) -> SampleBatch:
+        with self._lock:
+            decoder = self._decoder
+            decoder.unseen_id_count = 0
+            batch = decoder.decode_table(rows, first_row=first_row)
+            if not self.unseen_id_count:  # A server logs one warning, not one per request.
+                log_unseen_ids(decoder.unseen_id_count)
+            self.unseen_id_count += decoder.unseen_id_count
+        return batch
 
     def _predict_micro_batches(self, batch: SampleBatch) -> NDArray[np.float32]:
         logits = np.empty((batch.sample_count, len(self.label_names)), np.float32)

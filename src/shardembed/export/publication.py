@@ -77,8 +77,7 @@ def identify_index(content: bytes) -> EncodedIndex:
 def read_encoded_index(directory: ExportDirectory, name: str) -> EncodedIndex | None:
     """Return None if the file is absent or is not an index. A failed read raises OSError."""
     try:
-        with directory.filesystem.open_input_file(directory.get_path(name)) as file:
-            content = file.read()
+        content = directory.read_file(name)
     except FileNotFoundError:
         return None
     try:

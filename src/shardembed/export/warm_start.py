@@ -14,6 +14,7 @@ from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
+from shardembed.export.input_mapping import InputMapping, find_input_mapping
 from shardembed.export.input_order import check_input_order
 from shardembed.export.reader import TableReader, create_table_readers
 from shardembed.export.rounding import round_chunk
@@ -22,7 +23,7 @@ from shardembed.export.threads import map_in_threads
 from shardembed.models.layout import DenseLayout, DenseTensor
 from shardembed.numerics.rows import permute_rows
 
-Action = Literal["loaded", "grown", "initialized", "unused"]
+Action = Literal["loaded", "grown", "resized", "initialized", "unused"]
 
 
 class WarmStartEntry(Struct, frozen=True):
@@ -113,8 +114,9 @@ class WarmStart:
         self._readers = {reader.layout.name: reader for reader in readers}
         self._stored_tensors = {tensor.name: tensor for tensor in self._index.dense_layout.tensors}
         self._loaded_tensors: list[DenseTensor] = []
+        self._resized_tensors: dict[DenseTensor, InputMapping] = {}
         self._has_state = [False] * len(layouts)
-        entries = [*self._match_tables(job), *self._match_dense_tensors()]
+        entries = [*self._match_tables(job), *self._match_dense_tensors(job)]
         if self._dense_mode == "auto":
             check_input_order(job, self._index.job, [item.name for item in self._loaded_tensors])
         if all(entry.action in ("initialized", "unused") for entry in entries):
@@ -174,7 +176,7 @@ class WarmStart:
             detail = f"the optimizer is {name} but {stored_name} in the export"
             yield WarmStartEntry("optimizer state", "sparse", "initialized", detail)
 
-    def _match_dense_tensors(self) -> Iterator[WarmStartEntry]:
+    def _match_dense_tensors(self, job: Job) -> Iterator[WarmStartEntry]:
         unused_tensors = dict(self._stored_tensors)
         new_parameters = []
         for tensor in self._dense_layout.tensors:
@@ -183,8 +185,17 @@ class WarmStart:
             if self._dense_mode == "initialize":
                 detail = 'warm_start.dense_tensors is "initialize"'
                 entry = WarmStartEntry("dense tensor", tensor.name, "initialized", detail)
-            if entry.action == "loaded":
+            elif entry.action == "loaded":
                 self._loaded_tensors.append(tensor)
+            elif stored and (
+                mapping := find_input_mapping(
+                    job, self._index.job, tensor.name, tensor.shape, stored.shape
+                )
+            ):
+                self._resized_tensors[tensor] = mapping
+                is_new = mapping.stored_indices < 0
+                detail = f"{(~is_new).sum()} inputs keep their weights, {is_new.sum()} are new"
+                entry = WarmStartEntry("dense tensor", tensor.name, "resized", detail)
             if is_trained(tensor, self._dense_layout) and not (
                 stored and entry.action == "loaded" and is_trained(stored, self._index.dense_layout)
             ):
@@ -240,6 +251,12 @@ class WarmStart:
             values[rows] = stored_values[stored.row_start : stored.row_stop]
             if stored_state is not None and is_trained(tensor, self._dense_layout):
                 state[rows] = stored_state[stored.row_start : stored.row_stop]
+        for tensor, mapping in self._resized_tensors.items():
+            stored = self._stored_tensors[tensor.name]
+            is_loaded[tensor.row_start : tensor.row_stop] = True
+            tensor.write(values, mapping.map_values(stored.read(stored_values), is_weight=True))
+            if stored_state is not None and state.shape == values.shape:  # Adagrad
+                tensor.write(state, mapping.map_values(stored.read(stored_state), is_weight=False))
         row_ids = np.arange(layout.row_count)
         is_loaded &= select_rows(region, layout, row_ids)
         if is_loaded.any():

@@ -65,9 +65,9 @@ class DeepFM(nn.Module):
     def forward(self, dense: Tensor, embeddings: EmbeddingBatch) -> Tensor:
         vectors, samples, features = embeddings.get_bags()
         groups = samples * self.group_count + features % self.group_count
-        sums = torch.zeros(len(dense) * self.group_count, vectors.shape[1])
-        sums = sums.index_add(0, groups, vectors).unflatten(0, (len(dense), -1))
-        squares = torch.zeros(len(dense)).index_add(0, samples, vectors.square().sum(1))
+        sums = torch.zeros(dense.shape[0] * self.group_count, vectors.shape[1])
+        sums = sums.index_add(0, groups, vectors).unflatten(0, (dense.shape[0], -1))
+        squares = torch.zeros(dense.shape[0]).index_add(0, samples, vectors.square().sum(1))
         interactions = 0.5 * (sums.sum(1).square().sum(1) - squares)
         return self.mlp(torch.cat([sums.flatten(1), dense], dim=1)) + interactions[:, None]
 

@@ -93,13 +93,7 @@ class EmbeddingBatch:
         `embedding_dim` is optional if all pooled features have the same width.
         """
         columns, features = self.spec.columns, self.flat_vectors.feature_indices
-        widths = np.unique(columns.widths[~columns.is_sequence]).tolist()
-        width = widths[0] if embedding_dim is None and len(widths) == 1 else embedding_dim
-        if width is None or width not in widths:
-            raise InvalidJobError(
-                f"the model calls get_bags(embedding_dim={embedding_dim}); expected one of the "
-                f"widths of the pooled features, {widths}"
-            )
+        width = self._find_width(embedding_dim)
         selected = np.flatnonzero((~columns.is_sequence & (columns.widths == width))[features])
         return Bags(
             self._scatter(selected, np.arange(len(selected)) * width, (len(selected), width)),
@@ -129,13 +123,28 @@ class EmbeddingBatch:
     def _get_sample_indices(self, selected: slice | NDArray[np.int64]) -> NDArray[np.int64]:
         return self.flat_vectors.index.sample_indices[selected].astype(np.int64)
 
-    def _select_feature(self, name: str, table: str | None, is_sequence: bool) -> tuple[int, slice]:
+    def _find_width(self, embedding_dim: int | None) -> int:
+        columns = self.spec.columns
+        widths = np.unique(columns.widths[~columns.is_sequence]).tolist()
+        width = widths[0] if embedding_dim is None and len(widths) == 1 else embedding_dim
+        if width is None or width not in widths:
+            raise InvalidJobError(
+                f"the model calls get_bags(embedding_dim={embedding_dim}); expected one of the "
+                f"widths of the pooled features, {widths}"
+            )
+        return width
+
+    def _find_feature(self, name: str, table: str | None, is_sequence: bool) -> int:
         feature = self.spec.get_feature_index(name, table)
         if self.spec.columns.is_sequence[feature] != is_sequence:
             raise InvalidJobError(
                 f"feature {name!r} has pooling = {self.spec.features[feature].pooling!r}, so the "
                 f"model must read it with {'get_feature' if is_sequence else 'get_sequence'}"
             )
+        return feature
+
+    def _select_feature(self, name: str, table: str | None, is_sequence: bool) -> tuple[int, slice]:
+        feature = self._find_feature(name, table, is_sequence)
         starts = self.flat_vectors.index.vector_starts
         return feature, slice(starts[feature], starts[feature + 1])
 

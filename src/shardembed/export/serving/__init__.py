@@ -1,0 +1,1 @@
+"""Serving exports, which need only PyTorch and safetensors. See docs/serving.md."""

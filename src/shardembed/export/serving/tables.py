@@ -1,0 +1,80 @@
+"""Ranges of rows in the order of their IDs and in the serving type, from either kind of export."""
+
+import zlib
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
+from shardembed.errors import InvalidInputError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.index import InvalidExportError
+from shardembed.export.model import ExportedModel
+from shardembed.export.serving.index import ServingIndex, TableType
+from shardembed.export.serving.serving_model import INDEX_FILE_NAME
+
+INT8_LIMIT = 127
+
+Tensors = dict[str, NDArray]
+
+
+class TrainedTables:
+    def __init__(self, model: ExportedModel, dtype: TableType) -> None:
+        self._model, self._dtype = model, dtype
+        self.model_id = f"{model.summary.get('model_digest') or model.export_id}-{dtype}"
+        self.shapes = {t.name: (t.num_embeddings, t.embedding_dim) for t in model.job.tables}
+
+    def read_tensors(self, name: str, start: int, stop: int) -> Tensors:
+        rows = self._model.read_rows(name, np.arange(start, stop), hash_ids=False)
+        if self._dtype == "float32":
+            return {"weights": rows}
+        magnitudes = np.abs(rows).max(axis=1, keepdims=True)
+        if self._dtype == "float16":
+            if (largest := magnitudes.max()) > np.finfo(np.float16).max:
+                raise InvalidInputError(f"table {name!r} has a weight of {largest}, beyond float16")
+            return {"weights": rows.astype(np.float16)}
+        scales = magnitudes / np.float32(INT8_LIMIT)
+        rows /= np.where(scales, scales, np.float32(1))
+        return {"weights": np.rint(rows, out=rows).astype(np.int8), "scales": scales}
+
+
+class ServedTables:
+    """A full serving export. `read_tensors` accepts only the ranges of its files."""
+
+    def __init__(self, directory: ExportDirectory, dtype: TableType) -> None:
+        self._directory = directory
+        try:
+            index = msgspec.json.decode(directory.read_file(INDEX_FILE_NAME), type=ServingIndex)
+        except msgspec.DecodeError as error:
+            url = directory.get_url(INDEX_FILE_NAME)
+            raise InvalidExportError(f"{url} is not a valid index: {error}") from error
+        if index.base_model_id or index.dtype != dtype:
+            raise InvalidInputError(
+                f"--base {directory.url} is not a full serving export with --dtype {dtype}. Name "
+                "the model that it was made from instead."
+            )
+        self.model_id, self._checksums = index.model_id, index.checksums
+        self.shapes = {t.name: (t.num_embeddings, t.embedding_dim) for t in index.tables}
+        self._file_names = {
+            (table.name, file.row_start, file.row_stop): file.name
+            for table in index.tables
+            for file in table.files
+        }
+
+    def read_tensors(self, name: str, start: int, stop: int) -> Tensors:
+        file_name = self._file_names[name, start, stop]
+        content = self._directory.read_file(file_name)
+        if zlib.crc32(content) != self._checksums[file_name]:
+            url = self._directory.get_url(file_name)
+            raise InvalidExportError(f"{url} is corrupt: its checksum does not match")
+        return safetensors.numpy.load(content)
+
+
+def select_changed_rows(tensors: Tensors, base: Tensors, start: int) -> Tensors:
+    """Both ranges begin at row `start`. Rows after the end of `base` count as changed."""
+    is_equal = np.arange(len(tensors["weights"])) < len(base["weights"])
+    for name, values in base.items():
+        is_equal[: len(values)] &= (tensors[name][: len(values)] == values).all(axis=1)
+    indices = np.flatnonzero(~is_equal)
+    return {"row_ids": start + indices} | {name: each[indices] for name, each in tensors.items()}

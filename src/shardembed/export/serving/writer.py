@@ -1,0 +1,144 @@
+"""Writes a serving export, a few files at a time."""
+
+import os
+import re
+import zlib
+from pathlib import Path
+
+import msgspec
+import safetensors.numpy
+
+from shardembed.config.job import TableConfig
+from shardembed.config.null_markers import NULL_TEXTS
+from shardembed.data.ids import compute_padding_key
+from shardembed.errors import InvalidJobError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.model import load_model
+from shardembed.export.serving import serving_model
+from shardembed.export.serving.index import ServingIndex, ServingTable, TableFile, TableType
+from shardembed.export.serving.program import export_program
+from shardembed.export.serving.serving_model import INDEX_FILE_NAME, PROGRAM_FILE_NAME
+from shardembed.export.serving.tables import ServedTables, TrainedTables, select_changed_rows
+from shardembed.export.threads import map_in_threads
+from shardembed.export.writer import translate_write_errors
+
+# Bounds the memory of each thread. It is part of the format: a base has the same ranges of rows.
+FILE_VALUE_COUNT = 2**22
+LOADER_FILE_NAME = "serving_model.py"
+PENDING_INDEX_NAME = f"{INDEX_FILE_NAME}.pending"
+TABLE_FILE_PATTERN = re.compile(r"table-\d+-\d+\.safetensors")
+
+Base = TrainedTables | ServedTables
+
+
+def write_serving_export(
+    url: str | os.PathLike[str],
+    output_url: str | os.PathLike[str],
+    dtype: TableType = "float32",
+    base_url: str | os.PathLike[str] | None = None,
+    code_directory: str | os.PathLike[str] | None = None,
+) -> ServingIndex:
+    """The index is written last, so a partial export never loads."""
+    directory = ExportDirectory(output_url)
+    with translate_write_errors(directory.url):
+        delete_partial_export(directory)
+    base = None if base_url is None else open_base(base_url, dtype)
+    model = load_model(url, code_directory=code_directory)
+    if model.mixes_samples:
+        raise InvalidJobError(
+            "The model's score for a sample depends on the other samples of its micro-batch, even "
+            "in evaluation mode, so a serving export would not reproduce `predict`."
+        )
+    job, source = model.job, TrainedTables(model, dtype)
+    program = export_program(job, model.dense_module)
+    index = ServingIndex(
+        format=serving_model.FORMAT,
+        model_id=source.model_id,
+        base_model_id=base.model_id if base else None,
+        dtype=dtype,
+        columns=job.get_column_names(has_labels=False),
+        labels=model.label_names,
+        raw_labels=model.raw_labels,
+        dense_features=job.data.dense_features,
+        dense_transform=job.data.dense_transform,
+        list_separator=job.data.list_separator,
+        null_texts=NULL_TEXTS,
+        batch_size=job.training.micro_batch_size,
+        is_batch_size_fixed=program.is_batch_size_fixed,
+        features=job.features,
+        tables=[describe_table(table, base) for table in job.tables],
+        checksums={PROGRAM_FILE_NAME: zlib.crc32(program.content)},
+    )
+    with translate_write_errors(directory.url):
+        directory.create()
+        directory.write_file(PROGRAM_FILE_NAME, program.content)
+        directory.write_file(LOADER_FILE_NAME, Path(serving_model.__file__).read_bytes())
+        write_tables(directory, index, source, base)
+        directory.write_file(PENDING_INDEX_NAME, msgspec.json.encode(index))
+        directory.sync()
+        directory.rename(PENDING_INDEX_NAME, INDEX_FILE_NAME)
+    return index
+
+
+def delete_partial_export(directory: ExportDirectory) -> None:
+    """Raise InvalidJobError if the directory has any other file, which a server may be reading."""
+    names, known_names = directory.list_files(), (PROGRAM_FILE_NAME, LOADER_FILE_NAME)
+    for name in names:
+        is_known = name in (*known_names, PENDING_INDEX_NAME) or TABLE_FILE_PATTERN.fullmatch(name)
+        if not is_known or PROGRAM_FILE_NAME not in names:
+            raise InvalidJobError(f"output {directory.url} must be new or empty, but has {name}")
+    for name in sorted(names, reverse=True):
+        directory.delete(name)
+
+
+def open_base(url: str | os.PathLike[str], dtype: TableType) -> Base:
+    directory = ExportDirectory(url)
+    if directory.has_file(INDEX_FILE_NAME):
+        return ServedTables(directory, dtype)
+    return TrainedTables(load_model(url), dtype)
+
+
+def describe_table(table: TableConfig, base: Base | None) -> ServingTable:
+    row_count, width = base.shapes.get(table.name, (0, 0)) if base else (0, 0)
+    extends_base = width == table.embedding_dim and row_count <= table.num_embeddings
+    padding_key = compute_padding_key(table)
+    return ServingTable(
+        name=table.name,
+        num_embeddings=table.num_embeddings,
+        embedding_dim=table.embedding_dim,
+        hash=table.hash,
+        verbatim_ids=table.hash and bool(table.verbatim_ids),
+        padding_key=None if padding_key is None else padding_key % serving_model.KEY_COUNT,
+        base_row_count=row_count if extends_base else 0,
+        files=[],
+    )
+
+
+def write_tables(
+    directory: ExportDirectory, index: ServingIndex, source: TrainedTables, base: Base | None
+) -> None:
+    """Write the files of all tables, and add them to `index`."""
+
+    def write_file(task: tuple[int, int, int]) -> TableFile:
+        table_index, start, stop = task
+        table = index.tables[table_index]
+        tensors = source.read_tensors(table.name, start, stop)
+        if base and start < table.base_row_count:
+            stored = base.read_tensors(table.name, start, min(stop, table.base_row_count))
+            tensors = select_changed_rows(tensors, stored, start)
+        name = f"table-{table_index:04d}-{start:013d}.safetensors"
+        if row_count := len(tensors["weights"]):
+            content = safetensors.numpy.save(tensors)
+            directory.write_file(name, content)
+            index.checksums[name] = zlib.crc32(content)
+        return TableFile(name, start, stop, row_count)
+
+    tasks = [
+        (table_index, start, min(start + file_row_count, table.num_embeddings))
+        for table_index, table in enumerate(index.tables)
+        for file_row_count in [FILE_VALUE_COUNT // table.embedding_dim]
+        for start in range(0, table.num_embeddings, file_row_count)
+    ]
+    for (table_index, _, _), file in zip(tasks, map_in_threads(write_file, tasks), strict=True):
+        if file.row_count:
+            index.tables[table_index].files.append(file)
