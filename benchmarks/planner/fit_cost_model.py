@@ -1,4 +1,4 @@
-"""Fit the cost model's constants to the records of `accuracy.py DIRECTORY --suite fit`.
+"""Fit the cost model's constants to the records of accuracy.py, such as its suite `fit`.
 
     python -m benchmarks.planner.fit_cost_model DIRECTORY...
 
@@ -6,25 +6,28 @@ Prints new defaults for `ModelConstants`. Run it after a change to the speed of 
 """
 
 import argparse
+import re
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from benchmarks.planner.accuracy import collect_records, list_fit_cases
-from benchmarks.planner.runs import Record
+from benchmarks.planner.runs import MODEL_SPAN, Record
 from shardembed.planner.cluster import ModelConstants
 from shardembed.planner.cost.estimate import CostModel
 from shardembed.planner.cost.loads import compute_shard_loads
 from shardembed.planner.exchange_settings import build_cost_model
 
 FITTED_SUFFIXES = ("_factor", "_operations", "_exponent")
-# The spans of the trace that the fields of PhaseWork and the indexing time predict.
-ENCODE_SPANS = ("encode_vectors", "install_rows")
-MODEL_SPANS = ("train_micro_batch",)
-UPDATE_SPANS = ("update_rows", "write_block_squares", "clear_dense_sums")
-INDEX_SPANS = ("build_index", "build_owner_index", "read_messages", "_assemble_batch")
-RELOCATION_SPANS = ("plan_step", "list_queries", "read_locations")
+# Patterns for the names of the spans in each part of a step. The other spans count as indexing.
+PART_PATTERNS = {
+    "model": MODEL_SPAN,
+    "encode": "(send|receive)_(replies|gradients|moves)|install_rows",
+    "update": "update|block_s",
+    "dense_update": "dense|replicas",
+    "sockets": "sockets",
+}
 # Of the logarithmic errors of the parts of a step, and of the distance from the current constants.
 PART_WEIGHT = 0.3
 PRIOR_WEIGHT = 0.04
@@ -45,26 +48,15 @@ def change_constants(model: CostModel, constants: ModelConstants) -> CostModel:
 
 def compute_errors(record: Record, model: CostModel) -> list[float]:
     """Return the weighted logarithmic errors of the step time and of the CPU time of its parts."""
-    work, round_count = model.phase_work, model.plan.round_count
-
-    def get_span_seconds(*names: str) -> float:
-        return float(np.mean([sum(s.get(name, 0) for name in names) for s in record.span_seconds]))
-
-    # A task's span includes the time for which the agent preempts it.
-    cpu_fraction = np.mean(record.worker_cpu_seconds) / get_span_seconds(
-        *ENCODE_SPANS, *MODEL_SPANS, *UPDATE_SPANS
-    )
-    parts = [
-        (work.model, cpu_fraction * get_span_seconds(*MODEL_SPANS)),
-        (
-            work.encode + work.update + work.dense_update,
-            cpu_fraction * get_span_seconds(*ENCODE_SPANS, *UPDATE_SPANS),
-        ),
-        (work.encode + work.dense_update / 2, cpu_fraction * get_span_seconds(*ENCODE_SPANS)),
-        (model.index_seconds, get_span_seconds(*INDEX_SPANS, *RELOCATION_SPANS)),
-        (model.compute_agent_seconds(round_count), np.mean(record.agent_cpu_seconds)),
-    ]
-    step_seconds = model.compute_step_time(round_count).total_seconds
+    round_count = model.plan.round_count
+    predictions = model.host_work._asdict() | {"sockets": model.compute_socket_seconds(round_count)}
+    measurements = dict.fromkeys(predictions, 0.0) | {"agent": np.mean(record.agent_cpu_seconds)}
+    for host_spans in record.span_seconds:
+        for name, seconds in host_spans.items():
+            matches = (part for part, pattern in PART_PATTERNS.items() if re.search(pattern, name))
+            measurements[next(matches, "indexing")] += seconds / len(record.hosts)
+    parts = [(predictions[part], measurements[part]) for part in predictions]
+    step_seconds = model.compute_step_costs(round_count).compute_step_seconds()
     return [
         np.log(step_seconds / np.median(record.step_seconds)),
         *(
@@ -109,17 +101,17 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("directories", type=Path, nargs="+")
-    records = [
-        item
+    records = {
+        path: msgspec.msgpack.decode(path.read_bytes(), type=Record)
         for directory in parser.parse_args().directories
-        for item in collect_records(directory, list_fit_cases(), runs_cases=False).items()
-    ]
-    constants = fit_constants([record for _, record in records])
-    for case, record in records:
+        for path in sorted(directory.glob("records/*.msgpack"))
+    }
+    constants = fit_constants(list(records.values()))
+    for path, record in records.items():
         estimate = record.predict(constants)
         step_seconds = estimate.step_seconds - estimate.commit_seconds
         error = step_seconds / np.median(record.step_seconds) - 1
-        print(f"{error:+7.1%} {case.name}")
+        print(f"{error:+7.1%} {path.stem}")
     for name, value in asdict(constants).items():
         if name.endswith(FITTED_SUFFIXES):
             print(f"{name}: float = {float(f'{value:.3g}')}")

@@ -19,13 +19,13 @@ import numpy as np
 import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
-from shardembed.workers.trace import TRACE_DIRECTORY_VARIABLE
 
 from shardembed.checkpoint.reader import open_commit
 from shardembed.cluster.coordinator.planning import ClusterState
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.synthetic import ROW_GROUP_SIZE, generate_workload
+from shardembed.engine.monitor import TRACE_DIRECTORY_VARIABLE
 from shardembed.planner.cluster import (
     ClusterDescription,
     HostDescription,
@@ -44,6 +44,7 @@ MEMORY_POLL_SECONDS = 1.0
 WARMUP_STEP_COUNT = 8
 MEASURED_SECONDS = 3.0
 MIN_STEP_COUNT = 8
+MODEL_SPAN = "train_micro_batch"
 # The tables in which one ID takes half of the lookups: a pooled and a deduplicated one.
 DOMINATED_FEATURES = ("history_0", "entity_0")
 
@@ -83,7 +84,7 @@ class Record(msgspec.Struct):
     sent_bytes: list[float]  # Per step, like the three below.
     agent_cpu_seconds: list[float]
     worker_cpu_seconds: list[float]
-    span_seconds: list[dict[str, float]]  # By the name of a task or a kernel.
+    span_seconds: list[dict[str, float]]  # By the name of a node of the task graph.
     peak_memory_bytes: list[int]
     count_imbalances: dict[str, float | bool]  # The fields of the event `load_measured`.
     launch_seconds: float
@@ -149,7 +150,7 @@ class HostMonitor:
             self.host_index = events["training_started"]["host_index"]
             agent = psutil.Process(events["agent_started"]["pid"])
             self.processes = [agent, *agent.children(recursive=True)]
-        sent_bytes, now = read_sent_bytes(self.processes[0].pid), time.time()
+        sent_bytes, now = read_sent_bytes(self.processes[0].pid), time.monotonic()
         agent_seconds, *worker_seconds = (sum(each.cpu_times()[:2]) for each in self.processes)
         self.samples.append((now, sent_bytes, agent_seconds, sum(worker_seconds)))
         if now - self.memory_time > MEMORY_POLL_SECONDS:
@@ -209,7 +210,7 @@ def run_job(directory: Path, case: Case, monitors: list[HostMonitor]) -> tuple[f
     """Train until there are enough steps, and commit. Return the times of the launch and stop."""
     environment = os.environ | {TRACE_DIRECTORY_VARIABLE: str(directory / "state/trace")}
     command, log_path = build_command(directory, case), directory / "train.log"
-    launch_time, stop_time = time.time(), math.inf
+    launch_time, stop_time = time.monotonic(), math.inf
     with (
         log_path.open("w") as log,
         subprocess.Popen(command, env=environment, stdout=log, stderr=log) as process,
@@ -223,7 +224,7 @@ def run_job(directory: Path, case: Case, monitors: list[HostMonitor]) -> tuple[f
                 process.wait()
             # A run that reaches its last step would first return its relocated rows.
             if stop_time == math.inf and monitors[0].has_enough_steps():
-                stop_time = time.time()
+                stop_time = time.monotonic()
                 process.terminate()
     if stop_time == math.inf or json.loads(log_path.read_text().splitlines()[-1])["recovery_count"]:
         raise RuntimeError(f"{case.name} failed or had a recovery: see {log_path}")
@@ -233,10 +234,16 @@ def run_job(directory: Path, case: Case, monitors: list[HostMonitor]) -> tuple[f
 def sum_spans(spans: list[dict[str, Any]], window: list[float], count: int) -> dict[str, float]:
     totals = collections.defaultdict[str, float](float)
     for span in spans:
-        is_work = span["tid"].startswith(("workers", "threads"))
-        if is_work and window[0] <= span["ts"] / 1e6 < window[1]:
+        if window[0] <= span["ts"] / 1e6 < window[1]:
             totals[span["name"]] += span["dur"] / 1e6 / count
     return dict(totals)
+
+
+def list_step_times(spans: list[dict[str, Any]]) -> list[float]:
+    """Return the time at which the last micro-batch of each step finished."""
+    model_spans = (span for span in spans if span["name"] == MODEL_SPAN)
+    times = {span["args"]["iteration"]: (span["ts"] + span["dur"]) / 1e6 for span in model_spans}
+    return sorted(times.values())
 
 
 def measure_case(directory: Path, case: Case) -> Record:
@@ -247,10 +254,10 @@ def measure_case(directory: Path, case: Case) -> Record:
     monitors.sort(key=lambda monitor: monitor.host_index)
     events = collections.ChainMap(*(monitor.read_latest_events() for monitor in monitors))
     traces = [json.loads((state_directory / f"trace/host-{i}.json").read_text()) for i in hosts]
-    steps = [span for span in traces[0] if span["tid"].startswith("steps")]
-    first_step_time = steps[0]["ts"] / 1e6
-    steps = [step for step in steps[WARMUP_STEP_COUNT:] if step["ts"] / 1e6 < stop_time][:-1]
-    window = [steps[0]["ts"] / 1e6, (steps[-1]["ts"] + steps[-1]["dur"]) / 1e6]
+    step_times = list_step_times(traces[0])
+    first_step_time = step_times[0]
+    step_times = [each for each in step_times[WARMUP_STEP_COUNT:] if each < stop_time]
+    steps, window = np.diff(step_times), [step_times[0], step_times[-1]]
     increases = np.array([monitor.get_increases(*window) for monitor in monitors]) / len(steps)
     with open_commit([str(state_directory)]) as commit:
         manifest = commit.manifest
@@ -265,7 +272,7 @@ def measure_case(directory: Path, case: Case) -> Record:
         tuple(msgspec.structs.replace(host, kernel_times=each) for each in times),
         attachment.link or LinkDescription(),
         manifest.plan,
-        [span["dur"] / 1e6 for span in steps],
+        steps.tolist(),
         *increases.T.tolist(),
         [sum_spans(spans, window, len(steps)) for spans in traces],
         [monitor.peak_memory_bytes for monitor in monitors],

@@ -30,14 +30,14 @@ class RowTimes(NamedTuple):
 
 
 class KernelTimes(Struct, frozen=True):
-    """Of one worker while all workers of its host are busy. `training.calibration` measures them.
+    """Of one worker while all workers of its host are busy. `calibration.kernels` measures them.
 
     The defaults are those of an AMD EPYC (family 26), with row-wise Adagrad.
     """
 
     wide: RowTimes = RowTimes(40e-9, 60e-9, 72e-9, 38e-9, 115e-9)  # Of REFERENCE_WIDTH columns.
     narrow: RowTimes = RowTimes(24e-9, 30e-9, 52e-9, 27e-9, 83e-9)  # Of NARROW_WIDTH columns.
-    # One iteration of a Python loop. Indexing, decoding and the step driver scale with it.
+    # One iteration of a Python loop. Indexing and decoding scale with it.
     operation_seconds: float = 75e-9
     # The dense model's passes over one micro-batch. None selects an estimate from its size.
     model_seconds: float | None = None
@@ -86,21 +86,17 @@ class ModelConstants(Struct, frozen=True):
     relocation_operations: float = 2.45  # Per request for a row of a relocated table.
     input_id_operations: float = 0.38  # Decode and forward one ID.
     input_bag_operations: float = 0.205
-    # The CPU time of the step driver.
-    step_operations: float = 16300.0
-    exchange_operations: float = 20600.0
-    message_operations: float = 489.0
-    task_operations: float = 416.0
-    # The delays on the critical path.
-    step_delay_operations: float = 32500.0
-    hop_delay_operations: float = 7130.0
-    straggler_factor: float = 0.0939  # Per square root of the logarithm of the host count.
-    # The time that rounds do not overlap is exposure_factor / round_count**round_exponent.
-    exposure_factor: float = 0.79
-    round_exponent: float = 0.9
-    # Two resources that work concurrently take the p-norm of their times, with these p.
-    overlap_exponent: float = 7.84
-    final_exponent: float = 1.58
+    step_operations: float = 16300.0  # Of the agent.
+    message_operations: float = 300.0  # Send and receive one.
+    # The delays on the longest path.
+    step_delay_operations: float = 10000.0
+    straggler_factor: float = 0.06  # Per square root of the logarithm of the host count.
+    # The share of the work for later steps that delays this one, since no task is preempted.
+    blocking_factor: float = 0.5
+    # The link's idle time between two steps, relative to the CPU time of the last round's rows.
+    tail_factor: float = 1.0
+    # The link and the workers together take the p-norm of their times, with this p.
+    overlap_exponent: float = 8.0
     # The estimate for a dense model that was not measured.
     model_vector_seconds: float = 140e-9  # Per vector of REFERENCE_WIDTH that it receives.
     model_parameter_seconds: float = 60e-12  # Per parameter and sample.

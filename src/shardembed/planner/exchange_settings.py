@@ -87,8 +87,8 @@ def choose_exchange_settings(
     message_limit = MESSAGE_LIMIT * max(1, profile.host_count / MESSAGE_LIMIT_HOST_COUNT) ** 2
 
     def get_rank(candidate: tuple[CostModel, int]) -> tuple[bool, float]:
-        step_time = candidate[0].compute_step_time(candidate[1])
-        return step_time.message_count > message_limit, step_time.total_seconds
+        costs = candidate[0].compute_step_costs(candidate[1])
+        return costs.message_count > message_limit, float(costs.compute_step_seconds())
 
     model, round_count = min(
         (

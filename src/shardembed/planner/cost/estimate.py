@@ -53,7 +53,7 @@ class Estimate(Struct, frozen=True):
     # The link and the workers overlap, so these four can add up to more than `step_seconds`.
     link_seconds: float
     compute_seconds: float
-    overhead_seconds: float  # Latency and the step driver.
+    overhead_seconds: float  # Latency and wake-ups.
     commit_seconds: float  # The mean time that commits add to a step.
     commit_interval_seconds: float
     exchange_bytes_per_sample: float
@@ -157,8 +157,10 @@ class CostModel(TimeModel):
 
     def build_estimate(self, round_count: int) -> Estimate:
         profile = self.profile
-        step_time = self.compute_step_time(round_count)
-        interval_steps, changed_bytes = self.estimate_commits(step_time.total_seconds)
+        costs = self.compute_step_costs(round_count)
+        step_seconds = float(costs.compute_step_seconds())
+        link_seconds = float(np.sum(costs.compute_link_seconds()))
+        interval_steps, changed_bytes = self.estimate_commits(step_seconds)
         commit_bytes = changed_bytes * memory.get_commit_traffic_factor(profile)
         return_bytes = estimate_relocated_row_returns(
             profile, self.shapes, self.loads, interval_steps
@@ -166,8 +168,8 @@ class CostModel(TimeModel):
         commit_bytes += return_bytes.sum() / profile.host_count
         # Commit traffic has a low priority and first uses the time in which the link is idle.
         commit_seconds = float(commit_bytes.max()) / profile.cluster.link.bytes_per_second
-        commit_seconds *= step_time.link_seconds / step_time.total_seconds
-        step_seconds = step_time.total_seconds + commit_seconds
+        commit_seconds *= link_seconds / step_seconds
+        step_seconds += commit_seconds
 
         phase_bytes: defaultdict[str, FloatArray] = defaultdict(
             lambda: np.zeros((2, profile.host_count))
@@ -197,10 +199,10 @@ class CostModel(TimeModel):
         host_values = zip(*(column.tolist() for column in columns.values()), strict=True)
         return Estimate(
             batch_size=profile.batch_size,
-            step_seconds=float(step_seconds),
-            link_seconds=float(step_time.link_seconds),
-            compute_seconds=step_time.compute_seconds,
-            overhead_seconds=step_time.overhead_seconds,
+            step_seconds=step_seconds,
+            link_seconds=link_seconds,
+            compute_seconds=costs.compute_seconds,
+            overhead_seconds=costs.latency_seconds + costs.delay_seconds,
             commit_seconds=commit_seconds,
             commit_interval_seconds=float(interval_steps * step_seconds),
             exchange_bytes_per_sample=float(sent_bytes.sum()) / profile.batch_size,
@@ -209,7 +211,7 @@ class CostModel(TimeModel):
                 for name, values in phase_bytes.items()
             },
             commit_bytes_per_sample=float(commit_bytes.sum()) / profile.batch_size,
-            messages_per_step=step_time.message_count,
+            messages_per_step=costs.message_count,
             max_host_memory_bytes=int(columns["memory_bytes"].max()),
             reply_imbalance=compute_imbalance(columns["reply_bytes"]),
             gradient_imbalance=compute_imbalance(columns["gradient_bytes"]),

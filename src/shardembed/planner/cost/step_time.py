@@ -1,4 +1,4 @@
-"""The predicted duration of a step: the work of each phase, and the critical path through them."""
+"""The predicted duration of a step: the work of each phase, and the longest path through them."""
 
 import math
 from dataclasses import dataclass
@@ -6,32 +6,97 @@ from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike
 
-from shardembed.planner.cluster import REFERENCE_WIDTH
+from shardembed.planner.cluster import REFERENCE_WIDTH, ModelConstants
 from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray
 from shardembed.planner.cost.traffic import Phase, TrafficModel
 
-# These phases precede a step or run several steps ahead of it, in the gaps of the others.
-BACKGROUND_PHASES = ("samples", "ids")
-# These follow the last micro-batch.
-SERIAL_PHASES = ("dense_gradients", "parameters", "block_sums")
+# The indices of `StepCosts.byte_seconds`. Phases that are not listed run ahead of their step.
+REPLIES, GRADIENTS, FINAL, BACKGROUND = range(4)
+PHASE_GROUPS = {
+    "replies": REPLIES,
+    "gradients": GRADIENTS,
+    "dense_gradients": FINAL,
+    "parameters": FINAL,
+    "block_sums": FINAL,
+}
 
 
-class StepTime(NamedTuple):
-    total_seconds: float
-    link_seconds: float
-    compute_seconds: float
-    overhead_seconds: float
-    message_count: int
-
-
-class PhaseWork(NamedTuple):
-    """The CPU seconds of each host's workers in one step."""
+class HostWork(NamedTuple):
+    """The CPU seconds of each host in one step."""
 
     encode: FloatArray  # Replies and gradients.
     model: FloatArray  # With the pooling of its input.
     update: FloatArray
     dense_update: FloatArray  # Sum, encode, apply and clear the dense gradients.
+    indexing: FloatArray  # For later steps.
+    agent: FloatArray  # Decode the input and mark the updated rows.
+
+
+class StepCosts(NamedTuple):
+    """The seconds of each part of a step by itself, on the host for which it takes longest."""
+
+    constants: ModelConstants
+    round_count: int
+    message_count: int  # Of all hosts.
+    byte_seconds: FloatArray  # By group of phases, like `message_seconds`.
+    message_seconds: FloatArray
+    latency_seconds: float
+    delay_seconds: float  # Wake-ups, and the short tasks that run on one worker.
+    exchange_seconds: float  # Encoding and sockets.
+    model_seconds: float
+    update_seconds: float
+    dense_update_seconds: float
+    background_seconds: float  # Indexing, and the agent if it shares the workers' cores.
+    compute_seconds: float  # All CPU time.
+    straggler_factor: float
+
+    def compute_link_seconds(
+        self, byte_factor: ArrayLike = 1.0, message_factor: ArrayLike = 1.0
+    ) -> list[FloatArray]:
+        """One message is handled while another is on the link, so the larger cost dominates."""
+        return [
+            np.hypot(np.multiply(byte_factor, first), np.multiply(message_factor, second))
+            for first, second in zip(self.byte_seconds, self.message_seconds, strict=True)
+        ]
+
+    def compute_step_seconds(
+        self, byte_factor: ArrayLike = 1.0, message_factor: ArrayLike = 1.0
+    ) -> FloatArray:
+        """Return the step time if bytes and messages take these multiples of their link time.
+
+        Workers run whichever task is ready, so the time is that of the busiest resource or of the
+        longest chain of dependent parts.
+        """
+        replies, gradients, final, background = self.compute_link_seconds(
+            byte_factor, message_factor
+        )
+        constants, round_share, slowdown = (
+            self.constants,
+            1 / self.round_count,
+            self.straggler_factor,
+        )
+        overhead = self.delay_seconds + np.multiply(message_factor, self.latency_seconds)
+        encode, update = slowdown * self.exchange_seconds / 2, slowdown * self.update_seconds
+        # The rows of the last round are updated between its gradients and the next replies.
+        link_gap = constants.tail_factor * round_share * (update + encode) + overhead
+        link_path = replies + gradients + final + np.maximum(background, link_gap)
+        # No row is updated before the last micro-batch of all hosts has finished.
+        last_round = np.maximum(
+            final + round_share * (gradients + update), round_share * encode + update
+        )
+        worker_path = (
+            np.maximum(round_share * replies, encode)
+            + slowdown * (self.model_seconds + self.dense_update_seconds)
+            + (1 - round_share) * encode
+            + last_round
+            + constants.blocking_factor * self.background_seconds
+            + overhead
+        )
+        worker_path = np.maximum(worker_path, slowdown * self.compute_seconds)
+        exponent = constants.overlap_exponent
+        return (link_path**exponent + worker_path**exponent) ** (1 / exponent)
 
 
 def compute_dense_seconds(profile: AccessProfile) -> FloatArray:
@@ -49,10 +114,6 @@ def compute_dense_seconds(profile: AccessProfile) -> FloatArray:
     return batch_seconds * profile.sample_shares / profile.cpu_speeds
 
 
-def compute_smooth_maximum(first: float, second: float, exponent: float) -> float:
-    return (first**exponent + second**exponent) ** (1 / exponent)
-
-
 @dataclass(frozen=True, eq=False)
 class TimeModel(TrafficModel):
     """Adds CPU time and the step time to the traffic of a plan."""
@@ -67,7 +128,7 @@ class TimeModel(TrafficModel):
         return self.get_host_seconds(self.loads.owner_seconds, self.loads.requester_seconds)
 
     @cached_property
-    def phase_work(self) -> PhaseWork:
+    def host_work(self) -> HostWork:
         profile, loads, none = self.profile, self.loads, np.zeros(len(self.shard_hosts))
         times, constants = profile.kernel_times.wide, profile.cluster.constants
         row_count, worker_counts = profile.layouts[-1].row_count, profile.worker_counts
@@ -78,104 +139,75 @@ class TimeModel(TrafficModel):
             profile.host_count * times.decode_seconds
             + constants.dense_update_factor * times.update_seconds
         )
-        return PhaseWork(
+        agent_operations = constants.step_operations + profile.sample_shares * (
+            constants.input_id_operations * profile.access_counts[:, LOOKUPS].sum()
+            + constants.input_bag_operations * len(profile.job.features) * profile.batch_size
+        )
+        return HostWork(
             self.get_host_seconds(loads.reply_seconds, loads.gradient_seconds),
             self.get_host_seconds(none, loads.pooling_seconds) + compute_dense_seconds(profile),
             self.get_host_seconds(loads.update_seconds, loads.relocated_row_update_seconds),
             dense_seconds / profile.cpu_speeds,
-        )
-
-    @cached_property
-    def index_seconds(self) -> FloatArray:
-        """The CPU time of each agent for reading and indexing the samples of one step."""
-        profile, loads, constants = self.profile, self.loads, self.profile.cluster.constants
-        operation_count = (
-            constants.input_id_operations * profile.access_counts[:, LOOKUPS].sum()
-            + constants.input_bag_operations * len(profile.job.features) * profile.batch_size
-        ) * profile.sample_shares
-        input_seconds = (
-            operation_count * profile.kernel_times.operation_seconds / profile.cpu_speeds
-        )
-        return input_seconds + self.get_host_seconds(
-            loads.owner_index_seconds, loads.requester_index_seconds
+            self.get_host_seconds(loads.owner_index_seconds, loads.requester_index_seconds),
+            agent_operations * profile.kernel_times.operation_seconds / profile.cpu_speeds,
         )
 
     @cached_property
     def link_phases(self) -> list[Phase]:
         return self.phases if self.profile.host_count > 1 else []
 
-    def compute_link_seconds(self, phase: Phase, round_count: int) -> float:
-        """Return the duration of `phase` on the busiest link."""
-        byte_counts = np.maximum(*self.compute_link_bytes(phase, round_count))
-        # One message is handled while another is on the link, so the larger cost dominates.
-        return math.hypot(
-            float((byte_counts / self.profile.link_rates).max()),
-            self.count_messages(phase, round_count) * self.profile.cluster.link.message_seconds,
+    def compute_socket_seconds(self, round_count: int) -> FloatArray:
+        """Return the CPU time that each host spends on its connections."""
+        profile = self.profile
+        message_seconds = (
+            profile.cluster.constants.message_operations * profile.kernel_times.operation_seconds
         )
-
-    def compute_agent_seconds(self, round_count: int) -> FloatArray:
-        """Return the CPU time of each agent: input, indexing, the step driver and the sockets."""
-        profile, constants = self.profile, self.profile.cluster.constants
-        operation_counts = (
-            constants.step_operations + constants.task_operations * profile.host_micro_batch_counts
-        )
-        byte_counts = np.zeros(profile.host_count)
+        seconds = np.zeros(profile.host_count)
         for phase in self.link_phases:
-            byte_counts += np.add(*self.compute_link_bytes(phase, round_count))
-            operation_counts = operation_counts + (
-                constants.exchange_operations * self.count_exchanges(phase, round_count)
-                + constants.message_operations * self.count_messages(phase, round_count)
-            )
-        driver_seconds = operation_counts * profile.kernel_times.operation_seconds
-        other_seconds = driver_seconds + byte_counts * profile.byte_cpu_seconds / 2
-        return self.index_seconds + other_seconds / profile.cpu_speeds
+            byte_counts = np.add(*self.compute_link_bytes(phase, round_count))
+            seconds += byte_counts * profile.byte_cpu_seconds / 2
+            seconds += message_seconds * self.count_messages(phase, round_count)
+        return seconds / profile.cpu_speeds
 
-    def compute_step_time(self, round_count: int) -> StepTime:
-        profile, link, work = self.profile, self.profile.cluster.link, self.phase_work
-        constants, worker_counts = profile.cluster.constants, profile.worker_counts
-        round_link_seconds = serial_link_seconds = message_count = hop_count = 0.0
+    def compute_step_costs(self, round_count: int) -> StepCosts:
+        profile, link, work = self.profile, self.profile.cluster.link, self.host_work
+        constants = profile.cluster.constants
+        byte_counts = np.zeros((BACKGROUND + 1, 2, profile.host_count))
+        message_counts, hop_counts = np.zeros((2, BACKGROUND + 1))
         for phase in self.link_phases:
-            message_count += self.count_messages(phase, round_count)
-            if phase.name in SERIAL_PHASES:
-                serial_link_seconds += self.compute_link_seconds(phase, round_count)
-            else:
-                round_link_seconds += self.compute_link_seconds(phase, round_count)
-            if phase.name not in BACKGROUND_PHASES:
-                hop_count += 2 if phase.route == "grid" else 1
+            group = PHASE_GROUPS.get(phase.name, BACKGROUND)
+            byte_counts[group] += self.compute_link_bytes(phase, round_count)
+            message_counts[group] += self.count_messages(phase, round_count)
+            hop_counts[group] += 2 if phase.route == "grid" else 1
+        hop_count = max(hop_counts[REPLIES] + hop_counts[GRADIENTS], hop_counts[FINAL])
 
-        operation_seconds = profile.kernel_times.operation_seconds / profile.cpu_speeds
-        agent_seconds = self.compute_agent_seconds(round_count)
-        worker_seconds = np.sum(work, axis=0)
-        # The agent's threads take cores from the workers, unless the host has spare ones.
-        core_counts = profile.core_counts
+        parallel_counts = np.minimum(profile.worker_counts, profile.core_counts)
+        exchange_seconds = work.encode + self.compute_socket_seconds(round_count)
+        step_work = exchange_seconds + work.model + work.update + work.dense_update
+        # The agent takes cores from the workers, unless the host has spare ones.
         compute_seconds = np.maximum(
-            worker_seconds / worker_counts, (worker_seconds + agent_seconds) / core_counts
+            (step_work + work.indexing) / parallel_counts,
+            (step_work + work.indexing + work.agent) / profile.core_counts,
         )
         # A micro-batch runs on one worker, so the last ones leave other workers idle.
         batch_counts = np.maximum(profile.host_micro_batch_counts, 1)
-        idle_fractions = np.ceil(batch_counts / worker_counts) / batch_counts - 1 / worker_counts
-        # No row is updated before the last micro-batch of all hosts has finished.
-        update_seconds = (work.update + work.dense_update) / np.minimum(worker_counts, core_counts)
-        rounds_seconds = compute_seconds + work.model * idle_fractions - update_seconds
-        # Each phase waits for the slowest host, and the speeds of equal hosts vary over time.
-        delay_factor = 1 + constants.straggler_factor * math.sqrt(math.log(profile.host_count))
-        path_seconds = delay_factor * float(rounds_seconds.max()) + compute_smooth_maximum(
-            serial_link_seconds, delay_factor * update_seconds.max(), constants.final_exponent
-        )
-        # One round runs the link and the workers in turn, and many rounds overlap them.
-        link_seconds = round_link_seconds + serial_link_seconds
-        overlapped_seconds = compute_smooth_maximum(
-            link_seconds, path_seconds, constants.overlap_exponent
-        )
-        exposed_seconds = max(round_link_seconds + path_seconds - overlapped_seconds, 0)
-        exposed_seconds *= constants.exposure_factor / round_count**constants.round_exponent
-        overhead_seconds = hop_count * link.latency_seconds + float(operation_seconds.max()) * (
-            constants.step_delay_operations + constants.hop_delay_operations * hop_count
-        )
-        return StepTime(
-            float(overlapped_seconds + exposed_seconds + overhead_seconds),
-            link_seconds,
-            float(compute_seconds.max()),
-            overhead_seconds,
-            round(message_count * profile.host_count),
+        model_seconds = work.model / batch_counts * np.ceil(batch_counts / parallel_counts)
+        operation_seconds = profile.kernel_times.operation_seconds / profile.cpu_speeds.min()
+        return StepCosts(
+            constants=constants,
+            round_count=round_count,
+            message_count=round(message_counts.sum() * profile.host_count),
+            byte_seconds=(byte_counts / profile.link_rates).max(axis=(1, 2)),
+            message_seconds=message_counts * link.message_seconds,
+            latency_seconds=float(hop_count * link.latency_seconds),
+            delay_seconds=float(constants.step_delay_operations * operation_seconds),
+            exchange_seconds=(exchange_seconds / parallel_counts).max(),
+            model_seconds=model_seconds.max(),
+            update_seconds=(work.update / parallel_counts).max(),
+            dense_update_seconds=(work.dense_update / parallel_counts).max(),
+            background_seconds=(compute_seconds - step_work / parallel_counts).max(),
+            compute_seconds=float(compute_seconds.max()),
+            # Each phase waits for the slowest host, and the speeds of equal hosts vary over time.
+            straggler_factor=1
+            + constants.straggler_factor * math.sqrt(math.log(profile.host_count)),
         )
