@@ -1,6 +1,7 @@
 """The compilation options of all kernels."""
 
 import ast
+import contextlib
 import functools
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -8,8 +9,10 @@ from typing import Any, TypeVar, cast
 
 import numba
 import xxhash
+from numba.core.compiler_lock import global_compiler_lock
 
 from shardembed.jit.cache_directory import create_temporary_cache_directory
+from shardembed.jit.cache_locks import KernelUnavailableError, lock_kernel, policy
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -54,6 +57,18 @@ def hash_inlined_sources(path: Path) -> str:
     return xxhash.xxh3_64_hexdigest(b"".join(hashes[key] for key in sorted(hashes)))
 
 
+def compile_with_lock(dispatcher: Any, signature: Any) -> Any:
+    """Do as `dispatcher.compile`, but load the result of a process that is already compiling."""
+    with global_compiler_lock:
+        if signature in dispatcher.overloads:
+            return dispatcher.overloads[signature].entry_point
+        cache = dispatcher._cache
+        key = cache._index_key(signature, dispatcher.targetctx.codegen())
+        name = f"{dispatcher.py_func.__module__}.{dispatcher.py_func.__qualname__}"
+        with lock_kernel(name, key in cache._cache_file._load_index()):
+            return type(dispatcher).compile(dispatcher, signature)
+
+
 def kernel(function: Function, releases_gil: bool = True) -> Function:
     """Compile `function` with IEEE semantics, without the GIL, and cache it on disk."""
     dispatcher: Any = numba.njit(nogil=releases_gil, error_model="numpy")(function)
@@ -69,6 +84,7 @@ def kernel(function: Function, releases_gil: bool = True) -> Function:
     index_file._source_stamp = source_hash, bool(cast(Any, numba.config).BOUNDSCHECK)
     # Only the version is compared before Numba unpickles argument types that may no longer exist.
     index_file._version = index_file._version, index_file._source_stamp
+    dispatcher.compile = functools.partial(compile_with_lock, dispatcher)
     return cast(Function, dispatcher)
 
 
@@ -82,9 +98,13 @@ def inline_kernel(function: Callable[..., Any]) -> Callable[..., Any]:
 
     Numba checks its calls. Unlike a type checker, it treats NumPy and Python scalars alike.
     """
-    return numba.njit(forceinline=True, error_model="numpy")(function)
+    return numba.njit(forceinline=True, no_cfunc_wrapper=True, error_model="numpy")(function)  # type: ignore[call-overload]
 
 
 def load_kernel(function: Callable[..., Any], *arguments: Any) -> None:
     """Compile or load the code that a call with `arguments` would run, without calling it."""
-    cast(Any, function).compile(tuple(map(numba.typeof, arguments)))
+    # No later call depends on this one, so a process that may not wait continues with the next.
+    with (
+        contextlib.nullcontext() if policy.may_wait else contextlib.suppress(KernelUnavailableError)
+    ):
+        cast(Any, function).compile(tuple(map(numba.typeof, arguments)))

@@ -1,5 +1,6 @@
 """The entry point of a host's template process, which forks the workers."""
 
+import functools
 import gc
 import os
 import signal
@@ -8,12 +9,27 @@ import sys
 from multiprocessing import reduction
 from multiprocessing.connection import Connection
 
+from msgspec.structs import replace
+
+from shardembed.config.job import Job, ModelConfig
+from shardembed.engine.worker import load_engine_kernels
 from shardembed.errors import ShardembedError
+from shardembed.jit.compilation import load_kernel
 from shardembed.models.runner import DenseRunner
 from shardembed.system.arena import Arena
-from shardembed.training.kernel_loading import load_worker_kernels
+from shardembed.training.kernel_loading import (
+    MINIMAL_JOB,
+    TASK_KERNELS,
+    load_index_kernels,
+    load_worker_kernels,
+)
 from shardembed.training.micro_batches import WorkerContext
 from shardembed.training.model_check import describe_model_before_fork, exit_with_parent
+from shardembed.training.parallel_compilation import (
+    Loader,
+    compile_in_parallel,
+    load_cached_kernels,
+)
 from shardembed.workers.calls import serve_calls
 
 # The agent's short bursts keep the links and all workers busy, so it must be able to preempt them.
@@ -35,10 +51,26 @@ def fork_worker(context: WorkerContext, index: int, descriptor: int, control: Co
         os._exit(0)
 
 
+def load_template_kernels(job: Job) -> None:
+    if load_cached_kernels(load_worker_kernels):
+        return
+    from shardembed.data.kernel_loading import load_arrow_kernels
+
+    # The longest sequences of dependent calls come first.
+    loaders: list[Loader] = [load_index_kernels]
+    if job.model.factory is None:
+        # Neither the user's code nor a large model may run in every process.
+        small_job = replace(MINIMAL_JOB, model=ModelConfig(name=job.model.name))
+        loaders.append(lambda: DenseRunner(small_job).describe_model())
+    loaders += [functools.partial(load_kernel, function, 0) for function in TASK_KERNELS]
+    compile_in_parallel([*loaders, load_engine_kernels, load_arrow_kernels, load_worker_kernels])
+    load_worker_kernels()
+
+
 def run_template(control: Connection, arena: Arena) -> None:
     """Prepare the model, then fork workers on request. They are killed when this process exits."""
     job = control.recv()
-    load_worker_kernels()
+    load_template_kernels(job)
     try:
         runner = DenseRunner(job)
         description = describe_model_before_fork(runner)
