@@ -58,11 +58,13 @@ def create_numbered_job(directory, sample_counts, **options):
     )
 
 
-def read_on_cluster(job, listing, host_count, start_step=0, is_interleaved=False):
+def read_on_cluster(job, listing, host_count, start_step=0, is_interleaved=False, thread_count=1):
     """Return the batch of each step, joined from the batches of all hosts."""
     hosts = range(host_count)
     loaders = [
-        SampleLoader(job, listing, "train", host, host_count, start_step, is_interleaved)
+        SampleLoader(
+            job, listing, "train", host, host_count, start_step, is_interleaved, None, thread_count
+        )
         for host in hosts
     ]
     schedule = loaders[0].schedule
@@ -162,7 +164,7 @@ def test_steps_do_not_depend_on_host_count_or_resume_step(tmp_path, monkeypatch,
     monkeypatch.setattr(loader_module, "MAX_BUFFERED_BYTES", draw(0, 5000))
     for host_count in (1, draw(2, 5), draw(5, 20)):
         start_step = draw(0, len(expected) + 1)
-        actual = read_on_cluster(job, listing, host_count, start_step)
+        actual = read_on_cluster(job, listing, host_count, start_step, thread_count=draw(1, 5))
         assert [*map(convert_to_lists, actual)] == [*map(convert_to_lists, expected[start_step:])]
 
 
@@ -190,7 +192,7 @@ def test_shuffled_order_is_stable_across_versions(tmp_path):
 def test_each_row_is_decoded_once(tmp_path, decoded_row_counts, is_shuffled, row_group_size):
     options = {"row_group_size": row_group_size, "data": {"shuffle": is_shuffled}}
     job = create_numbered_job(tmp_path, [1000, 300], **options)
-    read_on_cluster(job, list_dataset(job, "train"), 7)
+    read_on_cluster(job, list_dataset(job, "train"), 7, thread_count=2)
     assert sum(decoded_row_counts) == 1300
 
 
@@ -236,6 +238,27 @@ def test_invalid_id_is_raised_after_the_earlier_steps(tmp_path):
         next(batches)
 
 
+@pytest.mark.parametrize("max_invalid_rows", [0, 1, 2, 3])
+def test_threads_report_the_first_excess_invalid_row(tmp_path, max_invalid_rows):
+    invalid_rows, ids = [70, 85, 95, 130], np.ones(200, np.int64)
+    ids[invalid_rows] = 10
+    job = create_job(
+        tmp_path,
+        tables=[{"name": "item", "num_embeddings": 10, "embedding_dim": 4}],
+        train_data=[{"item": ids, "label": 0 * ids}],
+        dense_feature_count=0,
+        row_group_size=10,
+        data={"max_invalid_rows": max_invalid_rows},
+    )
+    loader = SampleLoader(job, list_dataset(job, "train"), "train", 0, 1, 0, thread_count=4)
+    row = invalid_rows[max_invalid_rows]
+    for step in range(row // 32):
+        loader.read_messages(step)
+    with pytest.raises(InvalidInputError, match=f"row {row}, feature 'item'"):
+        loader.read_messages(row // 32)
+    loader.close()
+
+
 def test_close_unblocks_a_reader_while_the_file_read_hangs(tmp_path):
     job = create_job(tmp_path)
     is_reading, may_continue = threading.Event(), threading.Event()
@@ -253,7 +276,7 @@ def test_close_unblocks_a_reader_while_the_file_read_hangs(tmp_path):
     finally:
         may_continue.set()
         fault_handlers.remove(hang)
-    loader.thread.join()
+    loader.threads[0].join()
 
 
 def test_missing_repeated_and_truncated_sample_messages_are_refused(tmp_path):

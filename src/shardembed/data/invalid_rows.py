@@ -55,7 +55,7 @@ class SkippedRows(Struct, frozen=True):
 
 
 class SkippedSampleQueue:
-    """The samples that the decoding thread of one feed has skipped, possibly ahead of training."""
+    """The samples that one loader has skipped, possibly ahead of training."""
 
     def __init__(self, job: Job) -> None:
         self._job = job
@@ -129,4 +129,6 @@ def read_valid_batches(
         report_row(rows.first_row, message)
         return [create_placeholder(job)]
 
-    return map(concatenate_batches, map(decode_parts, reader.read_raw_rows(file, start, stop)))
+    return reader.read_batches(
+        file, start, stop, lambda rows: concatenate_batches(decode_parts(rows))
+    )

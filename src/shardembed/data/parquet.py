@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
+from numpy.typing import NDArray
 
 from shardembed.data import nested
 from shardembed.data.decode import RawRows
@@ -24,6 +25,8 @@ MAX_BATCH_BYTES = 64 << 20
 # Larger reads are streamed through one buffer per column, so that memory does not grow with them.
 MAX_PREBUFFERED_BYTES = 128 << 20
 MIN_STREAM_BUFFER_BYTES = 64 << 10
+# A loader cannot buffer several such segments, so Arrow decodes their columns in parallel instead.
+MIN_THREADED_ROW_COUNT = 65536
 # The segments of a shuffle window may be in different files.
 CACHED_FOOTER_COUNT = 8
 HASH_READ_BYTES = 8 << 20
@@ -40,7 +43,7 @@ class ParquetSource:
         self.filesystem, self.path = resolve_filesystem(url)
         with self.filesystem.open_input_file(self.path) as file:
             self.size = file.size()
-            footer = self.read_footer(file)
+            self.footer = footer = self.read_footer(file)
         self.checksum = xxhash.xxh3_64_intdigest(footer)
         self.metadata = pq.read_metadata(pa.BufferReader(footer))
         # `metadata.schema` creates a reference cycle, which retains the footer until a full garbage
@@ -51,6 +54,7 @@ class ParquetSource:
             itertools.accumulate((group.num_rows for group in groups), initial=0)
         )
         self.group_byte_counts = [group.total_byte_size for group in groups]
+        self.chunk_table: NDArray | None = None  # Cached here by `data.page_decoder`.
 
     def read_footer(self, file: pa.NativeFile) -> bytes:
         trailer = file.read_at(TRAILER_BYTES, max(0, self.size - TRAILER_BYTES))
@@ -105,7 +109,9 @@ class ParquetSource:
     def read_column_names(self) -> list[str]:
         return self.get_schema().names
 
-    def read_rows(self, leaves: list[int], start: int, stop: int) -> Iterator[RawRows]:
+    def read_rows(
+        self, leaves: list[int], start: int, stop: int, uses_threads: bool
+    ) -> Iterator[RawRows]:
         """Yield rows `start` to `stop` of leaf columns, decoding only their row groups."""
         groups = self.find_groups(start, stop)
         row = self.group_starts[groups.start]
@@ -116,7 +122,8 @@ class ParquetSource:
         buffer_bytes = max(MIN_STREAM_BUFFER_BYTES, MAX_BATCH_BYTES // 2 // max(1, len(leaves)))
         with self.filesystem.open_input_file(self.path) as file:
             reader = self.create_arrow_reader(file, buffer_bytes if is_streamed else 0)
-            for batch in reader.iter_batches(max(1, batch_size), groups, leaves, use_threads=False):
+            uses_threads &= row_count >= MIN_THREADED_ROW_COUNT
+            for batch in reader.iter_batches(max(1, batch_size), groups, leaves, uses_threads):
                 first_row, row = row, row + batch.num_rows
                 if row > start:
                     if first_row < start or row > stop:

@@ -1,9 +1,11 @@
 """One host's share of the input: it decodes segments in turn, for the hosts that train on them."""
 
 import atexit
+import dataclasses
 import heapq
 import itertools
 import threading
+import time
 import weakref
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
@@ -30,7 +32,10 @@ from shardembed.data.segments import FileReader
 from shardembed.errors import AbortedError
 from shardembed.faults import reach_fault_point
 
-# Decoding pauses while either limit is exceeded, unless the next step needs it.
+# One thread decodes Parquet for about this many workers. See journal/parquet-decoding.md.
+WORKERS_PER_THREAD = 4
+MAX_THREAD_COUNT = 8
+# A thread pauses while either limit is exceeded, unless the next step needs it.
 MAX_BUFFERED_BYTES = 32 << 20
 MAX_LOOKAHEAD_STEPS = 256
 EXIT_TIMEOUT_SECONDS = 5
@@ -43,7 +48,9 @@ def stop_live_loaders() -> None:
     """A thread that is inside Arrow while the interpreter exits can abort the process."""
     for loader in list(live_loaders):
         loader.close()
-        loader.thread.join(EXIT_TIMEOUT_SECONDS)
+        deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+        for thread in loader.threads:
+            thread.join(deadline - time.monotonic())
 
 
 class HostShare(NamedTuple):
@@ -64,8 +71,27 @@ class HostShare(NamedTuple):
         return permute_batch(batch, self.order, allocate)
 
 
+@dataclasses.dataclass
+class DecoderState:
+    """The progress of one decoding thread. The loader's condition guards it."""
+
+    reader: FileReader
+    first_incomplete_step: int
+    # By step, with the destination host.
+    sample_ranges: dict[int, list[tuple[int, NDArray[np.uint8]]]]
+    # By step, with the turn.
+    skipped_samples: dict[int, list[tuple[int, SkippedSample]]]
+    buffered_bytes: int = 0
+    turn: int = 0  # The one that is being decoded, or that raised `error`.
+    error: Exception | None = None
+
+
+def count_decoding_threads(worker_count: int) -> int:
+    return min(MAX_THREAD_COUNT, -(-worker_count // WORKERS_PER_THREAD))
+
+
 class SampleLoader:
-    """Turn `t` of the schedule is decoded by host `t % host_count`, in a background thread.
+    """Turn `t` of the schedule is decoded by host `t % host_count`, whose threads alternate.
 
     With `is_interleaved`, hosts train on ranges of the order of `data.interleaving`. A host's
     samples travel in input order, and it permutes them on arrival.
@@ -81,6 +107,7 @@ class SampleLoader:
         start_step: int,
         is_interleaved: bool = False,
         skipped_samples: SkippedSampleQueue | None = None,
+        thread_count: int = 1,
     ) -> None:
         self.job = job
         self.skipped_samples = skipped_samples or SkippedSampleQueue(job)
@@ -92,18 +119,30 @@ class SampleLoader:
         self.start_step = start_step
         self.shuffle_buffer_size = job.data.shuffle_buffer_size
         self.codec = SampleCodec(job)
-        self.reader = FileReader.create_for_listing(job, listing)
         self.condition = threading.Condition()
         # The following attributes are guarded by `condition`.
-        self.sample_ranges: dict[int, list[tuple[int, NDArray[np.uint8]]]] = defaultdict(list)
-        self.buffered_bytes = 0
         self.next_step = start_step
-        self.first_incomplete_step = start_step
-        self.error: Exception | None = None
         self.is_closed = False
-        self.thread = threading.Thread(target=self.run_decoder, name="feed", daemon=True)
-        self.thread.start()
+        self.states = []
+        for _ in range(thread_count):
+            reader = FileReader.create_for_listing(job, listing)
+            reader.uses_threads = thread_count > 1
+            self.states.append(
+                DecoderState(reader, start_step, defaultdict(list), defaultdict(list))
+            )
+        self.reader = self.states[0].reader
+        # At a lower priority, a thread could be preempted while it holds the agent's GIL.
+        self.threads = [
+            threading.Thread(target=self.run_decoder, args=(index,), name="feed", daemon=True)
+            for index in range(thread_count)
+        ]
+        for thread in self.threads:
+            thread.start()
         live_loaders.add(self)
+
+    @property
+    def unseen_id_count(self) -> int:
+        return sum(state.reader.decoder.unseen_id_count for state in self.states)
 
     def get_source_hosts(self, step: int) -> list[int]:
         """Return the hosts, possibly this one too, that have samples of `step` for this host."""
@@ -127,18 +166,32 @@ class SampleLoader:
 
         An input error is raised at the first step that needs the batch of rows with the error.
         """
+
+        def list_incomplete_states() -> list[DecoderState]:
+            return [state for state in self.states if step >= state.first_incomplete_step]
+
         with self.condition:
             self.condition.wait_for(
-                lambda: self.is_closed or self.error or step < self.first_incomplete_step
+                lambda: self.is_closed or all(state.error for state in list_incomplete_states())
             )
             if self.is_closed:
                 raise AbortedError("The input feed was closed.")
-            if self.error and step >= self.first_incomplete_step:
-                raise self.error
-            sample_ranges = self.sample_ranges.pop(step, [])
-            self.buffered_bytes -= sum(len(sample_range) for _, sample_range in sample_ranges)
+            # Skipped rows count, and errors are raised, in input order for any number of threads.
+            failed = min(list_incomplete_states(), key=lambda state: state.turn, default=None)
+            skipped = (
+                item for state in self.states for item in state.skipped_samples.pop(step, ())
+            )
+            for turn, sample in sorted(skipped):
+                if failed is None or turn <= failed.turn:
+                    self.skipped_samples.add_sample(sample)
+            if failed and failed.error:
+                raise failed.error
+            sample_ranges = []
+            for state in self.states:
+                sample_ranges += (taken := state.sample_ranges.pop(step, []))
+                state.buffered_bytes -= sum(len(sample_range) for _, sample_range in taken)
             self.next_step = step + 1
-            if self.may_decode():
+            if any(map(self.may_decode, self.states)):
                 self.condition.notify_all()
         sample_messages = defaultdict(list)
         for host_index, sample_range in sample_ranges:
@@ -161,56 +214,59 @@ class SampleLoader:
         )
 
     def close(self) -> None:
-        """Make `read_messages` raise AbortedError. The thread ends after its current read."""
+        """Make `read_messages` raise AbortedError. Each thread ends after its current read."""
         with self.condition:
             self.is_closed = True
-            self.sample_ranges.clear()
+            for state in self.states:
+                state.sample_ranges.clear()
             self.condition.notify_all()
 
-    def may_decode(self) -> bool:
-        distance = self.first_incomplete_step - self.next_step
-        has_capacity = self.buffered_bytes < MAX_BUFFERED_BYTES and distance < MAX_LOOKAHEAD_STEPS
+    def may_decode(self, state: DecoderState) -> bool:
+        distance = state.first_incomplete_step - self.next_step
+        has_capacity = state.buffered_bytes < MAX_BUFFERED_BYTES and distance < MAX_LOOKAHEAD_STEPS
         return distance <= 0 or has_capacity
 
-    def run_decoder(self) -> None:
+    def run_decoder(self, thread_index: int) -> None:
+        state = self.states[thread_index]
         try:
-            for step in self.decode_turns():
+            for step in self.decode_turns(thread_index):
                 with self.condition:
-                    self.first_incomplete_step = step
+                    state.first_incomplete_step = step
                     self.condition.notify_all()
-                    self.condition.wait_for(lambda: self.is_closed or self.may_decode())
+                    self.condition.wait_for(lambda: self.is_closed or self.may_decode(state))
                     if self.is_closed:
                         return
             error = None
         except Exception as caught_error:
             error = caught_error
         with self.condition:
-            self.error = error
+            state.error = error
             if error is None:
-                self.first_incomplete_step = self.schedule.step_count
+                state.first_incomplete_step = self.schedule.step_count
             self.condition.notify_all()
 
-    def decode_turns(self) -> Iterator[int]:
-        """Decode this host's turns, and yield the earliest incomplete step before each read."""
+    def decode_turns(self, thread_index: int) -> Iterator[int]:
+        """Decode one thread's turns, and yield the earliest incomplete step before each read."""
         schedule = self.schedule
         if self.start_step >= schedule.step_count:
             return
         turn = schedule.get_first_turn(self.start_step)
-        turn += (self.host_index - turn) % self.host_count
+        state, stride = self.states[thread_index], self.host_count * len(self.states)
+        turn += (self.host_index + thread_index * self.host_count - turn) % stride
         # (next step, turn, decoder) of the open segments, which belong to at most two windows.
         decoders: list[tuple[int, int, Iterator[int]]] = []
         while True:
             first_step = max(schedule.get_turn_steps(turn).start, self.start_step)
             if first_step < (decoders[0][0] if decoders else schedule.step_count):
-                step, decoded_turn, decoder = first_step, turn, self.decode_segment(turn)
-                turn += self.host_count
+                step, state.turn, decoder = first_step, turn, self.decode_segment(state, turn)
+                turn += stride
             elif decoders:
-                step, decoded_turn, decoder = heapq.heappop(decoders)
+                step, state.turn, decoder = heapq.heappop(decoders)
                 yield step
             else:
                 return
             if (next_step := next(decoder, None)) is not None:
-                heapq.heappush(decoders, (next_step, decoded_turn, decoder))
+                heapq.heappush(decoders, (next_step, state.turn, decoder))
 
     def iterate_runs(self, turn: int) -> Iterator[tuple[int, Run]]:
         """Yield the step of each part of the segment of `turn`."""
@@ -242,7 +298,7 @@ class SampleLoader:
         order = np.argsort(run_hosts, kind="stable")
         return permute_batch(slice_batch(batch, run.start, run.stop), order), parts
 
-    def encode_run(self, step: int, batch: SampleBatch, run: Run) -> None:
+    def encode_run(self, state: DecoderState, step: int, batch: SampleBatch, run: Run) -> None:
         """Queue samples `run.start` to `run.stop` of `batch` for the hosts that train on them."""
         if self.is_interleaved and self.host_count > 1:
             batch, parts = self.split_interleaved_run(step, batch, run)
@@ -253,10 +309,10 @@ class SampleLoader:
                 batch, part.start, part.stop, part.position
             )
             with self.condition:
-                self.sample_ranges[step].append((host_index, sample_range))
-                self.buffered_bytes += len(sample_range)
+                state.sample_ranges[step].append((host_index, sample_range))
+                state.buffered_bytes += len(sample_range)
 
-    def decode_segment(self, turn: int) -> Iterator[int]:
+    def decode_segment(self, state: DecoderState, turn: int) -> Iterator[int]:
         """Encode the sample ranges of `turn`, and yield the step that needs each read before it."""
         batches = batch = None
         batch_start = batch_stop = 0
@@ -264,7 +320,7 @@ class SampleLoader:
         for step, run in self.iterate_runs(turn):
             start = run.start
             if batches is None:
-                batches, batch_stop = self.read_segment(turn, start, errors), start
+                batches, batch_stop = self.read_segment(state.reader, turn, start, errors), start
             while start < run.stop:
                 if batch is None or start == batch_stop:
                     batch = None  # Only compact sample ranges stay in memory while this waits.
@@ -275,17 +331,19 @@ class SampleLoader:
                 stop = min(run.stop, batch_stop)
                 position = run.position + start - run.start
                 self.encode_run(
-                    step, batch, Run(turn, start - batch_start, stop - batch_start, position)
+                    state, step, batch, Run(turn, start - batch_start, stop - batch_start, position)
                 )
                 start = stop
             for index in [index for index in errors if run.start <= index < run.stop]:
                 message, position = errors.pop(index), run.position + index - run.start
                 is_first_epoch = step < self.schedule.steps_per_epoch
-                self.skipped_samples.add_sample(
-                    SkippedSample(step, position, message if is_first_epoch else None)
-                )
+                sample = SkippedSample(step, position, message if is_first_epoch else None)
+                with self.condition:
+                    state.skipped_samples[step].append((turn, sample))
 
-    def read_segment(self, turn: int, start: int, errors: dict[int, str]) -> Iterator[SampleBatch]:
+    def read_segment(
+        self, reader: FileReader, turn: int, start: int, errors: dict[int, str]
+    ) -> Iterator[SampleBatch]:
         """Return the samples of `turn` from `start` on, in the order in which steps take them.
 
         Each batch first adds the errors of its skipped rows to `errors`, by index in that order.
@@ -297,7 +355,7 @@ class SampleLoader:
         buffer_index, skipped_count = divmod(start, buffer_size)
         row_errors = {} if schedule.is_shuffled else errors
         batches = read_valid_batches(
-            self.reader,
+            reader,
             schedule.listing.files[file_index],
             row_start + start - skipped_count,
             row_start + row_count,

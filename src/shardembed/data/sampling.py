@@ -1,6 +1,8 @@
 """A deterministic sample of the input, for statistics."""
 
 import itertools
+import threading
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -10,6 +12,7 @@ from shardembed.data.batch import SampleBatch, concatenate_batches
 from shardembed.data.invalid_rows import read_valid_batches
 from shardembed.data.listing import Listing
 from shardembed.data.segments import FileReader, build_segments
+from shardembed.system.linux import get_core_count
 
 MAX_PART_COUNT = 16
 SAMPLING_THREAD_COUNT = 4
@@ -41,8 +44,10 @@ def read_sample_batches(job: Job, listing: Listing, sample_count: int) -> list[S
             ranges.append([start, start])
         ranges[-1][1] = stop = start + last - first
 
+    readers = defaultdict[int, FileReader](lambda: FileReader.create_for_listing(job, listing))
+
     def read_range(bounds: list[int]) -> SampleBatch:
-        reader = FileReader.create_for_listing(job, listing)
+        reader = readers[threading.get_ident()]
         batches = []
         for index in range(find_segment(bounds[0]), find_segment(bounds[1] - 1) + 1):
             file_index, row_start, row_count = (int(column[index]) for column in segments)
@@ -52,5 +57,5 @@ def read_sample_batches(job: Job, listing: Listing, sample_count: int) -> list[S
             )
         return concatenate_batches(list(itertools.chain.from_iterable(batches)))
 
-    with ThreadPoolExecutor(SAMPLING_THREAD_COUNT, "sampling") as executor:
+    with ThreadPoolExecutor(min(SAMPLING_THREAD_COUNT, get_core_count()), "sampling") as executor:
         return list(executor.map(read_range, ranges))

@@ -1,6 +1,6 @@
 """The segments of a listing, and the decoding of their rows."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +15,7 @@ from shardembed.data.files import (
     translate_read_errors,
 )
 from shardembed.data.listing import Listing, get_file_url, get_patterns
+from shardembed.data.page_decoder import PageDecoder
 from shardembed.data.parquet import ParquetFileCache, ParquetSource
 from shardembed.data.partitions import append_partition_columns, find_partition_values
 from shardembed.data.text import BlockIndex, TextSource
@@ -59,6 +60,8 @@ class FileReader:
         self.decoder = SampleDecoder(job, has_labels, skips_unseen_ids)
         self.column_names = list(dict.fromkeys([*job.get_column_names(has_labels), *extra_columns]))
         self.parquet_files = ParquetFileCache(self.column_names, job.get_column_names(has_labels))
+        self.page_decoder = PageDecoder(self.decoder)
+        self.uses_threads = False
         self.block_indices: dict[str, BlockIndex] = {}
 
     @classmethod
@@ -67,9 +70,32 @@ class FileReader:
         is_evaluation = listing.source_key == "eval" or listing.row_start > 0
         return cls(job, get_patterns(job, listing.source_key), skips_unseen_ids=is_evaluation)
 
-    def read_batches(self, file: InputFile, start: int, stop: int) -> Iterator[SampleBatch]:
-        """Yield rows `start` to `stop` of `file` in non-empty batches of bounded size."""
-        return map(self.decoder.decode, self.read_raw_rows(file, start, stop))
+    def read_batches(
+        self,
+        file: InputFile,
+        start: int,
+        stop: int,
+        decode: Callable[[RawRows], SampleBatch] | None = None,
+    ) -> Iterator[SampleBatch]:
+        """Yield rows `start` to `stop` of `file` in non-empty batches of bounded size.
+
+        `decode` replaces `decoder.decode` for the rows that the page decoder declines.
+        """
+        decode = decode or self.decoder.decode
+        url = get_file_url(self.job, self.patterns[file.pattern_index], file.name)
+        if get_file_format(self.job.data, url) == "parquet":
+            with translate_read_errors(url):
+                source = self.parquet_files.open_file(url, file)[0]
+                while start < stop:
+                    end = min(stop, source.group_starts[source.find_groups(start, stop).start + 1])
+                    # The suspended generator must not keep the batch alive.
+                    batches = [*filter(None, [self.page_decoder.decode_rows(source, start, end)])]
+                    if not batches:
+                        break
+                    yield batches.pop()
+                    start = end
+        if start < stop:
+            yield from map(decode, self.read_raw_rows(file, start, stop))
 
     def get_partition_values(
         self, file: InputFile, source: ParquetSource | TextSource
@@ -83,7 +109,7 @@ class FileReader:
             if get_file_format(self.job.data, url) == "parquet":
                 source, leaves = self.parquet_files.open_file(url, file)
                 partition_values = self.get_partition_values(file, source)
-                rows = source.read_rows(leaves, start, stop)
+                rows = source.read_rows(leaves, start, stop, self.uses_threads)
             else:
                 if url not in self.block_indices:
                     self.block_indices[url] = BlockIndex(file.text_blocks)

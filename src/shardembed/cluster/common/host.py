@@ -3,6 +3,7 @@
 import datetime
 import secrets
 from collections.abc import Callable
+from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -22,9 +23,11 @@ from shardembed.config.deadline import parse_deadline
 from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
 from shardembed.config.tables import TableLayout, build_table_layouts
+from shardembed.data.kernel_loading import load_input_kernels
 from shardembed.data.listing import Listing, sort_listing
 from shardembed.data.schedule import StepSchedule
 from shardembed.export.writer import check_output
+from shardembed.jit.cache_locks import is_compiling
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
@@ -33,6 +36,9 @@ from shardembed.telemetry.events import EventLog, StepCommittedEvent, WaitingEve
 from shardembed.training.kernel_loading import load_agent_kernels
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
+
+COMPILATION_POLL_SECONDS = 0.5
+COMPILATION_WAIT_REASON = "compiling kernels, which later runs on this machine reuse"
 
 
 @dataclass(frozen=True)
@@ -110,8 +116,10 @@ class Host:
         description = describe_host(settings.worker_count, self.directory, local_host_count)
         listings = self.retry_storage(lambda: self.listing_provider.load_listings(self.timeouts))
         listing = listings.train
-        model = workers.describe_model()
-        kernels.result()
+        input_kernels = start_task("kernels", load_input_kernels, listing, listings.eval)
+        model = self._wait_for_kernels(start_task("workers", workers.describe_model))
+        self._wait_for_kernels(kernels)
+        self._wait_for_kernels(input_kernels)
         layouts = build_table_layouts(job, model.layout.row_count)
         identity = build_identity(job, listing, listings.eval, model.fingerprint, settings.output)
         return PreparedJob(
@@ -148,6 +156,12 @@ class Host:
         self.client.close()
         self.server.close()
         self.clock.close()
+
+    def _wait_for_kernels(self, task: Future[Result]) -> Result:
+        while wait([task], COMPILATION_POLL_SECONDS).not_done:
+            self.startup_wait_reason = COMPILATION_WAIT_REASON if is_compiling() else ""
+        self.startup_wait_reason = ""
+        return task.result()
 
     def _set_wait_reason(self, reason: str) -> None:
         self.startup_wait_reason = reason

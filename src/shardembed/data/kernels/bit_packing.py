@@ -11,13 +11,15 @@ from numpy.typing import NDArray
 from shardembed.data.kernels.bags import copy_values
 from shardembed.jit.addresses import load_word, view_memory
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.simd import get_address, load_scalar, store
+from shardembed.jit.simd import get_address, load, load_scalar, store, store_prefix
 
 FEATURE_HEADER_BYTES = 3
 MAX_SHORTEST_LENGTH = 2**16 - 1
 MAX_LENGTH_WIDTH = 31
 # Sections are read and written in 8-byte words, which may extend past their end.
 PADDING_BYTES = 8
+# Row `b` has the running counts of the set bits of the byte `b`. The last row is padding.
+BIT_PREFIX_SUMS = (np.arange(257)[:, None] >> np.arange(8) & 1).cumsum(axis=1, dtype=np.int32)
 
 
 @inline_kernel
@@ -71,12 +73,24 @@ def pack_lengths(bounds: NDArray[np.int32], shortest: int, width: int, address: 
 
 
 @inline_kernel
+def write_bit_stops(bits: int, cursor: int, address: int) -> int:
+    """Write the end offsets of 8 bags whose lengths are the bits of a byte. Return the last."""
+    sums = get_address(BIT_PREFIX_SUMS) + 32 * bits
+    store_prefix(address, load(sums, np.int32) + np.int32(cursor), 8)
+    return cursor + load_scalar(sums + 28, np.int32)
+
+
+@inline_kernel
 def unpack_lengths(
     address: int, shortest: int, width: int, cursor: int, stops: NDArray[np.int32]
 ) -> tuple[int, int]:
     """Write each bag's end offset, counting from `cursor`. Return the last, and the most IDs."""
-    longest = 0
-    for index in range(len(stops)):
+    block_count, first = len(stops) >> 3 if width == 1 and shortest == 0 else 0, cursor
+    for block in range(block_count):
+        bits = load_word(address + block) & 255
+        cursor = write_bit_stops(bits, cursor, get_address(stops) + 32 * block)
+    longest = min(1, cursor - first)
+    for index in range(8 * block_count, len(stops)):
         length = shortest + unpack_value(address, index, width)
         cursor, longest = cursor + length, max(longest, length)
         stops[index] = cursor

@@ -1,0 +1,31 @@
+"""Compiles or loads the kernels that decode input, so that no step waits for the compiler."""
+
+import numpy as np
+
+from shardembed.data.batch import allocate_bags
+from shardembed.data.kernels import arrow_bags, parquet_pages
+from shardembed.data.listing import Listing
+from shardembed.data.page_decoder import MIN_ROW_COUNT
+from shardembed.jit.compilation import load_kernel
+
+FEATURES = np.zeros(1, arrow_bags.FEATURE_DTYPE)
+
+
+def load_arrow_kernels() -> None:
+    load_kernel(arrow_bags.convert_bags, 0, FEATURES, 0, *allocate_bags(0, 0, False))
+    load_kernel(arrow_bags.count_elements, 0, FEATURES, 0)
+
+
+def load_page_kernels() -> None:
+    content, chunks = np.empty(0, np.uint8), np.empty((1, 0), parquet_pages.CHUNK_DTYPE)
+    columns, (offsets, ids, _) = np.empty(0, parquet_pages.COLUMN_DTYPE), allocate_bags(0, 0, False)
+    arguments = (content, chunks[0], columns, FEATURES, content, content, offsets, ids)
+    load_kernel(parquet_pages.decode_chunks, *arguments)
+    load_kernel(parquet_pages.read_chunk_table, np.frombuffer(b"", np.uint8), chunks)
+
+
+def load_input_kernels(*listings: Listing) -> None:
+    files = (file for listing in listings for file in listing.files if not file.text_blocks)
+    if any(run[0] >= MIN_ROW_COUNT for file in files for run in file.segment_runs):
+        load_page_kernels()
+    load_arrow_kernels()

@@ -1,0 +1,177 @@
+"""The fast path for Parquet row groups whose ID columns are integers.
+
+It skips Arrow's list arrays, which cost most of the time of reading (journal/parquet-decoding.md).
+It reports no errors: it declines a row group, and Arrow then reads it.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from shardembed.data.batch import SampleBatch, allocate_array, allocate_bags, slice_batch
+from shardembed.data.columns import is_list
+from shardembed.data.decode import RawRows, SampleDecoder, append_nested_columns, check_schema
+from shardembed.data.kernels import parquet_pages
+from shardembed.data.kernels.snappy import SLACK_BYTES
+from shardembed.data.nested import select_leaves
+from shardembed.data.parquet import ParquetSource
+from shardembed.errors import InvalidInputError
+
+VALUE_BYTES = {"INT32": 4, "INT64": 8}
+MAX_DEFINITION_LEVEL = 3
+# Arrow joins smaller row groups into one batch, and a small job need not compile the kernels.
+MIN_ROW_COUNT = 4096
+# A row group is decoded at once, into at most 12 bytes per level. Arrow streams larger ones.
+MAX_LEVEL_COUNT = 12 << 20
+MAX_CHUNK_BYTES = 64 << 20
+# Column chunks that are at most this far apart are read together.
+MAX_GAP_BYTES = 8 << 10
+# Arrow sends the requests to an object store in parallel.
+MAX_REMOTE_READ_COUNT = 4
+
+
+class ColumnPlan(NamedTuple):
+    """The leaf columns that a job reads from files of one schema."""
+
+    number_leaves: list[int]
+    feature_leaves: list[int]
+    columns: NDArray  # Of `parquet_pages.COLUMN_DTYPE`.
+    features: NDArray  # Of `arrow_bags.FEATURE_DTYPE`.
+
+
+def plan_columns(decoder: SampleDecoder, source: ParquetSource) -> ColumnPlan | None:
+    """Return None unless all features are top-level integers or lists of them, without weights."""
+    job, schema = decoder.job, source.get_schema()
+    check_schema(job, schema, source.url, decoder.has_labels)
+    indices = [schema.get_field_index(feature.name) for feature in job.features]
+    if decoder.weighted_features or not decoder.number_names or min(indices) < 0:
+        return None
+    paths = source.create_arrow_reader(pa.BufferReader(b"")).column_paths
+    leaves = {path[0]: index for index, path in enumerate(paths)}
+    feature_leaves, columns = [leaves[feature.name] for feature in job.features], []
+    for index, column in zip(
+        indices, map(source.parquet_schema.column, feature_leaves), strict=True
+    ):
+        data_type = schema.field(index).type
+        is_integer = pa.types.is_integer(data_type.value_type if is_list(data_type) else data_type)
+        levels = (column.max_definition_level, column.max_repetition_level)
+        if not is_integer or levels[0] > MAX_DEFINITION_LEVEL:
+            return None
+        has_null_elements = is_list(data_type) and data_type.value_field.nullable
+        columns.append((VALUE_BYTES[column.physical_type], *levels, levels[0] - has_null_elements))
+    return ColumnPlan(
+        select_leaves(decoder.number_names, paths),
+        feature_leaves,
+        np.array(columns, parquet_pages.COLUMN_DTYPE),
+        decoder.describe_features(schema, indices),
+    )
+
+
+def read_chunk_table(source: ParquetSource) -> NDArray | None:
+    """Return the location of each column chunk, by row group and leaf column."""
+    metadata, footer = source.metadata, np.frombuffer(source.footer, np.uint8)
+    chunks = np.empty((metadata.num_row_groups, metadata.num_columns), parquet_pages.CHUNK_DTYPE)
+    return chunks if parquet_pages.read_chunk_table(footer, chunks) else None
+
+
+def supports_chunks(chunks: NDArray, row_count: int, file_size: int) -> bool:
+    values = chunks.view(np.int64)
+    return bool(
+        0 <= values.min() <= values.max() <= max(file_size, MAX_CHUNK_BYTES)
+        and chunks["codec"].max() <= parquet_pages.SNAPPY
+        and chunks["level_count"].min() >= row_count
+        and chunks["level_count"].sum() <= MAX_LEVEL_COUNT
+        and chunks["size"].sum() <= MAX_CHUNK_BYTES
+        and chunks["uncompressed_size"].max() <= MAX_CHUNK_BYTES
+        and (chunks["start"] + chunks["size"]).max() <= file_size
+    )
+
+
+def read_chunks(file: pa.NativeFile, chunks: NDArray, is_remote: bool) -> NDArray[np.uint8] | None:
+    """Return the bytes of `chunks`, and make the `start` of each an index into them."""
+    starts, stops = np.sort(chunks["start"]), np.sort(chunks["start"] + chunks["size"])
+    is_gap = starts[1:] > stops[:-1] + MAX_GAP_BYTES
+    starts, stops = starts[np.append(True, is_gap)], stops[np.append(is_gap, True)]
+    if is_remote and len(starts) > MAX_REMOTE_READ_COUNT:
+        return None
+    positions = np.append(0, np.cumsum(stops - starts))
+    content = allocate_array(np.uint8, positions[-1] + SLACK_BYTES)
+    for index, start in enumerate(starts):
+        file.seek(start)
+        destination = content[positions[index] : positions[index + 1]]
+        if file.readinto(destination) != len(destination):
+            return None
+    ranges = starts.searchsorted(chunks["start"], "right") - 1
+    chunks["start"] += positions[ranges] - starts[ranges]
+    return content
+
+
+class PageDecoder:
+    """One thread at a time may use it."""
+
+    def __init__(self, decoder: SampleDecoder) -> None:
+        self._decoder = decoder
+        self._schema: pq.ParquetSchema | None = None
+        self._plan: ColumnPlan | None = None
+
+    def decode_rows(self, source: ParquetSource, start: int, stop: int) -> SampleBatch | None:
+        """Do as `decode_row_group` for rows `start` to `stop`, which are in one row group."""
+        group = source.find_groups(start, stop).start
+        first, last = source.group_starts[group : group + 2]
+        if (start, stop) == (first, last):
+            return self.decode_row_group(source, group)
+        if self._decoder.skips_unseen_ids:  # Their count would include the other rows.
+            return None
+        batch = self.decode_row_group(source, group)
+        return batch and slice_batch(batch, start - first, stop - first)
+
+    def decode_row_group(self, source: ParquetSource, group: int) -> SampleBatch | None:
+        """Return the samples of row group `group`, or None if Arrow must read it."""
+        row_count = source.group_starts[group + 1] - source.group_starts[group]
+        if not MIN_ROW_COUNT <= row_count <= MAX_LEVEL_COUNT // len(self._decoder.job.features):
+            return None
+        try:
+            if self._schema is None or not self._schema.equals(source.parquet_schema):
+                self._schema, self._plan = source.parquet_schema, None
+                self._plan = plan_columns(self._decoder, source)
+            return (
+                self._decode_columns(source, self._plan, group, row_count) if self._plan else None
+            )
+        except InvalidInputError:
+            return None
+
+    def _decode_columns(
+        self, source: ParquetSource, plan: ColumnPlan, group: int, row_count: int
+    ) -> SampleBatch | None:
+        if source.chunk_table is None:
+            source.chunk_table = read_chunk_table(source)
+        if source.chunk_table is None:
+            return None
+        chunks, decoder = source.chunk_table[group, plan.feature_leaves], self._decoder
+        if not supports_chunks(chunks, row_count, source.size):
+            return None
+        with source.filesystem.open_input_file(source.path) as file:
+            if (
+                content := read_chunks(file, chunks, source.filesystem.type_name != "local")
+            ) is None:
+                return None
+            reader = source.create_arrow_reader(file)
+            table = reader.read_row_group(group, plan.number_leaves, use_threads=False)
+        level_counts = chunks["level_count"]
+        offsets, ids, id_weights = allocate_bags(len(chunks) * row_count, level_counts.sum(), False)
+        page_buffer = allocate_array(np.uint8, chunks["uncompressed_size"].max() + SLACK_BYTES)
+        levels = allocate_array(np.uint8, 2 * (level_counts.max() + SLACK_BYTES))
+        unseen_id_count = parquet_pages.decode_chunks(
+            content, chunks, plan.columns, plan.features, page_buffer, levels, offsets, ids
+        )
+        if unseen_id_count < 0 or table.num_rows != row_count:
+            return None
+        rows = RawRows(table.combine_chunks().to_batches()[0], source.url)
+        numbers = decoder.decode_numbers(
+            append_nested_columns(decoder.job, decoder.nested_names, rows)
+        )
+        decoder.unseen_id_count += unseen_id_count
+        return SampleBatch(*numbers, offsets, ids[: offsets[-1]], id_weights)
