@@ -45,6 +45,25 @@ def test_overlapping_exchanges_deliver_every_payload(
                 assert graphs[host].finish_exchange(engines[host]) == expected
 
 
+@pytest.mark.parametrize("host_count", [4, 7, 9])
+def test_a_grid_all_to_all_of_small_frames_takes_one_message_per_peer_and_hop(host_count):
+    """The iterations reuse the slots, and with them the counters of the relays."""
+    hosts, iteration_count = range(host_count), 70
+    graphs = [MessageGraph("grid", is_all_to_all=True) for _ in hosts]
+    with start_engines(graphs, worker_count=1, routes={"grid"}) as (engines, meshes, _):
+        for iteration in range(iteration_count):
+            for source in random.Random(iteration).sample(hosts, host_count):
+                payloads = [bytes([iteration, source, host]) for host in hosts]
+                graphs[source].start_exchange(engines[source], payloads, host_count)
+            for host in hosts:
+                expected = [bytes([iteration, source, host]) for source in hosts]
+                assert graphs[host].finish_exchange(engines[host]) == expected
+        for host, grid in enumerate(mesh.grid for mesh in meshes):
+            peer_count = len(grid.get_relays(host)) + len(grid.get_column_hosts(host)) - 2
+            message_count = engines[host].monitor.get_counters().sent_message_count
+            assert message_count == iteration_count * peer_count
+
+
 def test_slots_and_memory_are_reused():
     graphs, heap_cursors = [MessageGraph(), MessageGraph()], []
     with start_engines(graphs) as (engines, _, _):

@@ -1,6 +1,7 @@
 """Engines whose workers are forks of the test process, without a model."""
 
 import contextlib
+import gc
 import multiprocessing
 import socket
 import threading
@@ -47,6 +48,7 @@ class ForkedPool(WorkerPool):
 @contextlib.contextmanager
 def fork_pools(host_count, worker_count):
     """Call this before any socket exists that the workers must not inherit."""
+    gc.collect()  # The address space has room for few arenas.
     arena = Arena()
     with contextlib.ExitStack() as stack:
         yield [
@@ -73,12 +75,12 @@ def start_engines(graphs, worker_count=2, routes=("host",), **options):
 class MessageGraph(Graph):
     """Each iteration sends the given bytes to each host, and returns those that arrive."""
 
-    def __init__(self, route="host"):
+    def __init__(self, route="host", is_all_to_all=False):
         super().__init__(open_iteration_count=6)
         self.input = self.add_node("input", action="input")
         self.input.add_dependencies(self.input.get_earlier())
         sent = self.add_node("send", [self.input], self.send_payloads)
-        messages = Messages(0, route, 0)
+        messages = Messages(0, route, 0, is_all_to_all=is_all_to_all)
         self.received = self.add_node("receive", [sent], self.list_payloads, messages=messages)
         output = self.add_node("output", [self.received], "output")
         output.add_dependencies(output.get_earlier())

@@ -35,6 +35,8 @@ class TaskKernel(NamedTuple):
     count_tasks: Callable[[int], int]  # From the address of an INSTANCE. It must not block.
     settings: NDArray[Any]  # One record in the arena.
     build_error: Callable[[int, int], Exception]  # From the iteration and a failure's detail.
+    # Whether small frames stay queued during these tasks, because more follow for the same hosts.
+    batches_frames: bool = False
 
 
 class Messages(NamedTuple):
@@ -45,6 +47,8 @@ class Messages(NamedTuple):
     priority: int
     # Whether a message stays queued until another frame is sent through the same connection.
     is_deferred: bool = False
+    # Whether every host sends one to every other. A relay of the grid then forwards them together.
+    is_all_to_all: bool = False
 
 
 class Dependency(NamedTuple):

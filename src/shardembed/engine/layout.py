@@ -74,6 +74,7 @@ class EngineLayout:
         engine, heap = self.engine, GrowingBuffer(self._scope)
         engine["base"], engine["stream_id"] = self._base, mesh.stream_id >> 1
         engine["host_index"], engine["host_count"] = mesh.host_index, mesh.host_count
+        engine["grid_width"] = mesh.grid.width
         engine["nodes"] = self.locate_array(self.node_records)
         engine["node_count"] = len(self.nodes)
         engine["connections"] = self.locate_array(self.connections)
@@ -97,11 +98,14 @@ class EngineLayout:
             record["priority"], record["task_count"] = node.priority, node.task_count
             if isinstance(node.action, TaskKernel):
                 record["settings"] = self.locate_array(node.action.settings)
+                record["batches_frames"] = node.action.batches_frames
             if messages := node.messages:
                 record["source_count"] = messages.source_count
                 record["next_hops"] = next_hops[messages.route]
                 record["frame_priority"] = messages.priority
                 record["defers_frames"] = messages.is_deferred
+                if messages.route == "grid" and messages.is_all_to_all:
+                    record["relayed_message_count"] = mesh.grid.count_relayed_pairs(mesh.host_index)
 
     def _write_edges(self) -> None:
         addresses = self._locate_rows(self.node_records)

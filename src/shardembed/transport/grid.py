@@ -35,6 +35,10 @@ class HostGrid:
             sources += range(last_row_start + row, self.host_count, self._full_row_count)
         return sources
 
+    def count_relayed_pairs(self, relay: int) -> int:
+        """Return the pairs of a source and a destination whose second hop starts at `relay`."""
+        return len(self.get_sources(relay)) * (len(self.get_column_hosts(relay)) - 1)
+
     def get_peers(self, host_index: int) -> set[int]:
         peers = {*self.get_relays(host_index), *self.get_sources(host_index)}
         return peers.union(self.get_column_hosts(host_index)) - {host_index}

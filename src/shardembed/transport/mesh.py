@@ -32,9 +32,9 @@ class Mesh:
         self.host_index, self.host_count = host_index, len(addresses)
         self.addresses = list(addresses)
         self.stream_id = compute_stream_id(server.job_id, generation)
-        self._tuning, self._grid = tuning, HostGrid(self.host_count)
+        self._tuning, self.grid = tuning, HostGrid(self.host_count)
         peers = set(range(self.host_count)) - {host_index}
-        peers = self._grid.get_peers(host_index) if set(routes) == {"grid"} else peers
+        peers = self.grid.get_peers(host_index) if set(routes) == {"grid"} else peers
         self._lock = threading.Lock()
         self.aborted: Future[None] = Future()
         self._sockets: dict[int, socket.socket] = {}
@@ -64,7 +64,7 @@ class Mesh:
         """Return the peer to which this host sends a frame for each destination."""
         if route != "grid":
             return list(range(self.host_count))
-        relays = self._grid.get_relays(self.host_index)
+        relays = self.grid.get_relays(self.host_index)
         hops = (relays[host % len(relays)] for host in range(self.host_count))
         return [host if hop == self.host_index else hop for host, hop in enumerate(hops)]
 

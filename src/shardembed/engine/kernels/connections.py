@@ -1,7 +1,8 @@
 """Moves frames through non-blocking sockets. Any worker serves any connection.
 
 A frame for another host is forwarded, which is all that the grid route needs. Frames that are
-queued for one connection at the same time share a system call.
+queued for one connection at the same time share a system call, so small ones wait for the others of
+their all-to-all. See journal/message-batching.md.
 """
 
 import errno
@@ -28,6 +29,7 @@ from shardembed.engine.kernels.state import (
     PRIORITIES_PER_ITERATION,
     SLOT,
     get_connection,
+    get_instance,
     get_node,
 )
 from shardembed.jit import simd
@@ -73,7 +75,21 @@ def fail_connection(engine: Record, connection: Record, error: int) -> None:
 
 
 @inline_kernel
-def queue_frame(worker: Record, frame: Record, host_index: int, is_deferred: bool) -> None:
+def count_unsent_bytes(frame: Record) -> int:
+    return HEADER_BYTES + pad_length(frame.byte_count) - frame.sent_bytes
+
+
+@inline_kernel
+def mark_unflushed(worker: Record, host_index: int) -> None:
+    if not load_word(worker.is_unflushed + 8 * host_index):
+        simd.store(worker.is_unflushed + 8 * host_index, np.int64(1))
+        simd.store(worker.unflushed_hosts + 8 * worker.unflushed_count, np.int64(host_index))
+        worker.unflushed_count += 1
+
+
+@kernel
+def queue_frame(worker: Record, frame: Record, host_index: int) -> None:
+    """Unless the connection then has a full batch, the frame waits for `mark_unflushed`."""
     engine = view_record(worker.engine, ENGINE)
     connection, node = get_connection(engine, host_index), get_node(engine, frame.node)
     frame.priority = frame.iteration * PRIORITIES_PER_ITERATION + node.frame_priority
@@ -81,11 +97,34 @@ def queue_frame(worker: Record, frame: Record, host_index: int, is_deferred: boo
     add_atomically(locate_field(engine, "unsent_frame_count"), 1)
     acquire_lock(connection.queue_lock)
     insert_item(connection.queued_frames, locate_record(frame))
+    connection.queued_bytes += count_unsent_bytes(frame)
     release_lock(connection.queue_lock)
-    if not (is_deferred or load_word(worker.is_unflushed + 8 * host_index)):
-        simd.store(worker.is_unflushed + 8 * host_index, np.int64(1))
-        simd.store(worker.unflushed_hosts + 8 * worker.unflushed_count, np.int64(host_index))
-        worker.unflushed_count += 1
+    if connection.queued_bytes >= BATCH_BYTES:
+        mark_unflushed(worker, host_index)
+        worker.must_flush = 1
+
+
+@kernel
+def queue_relayed_frame(worker: Record, frame: Record) -> None:
+    """Queue a frame for a host of this grid column. The last one of an all-to-all sends them all.
+
+    The counter has the messages that have begun in its high half, and their missing frames in its
+    low half.
+    """
+    engine, frame_count = view_record(worker.engine, ENGINE), np.int64(frame.frame_count)
+    node, change = get_node(engine, frame.node), (min(frame_count, 1) << 32) + frame_count - 1
+    counter = locate_field(get_instance(node, frame.iteration), "relay_counter")
+    destination, complete_value = np.int64(frame.destination), node.relayed_message_count << 32
+    queue_frame(worker, frame, destination)
+    if not complete_value:
+        mark_unflushed(worker, destination)
+        worker.must_flush = 1
+    elif add_atomically(counter, change) + change == complete_value:
+        add_atomically(counter, -complete_value)
+        for host in range(destination % engine.grid_width, engine.host_count, engine.grid_width):
+            if host != engine.host_index:
+                mark_unflushed(worker, host)
+        worker.must_flush = 1
 
 
 @kernel
@@ -103,13 +142,14 @@ def send_frame(worker: Record, frame: Record, node_index: int, destination: int)
     simd.store(locate_payload(frame) + frame.byte_count, np.int64(0))
     frame.header_checksum, frame.payload_checksum = hash_header(engine, frame), hash_payload(frame)
     node = get_node(engine, node_index)
-    queue_frame(worker, frame, load_word(node.next_hops + 8 * destination), node.defers_frames != 0)
+    if node.relayed_message_count and (destination - engine.host_index) % engine.grid_width == 0:
+        queue_relayed_frame(worker, frame)
+        return True
+    next_hop = load_word(node.next_hops + 8 * destination)
+    queue_frame(worker, frame, next_hop)
+    if not node.defers_frames:
+        mark_unflushed(worker, next_hop)
     return True
-
-
-@inline_kernel
-def count_unsent_bytes(frame: Record) -> int:
-    return HEADER_BYTES + pad_length(frame.byte_count) - frame.sent_bytes
 
 
 @inline_kernel
@@ -124,6 +164,7 @@ def take_queued_frames(connection: Record) -> None:
         simd.store(link, address)
         frame = view_record(address, FRAME)
         link, byte_count = locate_field(frame, "next"), byte_count + count_unsent_bytes(frame)
+    connection.queued_bytes -= byte_count
     release_lock(connection.queue_lock)
     simd.store(link, np.int64(0))
 
@@ -198,7 +239,7 @@ def end_payload(worker: Record, connection: Record) -> int:
         return 0 if deliver_frame(worker, frame) else UNEXPECTED_FRAME
     if get_descriptor(worker, frame.destination) < 0:
         return UNEXPECTED_FRAME
-    queue_frame(worker, frame, frame.destination, False)
+    queue_relayed_frame(worker, frame)
     return 0
 
 
@@ -260,4 +301,4 @@ def flush_connections(worker: Record) -> None:
         host_index = load_word(worker.unflushed_hosts + 8 * index)
         simd.store(worker.is_unflushed + 8 * host_index, np.int64(0))
         serve_connection(worker, get_connection(engine, host_index), True)
-    worker.unflushed_count = 0
+    worker.unflushed_count = worker.must_flush = 0

@@ -54,21 +54,24 @@ def read_agent_replies(worker: Record) -> None:
 
 @kernel
 def serve_events(worker: Record, event_count: int) -> bool:
-    """Send queued frames and serve the result of `wait_for_events`. Return False if idle."""
-    if not (event_count or worker.unflushed_count):
+    """Send full batches and serve the result of `wait_for_events`. Return False if idle."""
+    if not (event_count or worker.must_flush):
         return False
     engine = view_record(worker.engine, ENGINE)
-    flush_connections(worker)  # First, while the frames are in this core's cache.
+    if worker.must_flush:
+        flush_connections(worker)  # First, while the frames are in this core's cache.
     for index in range(event_count):
         event = view_element(worker.events, index, EPOLL_EVENT)
         source = load_word(worker.event_sources + 8 * (event.data & 0xFFFFFFFF))
         if source == AGENT_REPLIES:
             read_agent_replies(worker)
         elif source != WAKE_EVENT:
-            if event.events & EPOLLOUT:
+            # Each event of a writable socket has EPOLLOUT, which only a blocked write waits for.
+            if event.events & EPOLLOUT and get_connection(engine, source).sending_frames:
                 serve_connection(worker, get_connection(engine, source), True)
             if event.events != EPOLLOUT:
                 serve_connection(worker, get_connection(engine, source), False)
-    flush_connections(worker)  # Forwarded frames.
+    if worker.must_flush:
+        flush_connections(worker)  # Forwarded frames.
     worker.socket_nanoseconds += end_span(worker, SOCKET_SPAN, 0)
     return True

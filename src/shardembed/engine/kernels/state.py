@@ -23,6 +23,7 @@ ENGINE = define_record(
     "base",  # The address of the arena.
     "host_index",
     "host_count",
+    "grid_width",
     "stream_id",
     "nodes",
     "node_count",
@@ -56,6 +57,8 @@ NODE = define_record(
     "frame_priority",
     "next_hops",  # For each destination of a frame, the host whose connection carries it.
     "defers_frames",  # Whether its frames wait for the next other frame on their connection.
+    "relayed_message_count",  # Those of a grid all-to-all that this host sends along its column.
+    "batches_frames",  # Whether a worker's small frames stay queued while it runs these tasks.
     "task_count",
     "count_function",  # If not 0, it returns the task count of an instance.
     "run_function",  # If 0, its tasks are Python functions.
@@ -74,6 +77,7 @@ INSTANCE = define_record(
     "priority",
     "node",
     "slot",
+    "relay_counter",  # See `connections.queue_relayed_frame`.
     "satisfied_count",
     "source_count",  # Messages that have begun to arrive, less those of `expect_messages`.
     "missing_frame_count",
@@ -115,6 +119,7 @@ CONNECTION = define_record(
     "host_index",
     "queue_lock",
     "queued_frames",  # A QUEUE.
+    "queued_bytes",
     # The worker that raises one of these counts from 0 serves the socket until it is 0 again.
     "send_request_count",
     "receive_request_count",
@@ -151,6 +156,7 @@ WORKER = define_record(
     "unflushed_hosts",
     "unflushed_count",
     "is_unflushed",  # Per host.
+    "must_flush",  # Whether one of these hosts has a full batch or a forwarded frame.
     "seconds",  # With the next field, a struct timespec.
     "nanoseconds",
 )

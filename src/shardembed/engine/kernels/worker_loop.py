@@ -1,5 +1,7 @@
 """The loop in which a worker serves sockets, runs the most urgent task and releases successors."""
 
+import numpy as np
+
 from shardembed.engine.kernels.polling import serve_events, wait_for_events
 from shardembed.engine.kernels.scheduler import claim_task, end_sleep, finish_task, wake_worker
 from shardembed.engine.kernels.state import (
@@ -28,6 +30,11 @@ def has_ended(engine: Record) -> bool:
 
 
 @inline_kernel
+def get_claimed_node(worker: Record) -> Record:
+    return view_record(view_record(worker.instance, INSTANCE).node, NODE)
+
+
+@inline_kernel
 def wait_for_task(worker: Record) -> bool:
     """Serve events until this worker has claimed a task. Return False if the engine ends first."""
     engine, active_time = view_record(worker.engine, ENGINE), worker.start_time
@@ -39,7 +46,12 @@ def wait_for_task(worker: Record) -> bool:
             call_eventfd_write(worker.wake_event, 1)
             return False
         will_sleep = worker.start_time - active_time >= engine.spin_nanoseconds
-        if claim_task(worker, will_sleep):
+        will_sleep = will_sleep and not worker.unflushed_count
+        is_claimed = claim_task(worker, will_sleep)
+        if worker.unflushed_count and not (is_claimed and get_claimed_node(worker).batches_frames):
+            worker.must_flush = 1
+            serve_events(worker, np.int64(0))
+        if is_claimed:
             return True
         event_count = wait_for_events(worker, SLEEP_MILLISECONDS * will_sleep)
         if will_sleep:
@@ -60,7 +72,7 @@ def run_tasks(worker_address: int) -> int:
         worker.instance = 0
         if not wait_for_task(worker):
             return ENGINE_ENDED
-        function = view_record(view_record(worker.instance, INSTANCE).node, NODE).run_function
+        function = get_claimed_node(worker).run_function
         if not function or view_record(worker.engine, ENGINE).returns_every_task:
             return PYTHON_TASK
         worker.task_result = call_function(function, worker_address)
