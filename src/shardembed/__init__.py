@@ -37,8 +37,10 @@ def train(
     """Train or resume `job` on a cluster on this machine, and return the summary.
 
     An error is raised as a `shardembed.errors.ShardembedError`. After a signal or a `stop`, the
-    summary is returned with that `stop_reason`, and nothing has been exported.
+    summary is returned with that `stop_reason`, and nothing has been exported. A model that fails
+    the quality gate raises `QualityGateError`, which has the `summary`.
     """
+    from shardembed.errors import QualityGateError
     from shardembed.launcher.local_cluster import LocalCluster, run_local_cluster
 
     start_time = time.monotonic()
@@ -48,9 +50,11 @@ def train(
         state_directory=Path(state_dir),
         output=None if output is None else os.fspath(output),
     )
-    return (
-        run_local_cluster(job, cluster).get_summary(time.monotonic() - start_time).build_document()
-    )
+    outcome = run_local_cluster(job, cluster)
+    summary = outcome.get_summary(time.monotonic() - start_time).build_document()
+    if outcome.exit_status == QualityGateError.exit_status:
+        raise QualityGateError(outcome.message, summary)
+    return summary
 
 
 def load_model(

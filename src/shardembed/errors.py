@@ -19,6 +19,16 @@ class InvalidInputError(ShardembedError):
     exit_status = 2
 
 
+class QualityGateError(ShardembedError):
+    """The model is worse than `export.max_log_loss_increase` allows, and was not published."""
+
+    exit_status = 3
+
+    def __init__(self, message: str, summary: dict[str, object] | None = None) -> None:
+        super().__init__(message)
+        self.summary = summary
+
+
 class JobStoppedError(ShardembedError):
     """An agent was started after `shardembed stop` and before `shardembed resume`."""
 

@@ -88,7 +88,7 @@ def test_cluster_reference_and_commands_agree(tmp_path):
     assert metrics["seconds"]["rmse"] == pytest.approx(np.sqrt(np.mean(errors**2)))
     assert metrics["seconds"]["mae"] == pytest.approx(np.abs(errors).mean())
     assert metrics["seconds"]["auc"] is None and metrics["seconds"]["log_loss"] is None
-    assert set(metrics["click"]) == {"auc", "log_loss", "calibration"}
+    assert set(metrics["click"]) == {"auc", "log_loss", "calibration", "normalized_entropy"}
     run_command("predict", model_path, tmp_path / "eval", "--output", scores_path)
     expected = {"click_probability": clicks.tolist(), "seconds_prediction": seconds.tolist()}
     assert pq.read_table(scores_path).to_pydict() == expected

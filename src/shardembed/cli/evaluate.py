@@ -3,8 +3,6 @@
 from typing import Annotated
 
 import typer
-from rich.table import Column, Table
-from rich.text import Text
 
 from shardembed.cli.console import output_console, print_json
 from shardembed.cli.options import JsonOption
@@ -28,15 +26,23 @@ def run_evaluate(
     workers: WorkersOption = None,
     code_directory: CodeDirectoryOption = None,
     overrides: FormatOverridesOption = None,
+    group_column: Annotated[
+        str | None,
+        typer.Option(
+            metavar="COLUMN",
+            help="The groups of the grouped AUC, instead of evaluation.group_column. '' for none.",
+        ),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print the AUC, log loss and calibration of an exported model for each label.
+    """Print the AUC, log loss, normalized entropy and calibration of a model for each label.
 
     Calibration is the sum of predictions divided by the sum of labels. A regression label has
     RMSE and MAE instead of log loss.
 
     Example: shardembed evaluate model 'holdout/*.parquet' --json
     """
+    from shardembed.cli.rendering import render_metrics
     from shardembed.export.scoring import ScoringRequest, evaluate_files
 
     result = evaluate_files(
@@ -47,18 +53,10 @@ def run_evaluate(
             overrides=overrides or (),
             code_directory=code_directory,
             worker_count=workers,
+            group_column=group_column,
         )
     )
     if as_json:
         print_json(result)
         return
-    headers = {"auc": "AUC", "log_loss": "Log loss", "calibration": "Calibration"}
-    if any(metrics.rmse is not None for metrics in result.labels.values()):
-        headers |= {"rmse": "RMSE", "mae": "MAE"}
-    columns = (Column(header, justify="right") for header in ("Samples", *headers.values()))
-    table = Table("Label", *columns, box=None, pad_edge=False)
-    for name, metrics in result.labels.items():
-        values = (getattr(metrics, key) for key in headers)
-        cells = ("undefined" if value is None else f"{value:.5f}" for value in values)
-        table.add_row(Text(name), f"{result.sample_count:,}", *cells)
-    output_console.print(table)
+    output_console.print(render_metrics("Samples", {result.sample_count: result.labels}))

@@ -2,6 +2,7 @@
 
 from shardembed.cli.console import print_json
 from shardembed.cli.options import JobArgument, OutputOption, OverridesOption
+from shardembed.errors import QualityGateError
 
 
 def run_reference(
@@ -21,4 +22,8 @@ def run_reference(
 
     from shardembed.reference import trainer
 
-    print_json(trainer.run_reference(job, output))
+    try:
+        print_json(trainer.run_reference(job, output))
+    except QualityGateError as error:
+        print_json(error.summary)
+        raise

@@ -2,6 +2,7 @@
 
 import datetime
 import time
+from collections.abc import Mapping
 from types import TracebackType
 from typing import Self
 
@@ -12,6 +13,7 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from shardembed.cli.console import error_console
+from shardembed.models.evaluation_result import METRIC_TITLES, LabelMetrics
 from shardembed.telemetry.status import HostStatus, JobStatus
 
 PLAIN_LINE_INTERVAL_SECONDS = 10
@@ -46,7 +48,7 @@ def format_deadline(status: JobStatus) -> str | None:
 def format_progress_line(status: JobStatus) -> str:
     is_training = status.phase == "training"
     fields: list[object] = [
-        format_phase(status),
+        status.phase if status.has_ended else format_phase(status),  # The command prints the cause.
         status.step_count and f"step {status.step:,}/{status.step_count:,}",
         status.committed_step is not None and f"committed {status.committed_step:,}",
         status.train_loss is not None and f"loss {status.train_loss:.4f}",
@@ -65,7 +67,7 @@ def format_progress_line(status: JobStatus) -> str:
 def describe_status(status: JobStatus, now: float) -> dict[str, str]:
     """Return the rows of the summary by title."""
     rows = {"Job": status.job_id, "Phase": format_phase(status)}
-    if status.phase != "finished" and now - status.time > STALE_STATUS_SECONDS:
+    if not status.has_ended and now - status.time > STALE_STATUS_SECONDS:
         age = format_duration(now - status.time)
         rows["Phase"] += f", reported {age} ago: the job may not be running"
     rows["Hosts"] = (
@@ -73,10 +75,12 @@ def describe_status(status: JobStatus, now: float) -> dict[str, str]:
         f"coordinator {status.coordinator or 'not elected'}"
     )
     rows["Generation"] = f"{status.generation}, recoveries: {status.recovery_count}"
+    if status.recovery_reason:
+        rows["Last recovery"] = status.recovery_reason
     rows["Step"] = f"{status.step:,} of {status.step_count:,} ({status.sample_count:,} samples)"
     if status.train_loss is not None:
         rows["Loss"] = f"{status.train_loss:.4f}"
-    if status.phase != "finished" and status.remaining_seconds is not None:
+    if not status.has_ended and status.remaining_seconds is not None:
         finish = format_timestamp(status.time + status.remaining_seconds)
         rows["Throughput"] = f"{status.samples_per_second:,.0f} samples/s"
         rows["Remaining"] = f"{format_duration(status.remaining_seconds)}, until {finish}"
@@ -127,15 +131,37 @@ def render_hosts(hosts: tuple[HostStatus, ...], slow_hosts: tuple[str, ...]) -> 
     return table
 
 
+def render_metrics(key_title: str, results: Mapping[int, Mapping[str, LabelMetrics]]) -> Table:
+    """Return one row per label and result. A metric that no row has is omitted, except AUC."""
+    labels = dict.fromkeys(label for result in results.values() for label in result)
+    rows = [(label, key, result[label]) for label in labels for key, result in results.items()]
+    names = [
+        name
+        for name in METRIC_TITLES
+        if name == "auc" or any(getattr(metrics, name) is not None for *_, metrics in rows)
+    ]
+    titles = (key_title, *(METRIC_TITLES[name] for name in names))
+    columns = (Column(title, justify="right") for title in titles)
+    table = Table(Column("Label", overflow="fold"), *columns, box=None, pad_edge=False)
+    for label, key, metrics in rows:
+        values = (getattr(metrics, name) for name in names)
+        cells = ("undefined" if value is None else f"{value:.5f}" for value in values)
+        table.add_row(Text(label), f"{key:,}", *cells)
+    return table
+
+
 def render_status(status: JobStatus) -> RenderableType:
     summary = Table.grid(
         Column(style="bold", no_wrap=True), Column(overflow="fold"), padding=(0, 2)
     )
     for title, value in describe_status(status, time.time()).items():
         summary.add_row(title, Text(value))
-    if not status.hosts:
-        return summary
-    return Group(summary, "", render_hosts(status.hosts, status.slow_hosts))
+    parts: list[RenderableType] = [summary]
+    if evaluations := {event.step: event.metrics for event in status.evaluations}:
+        parts += ["", render_metrics("Step", evaluations)]
+    if status.hosts:
+        parts += ["", render_hosts(status.hosts, status.slow_hosts)]
+    return Group(*parts)
 
 
 class ProgressDisplay:
@@ -147,6 +173,8 @@ class ProgressDisplay:
         self._is_live = console.is_interactive
         self._printed_phase = ""
         self._printed_time = 0.0
+        self._recovery_count = 0
+        self._evaluated_step = -1
 
     def __enter__(self) -> Self:
         if self._is_live:
@@ -162,6 +190,7 @@ class ProgressDisplay:
         self._live.stop()
 
     def update(self, status: JobStatus) -> None:
+        self._print_changes(status)
         line = Text(format_progress_line(status), no_wrap=False, overflow="fold")
         if self._is_live:
             bar = ProgressBar(total=status.step_count or None, completed=status.step)
@@ -176,3 +205,19 @@ class ProgressDisplay:
         if phase != self._printed_phase or now - self._printed_time >= PLAIN_LINE_INTERVAL_SECONDS:
             self._printed_phase, self._printed_time = phase, now
             self._console.print(line)
+
+    def _print_changes(self, status: JobStatus) -> None:
+        if status.recovery_reason and status.recovery_count > self._recovery_count:
+            self._recovery_count = status.recovery_count
+            self._console.print(Text(f"recovery {status.recovery_count}: {status.recovery_reason}"))
+        for event in status.evaluations:
+            for label, metrics in (
+                event.metrics.items() if event.step > self._evaluated_step else ()
+            ):
+                fields = [f"evaluated {label}", f"step {event.step:,}"] + [
+                    f"{title} {value:.4f}"
+                    for name, title in METRIC_TITLES.items()
+                    if (value := getattr(metrics, name)) is not None
+                ]
+                self._console.print(Text(" | ".join(fields)))
+            self._evaluated_step = max(self._evaluated_step, event.step)

@@ -43,7 +43,7 @@ def show_status(get_status: Callable[[], JobStatus], is_watching: bool, is_json:
                 live.update(render_status(status), refresh=True)
             else:
                 output_console.print(render_status(status))
-            if not is_watching or status.phase == "finished":
+            if not is_watching or status.has_ended:
                 return
             time.sleep(WATCH_SECONDS)
 
@@ -54,7 +54,7 @@ def run_status(
         typer.Option("--state-dir", metavar="DIR", help="The --state-dir of `train` or an agent."),
     ] = None,
     watch: Annotated[
-        bool, typer.Option("--watch", help="Refresh every second until the job has finished.")
+        bool, typer.Option("--watch", help="Refresh every second until the job has ended.")
     ] = False,
     is_json: JsonOption = False,
     etcd: Annotated[str | None, ETCD_OPTION] = None,

@@ -35,7 +35,9 @@ def report_outcome(outcome: Outcome, resume_advice: str = RESTART_ADVICE) -> int
         error_console.print(line)
     if skipped_count := summary.skipped_sample_count:
         error_console.print(f"Invalid samples skipped: {skipped_count:,}. See skipped_rows below.")
-    if outcome.message:
+    if outcome.message and outcome.has_finished_training:
+        error_console.print(outcome.message)
+    elif outcome.message:
         advice = resume_advice if summary.stop_reason == "stopped" else RESTART_ADVICE
         error_console.print(f"{outcome.message} {advice}")
     print_json(summary)

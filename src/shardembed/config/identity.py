@@ -18,6 +18,8 @@ IGNORED_SETTINGS = frozenset(
         "data.eval",
         "data.max_invalid_rows",
         "data.train",
+        "evaluation",
+        "export",
         "model.raw_outputs",
         "plan",
         "tables",

@@ -132,6 +132,18 @@ class WarmStartConfig(Section, frozen=True, kw_only=True):
     dense_tensors: Literal[Auto, "load", "initialize"] = "auto"
 
 
+class EvaluationConfig(Section, frozen=True, kw_only=True):
+    # Shows quality during training, also in TensorBoard. It is off because training pauses for each
+    # evaluation. Set it for a long job with few evaluation samples. See journal/evaluation.md.
+    interval_steps: PositiveInt | None = None
+    group_column: Annotated[str, Meta(min_length=1)] | None = None
+
+
+class ExportConfig(Section, frozen=True, kw_only=True):
+    # A fraction of the warm start's log loss.
+    max_log_loss_increase: Literal["off"] | NonNegativeFloat = 0.02
+
+
 class FeatureConfig(Section, frozen=True, kw_only=True):
     """Overrides for one feature of a table."""
 
@@ -195,6 +207,8 @@ class Job(Section, frozen=True, kw_only=True, dict=True):
     commit: CommitConfig = field(default_factory=CommitConfig)
     plan: PlanConfig = field(default_factory=PlanConfig)
     warm_start: WarmStartConfig | None = None
+    evaluation: EvaluationConfig = field(default_factory=EvaluationConfig)
+    export: ExportConfig = field(default_factory=ExportConfig)
     # The directory of the job file. `model.factory` and `model.loss` are imported relative to it.
     base_directory: str = "."
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from shardembed.config.job import CommitConfig, PlanConfig
+from shardembed.config.job import CommitConfig, EvaluationConfig, ExportConfig, PlanConfig
 
 # The new name within the same section, by the old key. Applied in order, before the other rules.
 RENAMED_SETTINGS: dict[str, str] = {}
@@ -21,7 +21,12 @@ ADDED_SETTINGS: dict[str, Any] = {
 REMOVED_SETTINGS: dict[str, tuple[Any, ...] | None] = {}
 
 # No reader needs these sections, so one that is no longer valid is replaced by its defaults.
-RUN_SECTIONS = {"commit": CommitConfig, "plan": PlanConfig}
+RUN_SECTIONS = {
+    "commit": CommitConfig,
+    "evaluation": EvaluationConfig,
+    "export": ExportConfig,
+    "plan": PlanConfig,
+}
 
 
 def find_sections(value: Any, key: str) -> Iterator[tuple[dict[str, Any], str]]:

@@ -193,7 +193,7 @@ class SampleDecoder:
         batches = [create_empty_batch(self.job)]
         if not table.num_rows:
             check_schema(self.job, table.schema, source, self.has_labels)
-        for batch in pa.table(table).to_batches():
+        for batch in table.to_batches() if isinstance(table, pa.Table) else [table]:
             batches.append(self.decode(RawRows(batch, source, first_row)))
             first_row += batch.num_rows
         return concatenate_batches(batches)

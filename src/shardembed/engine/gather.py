@@ -19,8 +19,11 @@ class GatherGraph:
         self._values = graph.add_node("list_values", [], self._list_values, messages=messages)
         graph.add_node("return_values", [self._values], QUEUE_NAME)
 
-    def gather_values(self, engine: Engine, value: bytes) -> list[bytes]:
-        """Return the `value` of every host. All hosts make the same sequence of calls."""
+    def gather_values(self, engine: Engine, value: bytes | list[bytes]) -> list[bytes]:
+        """Return the `value` of every host. All hosts make the same sequence of calls.
+
+        A list has a separate value for each receiving host.
+        """
         engine.finish_request(engine.take_request(QUEUE_NAME), value)
         request = engine.take_request(QUEUE_NAME)
         values = engine.get_result(self._values, request.iteration)
@@ -28,7 +31,12 @@ class GatherGraph:
         return values
 
     def _send_value(self, task: Task) -> None:
-        task.broadcast_array(self._values, np.frombuffer(task.get_result(self._input), np.uint8))
+        value = task.get_result(self._input)
+        if isinstance(value, bytes):
+            task.broadcast_array(self._values, np.frombuffer(value, np.uint8))
+        else:
+            bounds = np.cumsum([0, *map(len, value)])
+            task.scatter_array(self._values, np.frombuffer(b"".join(value), np.uint8), bounds)
 
     def _list_values(self, task: Task) -> list[bytes]:
         ranges = zip(*task.get_messages(self._values), strict=True)

@@ -18,12 +18,12 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from shardembed.config.job import Job
+from shardembed.config.job import EvaluationConfig, Job
 from shardembed.config.loader import apply_override, expand_column_names, resolve_path
-from shardembed.config.progress import FileOrder
 from shardembed.config.validation import validate_data
 from shardembed.data.decode import RawRows, check_columns
 from shardembed.data.files import InputFile, translate_read_errors
+from shardembed.data.groups import GroupReader
 from shardembed.data.ids import log_unseen_ids
 from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files, sort_listing
 from shardembed.data.segments import FileReader, build_segments
@@ -33,6 +33,7 @@ from shardembed.export.index import ExportIndex
 from shardembed.export.model import ExportedModel, open_export
 from shardembed.export.threads import map_bounded
 from shardembed.models.environment import get_worker_environment
+from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.system.linux import get_core_count
 
@@ -60,6 +61,8 @@ class ScoringRequest(NamedTuple):
     overrides: Sequence[str] = ()
     code_directory: str | None = None
     worker_count: int | None = None
+    # None selects that of the export's job, and an empty name selects none.
+    group_column: str | None = None
 
 
 class ScoredRows(NamedTuple):
@@ -70,6 +73,12 @@ class ScoredRows(NamedTuple):
     sample_weights: NDArray[np.float32]
     kept_columns: pa.Table
     unseen_id_count: int
+
+
+class ScoringInput(NamedTuple):
+    job: Job
+    listing: Listing
+    patterns: Sequence[str]
 
 
 class Task(NamedTuple):
@@ -167,22 +176,24 @@ def override_format(job: Job, overrides: Sequence[str]) -> Job:
     return job
 
 
-def list_input(
-    job: Job, request: ScoringRequest, file_order: FileOrder
-) -> tuple[Sequence[str], Listing]:
-    """Return the patterns and the files that match them."""
+def list_input(request: ScoringRequest) -> ScoringInput:
+    index = ExportDirectory(request.export_url).read_index()
+    job = override_format(index.job, request.overrides)
+    if request.group_column is not None:
+        evaluation = EvaluationConfig(group_column=request.group_column or None)
+        job = msgspec.structs.replace(job, evaluation=evaluation)
     if not request.paths:
-        listing = sort_listing(list_dataset(job, "eval"), file_order)
+        listing = sort_listing(list_dataset(job, "eval"), index.progress.file_order)
         if not listing.files:
             raise InvalidInputError(
                 "The export's job has no evaluation data: name the input files."
             )
-        return get_patterns(job, listing.source_key), listing
+        return ScoringInput(job, listing, get_patterns(job, listing.source_key))
     patterns = [resolve_path(path, os.getcwd()) for path in request.paths]
     files = list_files(job, patterns, request.has_labels)
     if not (row_count := sum(file.row_count for file in files)):
         raise InvalidInputError(f"{', '.join(patterns)} has no rows.")
-    return patterns, Listing("eval", files, 0, row_count, fingerprint="")
+    return ScoringInput(job, Listing("eval", files, 0, row_count, fingerprint=""), patterns)
 
 
 def create_tasks(listing: Listing, worker_count: int) -> Iterator[Task]:
@@ -196,16 +207,16 @@ def create_tasks(listing: Listing, worker_count: int) -> Iterator[Task]:
             yield Task(listing.files[file_index], task_start, task_stop)
 
 
-def score_files(request: ScoringRequest) -> Iterator[ScoredRows]:
+def score_files(
+    request: ScoringRequest, listed: ScoringInput | None = None
+) -> Iterator[ScoredRows]:
     """Yield the results for all input rows in order. This sets the environment of the workers."""
-    index = ExportDirectory(request.export_url).read_index()
-    job = override_format(index.job, request.overrides)
+    job, listing, patterns = listed or list_input(request)
     os.environ.update(get_worker_environment(job))
     # The server imports PyTorch once for all workers, while this process verifies the export.
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([__name__, "shardembed.models.runner"])
     multiprocessing.forkserver.ensure_running()
-    patterns, listing = list_input(job, request, index.progress.file_order)
     worker_count = min(
         request.worker_count or get_core_count(), -(-listing.sample_count // MIN_TASK_ROW_COUNT)
     )
@@ -227,10 +238,18 @@ def score_files(request: ScoringRequest) -> Iterator[ScoredRows]:
 
 
 def evaluate_files(request: ScoringRequest) -> EvaluationResult:
-    results = score_files(request)
+    listed, groups = list_input(request), None
+    if listed.job.evaluation.group_column:
+        groups = GroupedScores(GroupReader(*listed), len(listed.job.data.label_names))
+    results = score_files(request, listed)
     first = next(results)
     metrics = MetricAccumulator(first.label_names, first.raw_labels)
     for rows in itertools.chain([first], results):
-        metrics.add(rows.logits, rows.labels, rows.sample_weights)
+        scores = (rows.logits, rows.labels, rows.sample_weights)
+        if groups:
+            groups.add_scores(metrics.sample_count + np.arange(len(rows.logits)), *scores)
+        metrics.add(*scores)
         metrics.unseen_id_count += rows.unseen_id_count
+    if groups:
+        groups.flush_scores(metrics)
     return metrics.get_result()

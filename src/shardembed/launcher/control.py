@@ -14,7 +14,8 @@ from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.launcher.local_cluster import METADATA_FILE_NAME, list_host_directories, read_job_id
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.store import MetadataStore
-from shardembed.telemetry.status import JobStatus, read_latest_status
+from shardembed.telemetry.outcome import RESUME_ADVICE
+from shardembed.telemetry.status import STATUS_FILE_NAME, JobStatus, Phase, read_latest_status
 from shardembed.transport.rpc import RpcClient
 
 STALE_STATUS_SECONDS = 15.0
@@ -34,17 +35,23 @@ def open_local_store(state_directory: Path) -> tuple[MetadataStore, str]:
 
 
 def read_directory_status(state_directory: Path) -> JobStatus:
-    status = read_latest_status([state_directory, *list_host_directories(state_directory)])
+    directories = [state_directory, *list_host_directories(state_directory)]
+    status = read_latest_status(directories)
     if status is None:
         raise InvalidJobError(f"No agent has written a status to {state_directory}.")
-    if status.phase != "finished" and (reason := describe_full_disk(state_directory)):
+    if status.has_ended:
+        return status
+    if reason := describe_full_disk(state_directory):
         return msgspec.structs.replace(status, phase="waiting", waiting_for=reason)
-    if status.phase in ("waiting", "finished") or time.time() < status.time + STALE_STATUS_SECONDS:
+    # An agent without a coordinator rewrites its file with an old `status.time`.
+    paths = (directory / STATUS_FILE_NAME for directory in directories)
+    age_seconds = time.time() - max(path.stat().st_mtime for path in paths if path.exists())
+    if age_seconds < STALE_STATUS_SECONDS:
         return status
     return msgspec.structs.replace(
         status,
-        phase="waiting",
-        waiting_for=f"a restart. No agent has reported for {time.time() - status.time:.0f} s.",
+        phase="stopped",
+        waiting_for=f"No agent has reported for {age_seconds:.0f} s.",
         samples_per_second=0.0,
         remaining_seconds=None,
     )
@@ -60,9 +67,12 @@ def read_existing_state(metadata: JobMetadata) -> JobState:
 def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobStatus:
     """Ask the coordinator. Without one, describe the job from its records."""
     state = read_existing_state(JobMetadata(store, job_id))
-    waiting_for = f"a restart. {state.outcome.message}" if state.outcome else "agents"
-    if state.is_stop_requested:
-        waiting_for = "`shardembed resume`. The job is stopped."
+    phase: Phase = "waiting"
+    waiting_for = "agents"
+    if state.outcome:
+        phase, waiting_for = state.outcome.phase, state.outcome.message
+    if state.is_stop_requested and phase != "finished":
+        phase, waiting_for = "stopped", f"The job was stopped. {RESUME_ADVICE}"
     if coordinator := state.coordinator:
         try:
             with contextlib.closing(RpcClient(job_id, token)) as client:
@@ -71,14 +81,14 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
                     client, address, "status", None, JobStatus, STATUS_TIMEOUT_SECONDS
                 )
         except RecoverableError as error:
+            phase = "waiting"
             waiting_for = f"unknown, because the coordinator does not answer: {error}"
     head = state.head
-    is_finished = not coordinator and state.outcome is not None and state.outcome.exit_status == 0
     return JobStatus(
         job_id=job_id,
         time=time.time(),
-        phase="finished" if is_finished else "waiting",
-        waiting_for="" if is_finished else waiting_for,
+        phase=phase,
+        waiting_for=waiting_for,
         generation=state.generation.number if state.generation else 0,
         step=head.step if head else 0,
         sample_count=head.sample_count if head else 0,
@@ -98,7 +108,7 @@ def stop_job(
     metadata = JobMetadata(store, job_id)
     state = metadata.read_state()
     previous_outcome = state.outcome
-    is_finished = previous_outcome is not None and previous_outcome.exit_status == 0
+    is_finished = previous_outcome is not None and previous_outcome.has_finished_training
     may_restart = any(state.revisions.values()) and not is_finished and not requires_agents
     if not may_restart and not metadata.list_members():
         raise ShardembedError(f"The job {job_id!r} has no running agent.")

@@ -31,7 +31,7 @@ from shardembed.launcher.local_agent import LaunchRequest
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.outages import retry_during_outage
 from shardembed.telemetry.outcome import Outcome
-from shardembed.telemetry.status import JobStatus, read_latest_status
+from shardembed.telemetry.status import JobStatus, read_latest_status, write_status
 
 METADATA_FILE_NAME = "metadata.sqlite"
 POLL_SECONDS = 0.02
@@ -160,6 +160,21 @@ class Launcher:
         self.status = JobStatus(job_id=metadata.job_id, time=0.0, waiting_for="agents to start")
 
     def run(self, stop_requested: threading.Event) -> Outcome:
+        self._write_status(structs.replace(self.status, time=self._launch_time))
+        outcome = self._supervise_hosts(stop_requested)
+        status = structs.replace(
+            self.status, time=time.time(), phase=outcome.phase, waiting_for=outcome.message
+        )
+        self._write_status(status)
+        self._on_status(status)
+        return outcome
+
+    def _write_status(self, status: JobStatus) -> None:
+        """Describe the job while no agent runs."""
+        with contextlib.suppress(OSError):  # The disk may be full.
+            write_status(self._cluster.state_directory, status)
+
+    def _supervise_hosts(self, stop_requested: threading.Event) -> Outcome:
         for host in self._hosts:
             host.start_agent()
         while True:

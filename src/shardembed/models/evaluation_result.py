@@ -13,6 +13,21 @@ class LabelMetrics(Struct, frozen=True, omit_defaults=True):
     # Root mean squared error and mean absolute error. A raw output has them instead of `log_loss`.
     rmse: float | None = None
     mae: float | None = None
+    # The log loss divided by that of always predicting the mean label.
+    normalized_entropy: float | None = None
+    # The mean AUC within the groups of `evaluation.group_column`, weighted by their samples.
+    grouped_auc: float | None = None
+
+
+METRIC_TITLES = {
+    "auc": "AUC",
+    "log_loss": "Log loss",
+    "calibration": "Calibration",
+    "rmse": "RMSE",
+    "mae": "MAE",
+    "normalized_entropy": "Normalized entropy",
+    "grouped_auc": "Grouped AUC",
+}
 
 
 class EvaluationResult(Struct, frozen=True):

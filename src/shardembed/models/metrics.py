@@ -4,6 +4,7 @@ All sums are fixed-point integers, so the result does not depend on how the samp
 among accumulators, or on the order in which accumulators are merged, or on the weights' scale.
 """
 
+import math
 import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -11,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.errors import NumericError, PeerError
@@ -27,6 +29,7 @@ class EncodedMetrics(Struct, array_like=True):
     unseen_id_count: int
     histograms: bytes
     totals: bytes
+    groups: bytes
 
 
 class LabelTotals(NamedTuple):
@@ -50,6 +53,8 @@ class MetricAccumulator:
         # Per label and bin: the negative weight and the positive weight.
         self._histograms = ExactSums(len(label_names) * BIN_COUNT * 2)
         self._totals = ExactSums(len(LabelTotals._fields) * len(label_names))
+        # Per label: the groups' weights times their AUCs, and their weights.
+        self._groups = ExactSums(2 * len(label_names))
 
     def add(
         self,
@@ -80,6 +85,12 @@ class MetricAccumulator:
         )
         self.sample_count += shape[0]
 
+    def add_groups(
+        self, label_index: int, aucs: NDArray[np.float64], weights: NDArray[np.float64]
+    ) -> None:
+        indices = 2 * label_index + np.arange(2)[:, None]
+        self._groups.add_values(indices, np.stack([weights * aucs, weights]))
+
     def encode(self) -> bytes:
         """Return the state for `merge`. Only occupied bins take space."""
         encoded = EncodedMetrics(
@@ -87,6 +98,7 @@ class MetricAccumulator:
             self.unseen_id_count,
             self._histograms.encode_state(),
             self._totals.encode_state(),
+            self._groups.encode_state(),
         )
         return zlib.compress(msgspec.msgpack.encode(encoded), 1)
 
@@ -95,6 +107,7 @@ class MetricAccumulator:
             state = msgspec.msgpack.decode(zlib.decompress(encoded), type=EncodedMetrics)
             self._histograms.merge_state(state.histograms)
             self._totals.merge_state(state.totals)
+            self._groups.merge_state(state.groups)
         except (zlib.error, msgspec.DecodeError, ValueError, IndexError) as error:
             raise PeerError(f"another process sent invalid metrics: {error}") from error
         self.sample_count += state.sample_count
@@ -103,8 +116,9 @@ class MetricAccumulator:
     def get_result(self) -> EvaluationResult:
         histograms = self._histograms.get_sums().reshape(-1, BIN_COUNT, 2)
         totals = self._totals.get_sums().reshape(-1, len(self.label_names)).T.tolist()
+        groups = self._groups.get_sums().reshape(-1, 2).tolist()
         metrics = map(
-            compute_label_metrics, histograms, map(LabelTotals._make, totals), self._is_raw
+            compute_label_metrics, histograms, map(LabelTotals._make, totals), groups, self._is_raw
         )
         return EvaluationResult(
             self.sample_count,
@@ -114,7 +128,7 @@ class MetricAccumulator:
 
 
 def compute_label_metrics(
-    histogram: NDArray[np.float64], totals: LabelTotals, is_raw: bool
+    histogram: NDArray[np.float64], totals: LabelTotals, group_sums: list[float], is_raw: bool
 ) -> LabelMetrics:
     negatives, positives = histogram.T
     negative_sum, label_sum = histogram.sum(axis=0).tolist()
@@ -123,10 +137,15 @@ def compute_label_metrics(
     auc = divide_if_positive(ordered_pair_sum, pair_sum)
     calibration = divide_if_positive(totals.prediction, label_sum)
     loss = divide_if_positive(totals.loss, totals.weight)
-    if not is_raw or loss is None:
-        return LabelMetrics(auc, loss, calibration)
-    mean_absolute_error = totals.absolute_error / totals.weight
-    return LabelMetrics(auc, None, calibration, rmse=loss**0.5, mae=mean_absolute_error)
+    grouped_auc = None if auc is None else divide_if_positive(*group_sums)
+    metrics = LabelMetrics(auc, loss, calibration, grouped_auc=grouped_auc)
+    if is_raw and loss is not None:
+        mean_absolute_error = totals.absolute_error / totals.weight
+        return replace(metrics, log_loss=None, rmse=loss**0.5, mae=mean_absolute_error)
+    if auc is None:
+        return metrics
+    entropy = -sum(each * math.log(each / totals.weight) for each in (negative_sum, label_sum))
+    return replace(metrics, normalized_entropy=totals.loss / entropy)
 
 
 def divide_if_positive(numerator: float, denominator: float) -> float | None:

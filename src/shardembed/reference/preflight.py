@@ -9,6 +9,7 @@ import msgspec
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.data.batch import SampleBatch, slice_batch
+from shardembed.data.groups import check_group_column
 from shardembed.data.invalid_rows import SkippedRows, SkippedSample, read_valid_batches
 from shardembed.data.listing import Listing, list_dataset
 from shardembed.data.sampling import read_sample_batches
@@ -23,11 +24,13 @@ from shardembed.models.environment import get_worker_environment
 from shardembed.reference.trainer import ReferenceTrainer
 
 CHECKED_SAMPLE_COUNT = 16384
+MIN_USEFUL_STEP_COUNT = 100
 
 
 class Check(NamedTuple):
     name: str
     result: str
+    is_warning: bool = False
 
 
 def decode_all_rows(job: Job, listing: Listing, skipped: SkippedRows) -> SkippedRows:
@@ -62,7 +65,20 @@ def count_table_bytes(layout: TableLayout) -> int:
     return layout.row_count * (layout.width + layout.get_state_width(layout.width)) * VALUE_BYTES
 
 
-def run_checks(job: Job, output_url: str | None, is_full: bool) -> Iterator[Check]:
+def list_size_warnings(schedule: StepSchedule, worker_count: int) -> Iterator[Check]:
+    if schedule.step_count < MIN_USEFUL_STEP_COUNT:
+        advice = "lower training.batch_size, or raise training.epochs or training.max_steps"
+        problem = f"the job has only {schedule.step_count} steps, so the model may learn little"
+        yield Check("steps", f"{problem}; {advice}", is_warning=True)
+    if (count := -(-schedule.get_sample_count(0) // schedule.micro_batch_size)) < worker_count:
+        advice = "raise training.batch_size, or lower training.micro_batch_size"
+        problem = f"a step has {count:,} micro-batches for {worker_count:,} workers, so some idle"
+        yield Check("micro-batches", f"{problem}; {advice}", is_warning=True)
+
+
+def run_checks(
+    job: Job, output_url: str | None, is_full: bool, worker_count: int = 1
+) -> Iterator[Check]:
     """Yield each check that passes, and raise the error of the first that fails.
 
     With `is_full`, every input row and every warm-start row is read.
@@ -70,10 +86,13 @@ def run_checks(job: Job, output_url: str | None, is_full: bool) -> Iterator[Chec
     os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.
     listing = list_dataset(job, "train")
     description, samples, skipped = check_data(job, listing, is_full, SkippedRows())
-    step_count = StepSchedule(job, listing, "train").step_count
+    schedule = StepSchedule(job, listing, "train")
+    step_count = schedule.step_count
     yield Check("training data", f"{description}, steps: {step_count:,}")
+    yield from list_size_warnings(schedule, worker_count)
     if (eval_listing := list_dataset(job, "eval")).files:
         description, _, skipped = check_data(job, eval_listing, is_full, skipped)
+        check_group_column(job, eval_listing)
         yield Check("evaluation data", description)
     if skipped.row_count:
         lines = [f"{skipped.row_count:,} will be skipped", *skipped.messages]

@@ -20,16 +20,20 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.batch import SampleBatch, permute_batch, slice_batch
+from shardembed.data.groups import GroupReader, check_group_column
 from shardembed.data.interleaving import compute_interleaved_order, predict_interleaved
 from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches, iterate_loader
 from shardembed.data.sample_loader import SampleLoader
+from shardembed.errors import QualityGateError
 from shardembed.export.model import isolate_torch_state
+from shardembed.export.quality_gate import describe_regression
 from shardembed.export.rows import RowChunk, build_sparse_source, get_table_region
 from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import check_output, write_export
 from shardembed.models.environment import apply_arithmetic_environment
+from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
 from shardembed.numerics.clipping import compute_clipped_divisor, sum_dense_squares
@@ -117,10 +121,17 @@ class ReferenceTrainer:
         self._update_dense_rows(batch.sample_count, micro_batch_count)
         self.progress = progress
 
-    def evaluate(self, batches: Iterable[SampleBatch]) -> EvaluationResult:
+    def evaluate(
+        self, batches: Iterable[SampleBatch], groups: GroupedScores | None = None
+    ) -> EvaluationResult:
         metrics = MetricAccumulator(self.job.data.label_names, self._dense_layout.raw_labels)
         for batch in batches:
-            metrics.add(self.predict_logits(batch), batch.labels, batch.sample_weights)
+            scores = (self.predict_logits(batch), batch.labels, batch.sample_weights)
+            if groups:
+                groups.add_scores(metrics.sample_count + np.arange(batch.sample_count), *scores)
+            metrics.add(*scores)
+        if groups:
+            groups.flush_scores(metrics)
         return metrics.get_result()
 
     def predict_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
@@ -291,11 +302,18 @@ def run_reference(
     """Train, evaluate and export `job`, and return its summary. `on_step` follows each step."""
     launch_time = time.monotonic()
     train_listing, eval_listing = list_dataset(job, "train"), list_dataset(job, "eval")
+    groups = None
+    if job.evaluation.group_column and eval_listing.sample_count:
+        check_group_column(job, eval_listing)
+        groups = GroupedScores(GroupReader(job, eval_listing), len(job.data.label_names))
     if output is not None:
         check_output(os.fspath(output))
     apply_arithmetic_environment(job)
     with isolate_torch_state():
         trainer = ReferenceTrainer(job)
+        baseline = None
+        if job.warm_start and eval_listing.sample_count:
+            baseline = trainer.evaluate(iterate_batches(job, eval_listing, "eval"), groups)
         step_times = [time.monotonic()]
         skipped, queue = SkippedRows(), SkippedSampleQueue(job)
         for batch in iterate_batches(job, train_listing, "train", skipped_samples=queue):
@@ -323,7 +341,7 @@ def run_reference(
         stop_reason="completed" if is_complete else "max_steps",
         train_loss=progress.train_loss,
     )
-    summary = summary.add_skipped_rows(skipped).add_evaluation(evaluation)
+    summary = summary.add_skipped_rows(skipped).add_evaluation(evaluation, baseline)
     if progress.step:
         median, tail = np.percentile(np.diff(step_times), [50, 99]).tolist()
         summary = replace(
@@ -332,6 +350,10 @@ def run_reference(
             step_seconds_p99=tail,
             committed_samples_per_second=progress.sample_count / (step_times[-1] - step_times[0]),
         )
-    if output is not None:
+    regression = describe_regression(job, summary)
+    if output is not None and not regression:
         trainer.export_model(os.fspath(output), summary)
-    return replace(summary, wall_seconds=time.monotonic() - launch_time).build_document()
+    document = replace(summary, wall_seconds=time.monotonic() - launch_time).build_document()
+    if regression:
+        raise QualityGateError(regression, document)
+    return document

@@ -2,8 +2,9 @@
 
 import logging
 import re
+import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from shardembed.config.redaction import encode_redacted_json
+from shardembed.models.evaluation_result import LabelMetrics
 
 EVENT_FILE_NAME = "events.jsonl"
 
@@ -98,6 +100,13 @@ class ProgressEvent(Event, frozen=True):
     commit_wait_seconds: float | None = None
 
 
+class EvaluatedEvent(Event, frozen=True):
+    step: int
+    sample_count: int
+    metrics: dict[str, LabelMetrics]
+    host_index: int = 0
+
+
 class RowSkippedEvent(Event, frozen=True):
     reason: str
 
@@ -142,6 +151,8 @@ class AgentStoppedEvent(Event, frozen=True):
 class EventLog:
     def __init__(self, directory: Path) -> None:
         self._path = directory / EVENT_FILE_NAME
+        self._lock = threading.Lock()
+        self.listeners: list[Callable[[Event], None]] = []
 
     def append(self, event: Event, details: Mapping[str, object] = {}) -> None:
         """Append one line from any thread. A full disk loses the line but not the job.
@@ -152,5 +163,8 @@ class EventLog:
         try:
             with self._path.open("ab", buffering=0) as file:
                 file.write(line + b"\n")
+            for listener in self.listeners:
+                with self._lock:
+                    listener(event)
         except OSError as error:
             logger.warning("Cannot append %s to %s: %s", type(event).__name__, self._path, error)

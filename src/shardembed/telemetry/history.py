@@ -15,6 +15,7 @@ from shardembed.errors import InvalidInputError
 from shardembed.telemetry.events import (
     EVENT_FILE_NAME,
     AgentStoppedEvent,
+    EvaluatedEvent,
     Event,
     JobFinishedEvent,
     ProgressEvent,
@@ -68,6 +69,7 @@ class JobHistory:
     # Every host logs these events. The earliest of each is kept.
     commits: dict[tuple[int, str], StepCommittedEvent] = field(default_factory=dict)
     starts: dict[tuple[int, int], TrainingStartedEvent] = field(default_factory=dict)
+    evaluations: dict[int, EvaluatedEvent] = field(default_factory=dict)
     pauses: list[TrainingPausedEvent] = field(default_factory=list)
     # The last `job_finished`, `agent_stopped` or `training_started`.
     outcome: Event | None = None
@@ -84,6 +86,8 @@ class JobHistory:
                 keep_earliest(self.commits, (event.step, event.model_digest), event)
             case TrainingStartedEvent():
                 keep_earliest(self.starts, (event.generation, event.step), event)
+            case EvaluatedEvent():
+                keep_earliest(self.evaluations, event.step, event)
             case TrainingPausedEvent():
                 self.pauses.append(event)
         is_outcome = isinstance(event, JobFinishedEvent | AgentStoppedEvent | TrainingStartedEvent)

@@ -6,8 +6,15 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from shardembed.config.redaction import redact_text
-from shardembed.errors import InvalidJobError, JobStoppedError, RecoverableError, ShardembedError
+from shardembed.errors import (
+    InvalidJobError,
+    JobStoppedError,
+    QualityGateError,
+    RecoverableError,
+    ShardembedError,
+)
 from shardembed.outages import get_exit_status
+from shardembed.telemetry.status import Phase
 from shardembed.telemetry.summary import Summary
 
 RESUME_ADVICE = "To continue, run `shardembed resume` and start the agents again."
@@ -23,6 +30,16 @@ class Outcome(Struct, frozen=True, kw_only=True):
     # For a completed job, a hash of the job and the output location.
     completed_fingerprint: str = ""
     nonce: str = field(default_factory=lambda: secrets.token_hex(8))
+
+    @property
+    def has_finished_training(self) -> bool:
+        return self.exit_status in (0, QualityGateError.exit_status)
+
+    @property
+    def phase(self) -> Phase:
+        if self.exit_status in (JobStoppedError.exit_status, RecoverableError.exit_status):
+            return "stopped"
+        return "failed" if self.exit_status else "finished"
 
     def get_summary(self, wall_seconds: float) -> Summary:
         """Return the summary, or raise the error that ended the run."""

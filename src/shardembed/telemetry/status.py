@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from shardembed.config.redaction import encode_redacted_json
+from shardembed.telemetry.events import EvaluatedEvent
 
 STATUS_FILE_NAME = "status.json"
 
@@ -18,7 +19,15 @@ SLOW_HOST_RATIO = 1.5
 MIN_SLOW_STEP_FRACTION = 0.15
 
 Phase = Literal[
-    "waiting", "planning", "restoring", "training", "evaluating", "exporting", "finished"
+    "waiting",
+    "planning",
+    "restoring",
+    "training",
+    "evaluating",
+    "exporting",
+    "finished",
+    "stopped",
+    "failed",
 ]
 
 
@@ -52,6 +61,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     # Unix seconds at which the coordinator produced this record.
     time: float
     phase: Phase = "waiting"
+    # For a stopped or failed job, the cause.
     waiting_for: str = ""
     coordinator: str = ""
     generation: int = 0
@@ -69,9 +79,15 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     commit_time: float | None = None
     model_digest: str | None = None
     recovery_count: int = 0
+    recovery_reason: str = ""
+    evaluations: tuple[EvaluatedEvent, ...] = ()  # The latest ones, by step.
     slow_hosts: tuple[str, ...] = ()
     # All hosts on the coordinator. Other agents have only the hosts with the longest own time.
     hosts: tuple[HostStatus, ...] = ()
+
+    @property
+    def has_ended(self) -> bool:
+        return self.phase in ("finished", "stopped", "failed")
 
 
 def find_slow_hosts(hosts: Sequence[HostStatus]) -> tuple[str, ...]:

@@ -55,6 +55,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     eval_sample_count: int | UnsetType = UNSET
     eval_unseen_id_count: int | UnsetType = UNSET
     eval_metrics: dict[str, LabelMetrics] | UnsetType = UNSET
+    warm_start_metrics: dict[str, LabelMetrics] | UnsetType = UNSET
     committed_samples_per_second: float | UnsetType | None = UNSET
     step_seconds_p50: float | UnsetType | None = UNSET
     step_seconds_p99: float | UnsetType | None = UNSET
@@ -75,7 +76,9 @@ class Summary(Struct, frozen=True, kw_only=True):
             skipped_rows=list(skipped.messages) if skipped else None,
         )
 
-    def add_evaluation(self, evaluation: EvaluationResult | None) -> Self:
+    def add_evaluation(
+        self, evaluation: EvaluationResult | None, baseline: EvaluationResult | None = None
+    ) -> Self:
         return replace(
             self,
             eval_auc=evaluation.auc if evaluation else None,
@@ -83,6 +86,7 @@ class Summary(Struct, frozen=True, kw_only=True):
             eval_sample_count=evaluation.sample_count if evaluation else 0,
             eval_unseen_id_count=evaluation.unseen_id_count if evaluation else 0,
             eval_metrics=evaluation.labels if evaluation else {},
+            warm_start_metrics=baseline.labels if baseline else UNSET,
         )
 
     def add_host_totals(self, totals: Sequence[HostTotals]) -> Self:

@@ -25,7 +25,7 @@ class Chart(NamedTuple):
     paths: dict[str, str]  # SVG path data by series name.
     x_ticks: list[Tick]
     y_ticks: list[Tick]
-    time_unit: str
+    x_title: str
 
 
 def choose_ticks(low: float, high: float) -> list[float]:
@@ -39,10 +39,9 @@ def choose_ticks(low: float, high: float) -> list[float]:
     return [index * spacing for index in indices]
 
 
-def downsample_points(points: Sequence[Point], interval_seconds: float) -> list[Point]:
+def downsample_points(points: Sequence[Point], x_interval: float) -> list[Point]:
     groups = (
-        list(group)
-        for _, group in itertools.groupby(points, lambda point: point[0] // interval_seconds)
+        list(group) for _, group in itertools.groupby(points, lambda point: point[0] // x_interval)
     )
     return [
         (statistics.fmean(x for x, _ in group), statistics.fmean(y for _, y in group))
@@ -60,16 +59,19 @@ def format_path(points: Sequence[Point]) -> str:
     )
 
 
-def get_x_coordinate(seconds: float, duration_seconds: float) -> float:
-    return round(PLOT_WIDTH * seconds / duration_seconds, 1)
+def get_x_coordinate(x: float, x_limit: float) -> float:
+    return round(PLOT_WIDTH * x / x_limit, 1)
 
 
 def build_chart(
-    series: Mapping[str, Sequence[Point]], duration_seconds: float, includes_zero: bool
+    series: Mapping[str, Sequence[Point]],
+    x_limit: float,
+    includes_zero: bool,
+    is_by_step: bool = False,
 ) -> Chart | None:
-    """Each point has a time in `[0, duration_seconds]`. Return None if there are no points."""
-    interval_seconds = duration_seconds / MAX_POINT_COUNT
-    series = {name: downsample_points(points, interval_seconds) for name, points in series.items()}
+    """Each point has seconds or a step in `[0, x_limit]`. Return None if there are no points."""
+    x_interval = x_limit / MAX_POINT_COUNT
+    series = {name: downsample_points(points, x_interval) for name, points in series.items()}
     if not (values := [y for points in series.values() for _, y in points]):
         return None
     y_ticks = choose_ticks(0 if includes_zero else min(values), max(values))
@@ -77,23 +79,25 @@ def build_chart(
     def get_y_coordinate(value: float) -> float:
         return round(PLOT_HEIGHT * (y_ticks[-1] - value) / (y_ticks[-1] - y_ticks[0]), 1)
 
-    time_unit, unit_seconds = next(
-        (unit, seconds)
+    x_title, x_unit = next(
+        (f"{unit} since the start", seconds)
         for unit, seconds in (("hours", 3600), ("minutes", 60), ("seconds", 1))
-        if duration_seconds >= 3 * seconds or seconds == 1
+        if x_limit >= 3 * seconds or seconds == 1
     )
+    if is_by_step:
+        x_title, x_unit = "step", 1
     return Chart(
         paths={
             name: format_path(
-                [(get_x_coordinate(x, duration_seconds), get_y_coordinate(y)) for x, y in points]
+                [(get_x_coordinate(x, x_limit), get_y_coordinate(y)) for x, y in points]
             )
             for name, points in series.items()
         },
         x_ticks=[
-            Tick(get_x_coordinate(tick * unit_seconds, duration_seconds), f"{tick:g}")
-            for tick in choose_ticks(0, duration_seconds / unit_seconds)
-            if tick * unit_seconds <= duration_seconds
+            Tick(get_x_coordinate(tick * x_unit, x_limit), f"{tick:g}")
+            for tick in choose_ticks(0, x_limit / x_unit)
+            if tick * x_unit <= x_limit
         ],
         y_ticks=[Tick(get_y_coordinate(tick), f"{tick:,.8g}") for tick in y_ticks],
-        time_unit=time_unit,
+        x_title=x_title,
     )

@@ -1,9 +1,12 @@
 """The values that the report template shows."""
 
+from collections import defaultdict
+
 import jinja2
 
 from shardembed.cli.html_report import charts
 from shardembed.cli.rendering import format_duration, format_timestamp
+from shardembed.models.evaluation_result import METRIC_TITLES
 from shardembed.telemetry.history import STEP_PARTS, JobHistory
 
 PART_TITLES = dict(zip(STEP_PARTS, ("Read", "Compute", "Exchange", "Commit"), strict=True))
@@ -27,6 +30,24 @@ def get_host_milliseconds(history: JobHistory) -> list[tuple[str, list[float]]]:
     }
     names = sorted(hosts, key=lambda name: hosts[name]["exchange_wait"] - sum(hosts[name].values()))
     return [(name, list(hosts[name].values())) for name in names if any(hosts[name].values())]
+
+
+def build_evaluation_charts(history: JobHistory) -> list[tuple[str, charts.Chart | None]]:
+    """Return one chart for each metric of each label."""
+    series: defaultdict[str, list[charts.Point]] = defaultdict(list)
+    for step, event in sorted(history.evaluations.items()):
+        for label, metrics in event.metrics.items():
+            for name, title in METRIC_TITLES.items():
+                if (value := getattr(metrics, name)) is not None:
+                    series[f"{title} of {label}"].append((step, value))
+    step_count = max([1, *history.evaluations])
+    return [
+        (
+            f"{title}: {points[-1][1]:.4f}",
+            charts.build_chart({title: points}, step_count, includes_zero=False, is_by_step=True),
+        )
+        for title, points in series.items()
+    ]
 
 
 def render_page(history: JobHistory, title: str) -> str:
@@ -65,7 +86,8 @@ def render_page(history: JobHistory, title: str) -> str:
         history=history,
         plot_width=charts.PLOT_WIDTH,
         plot_height=charts.PLOT_HEIGHT,
-        charts=[
+        charts=build_evaluation_charts(history)
+        + [
             (chart_title, charts.build_chart(series, duration_seconds, includes_zero))
             for chart_title, series, includes_zero in chart_series
         ],

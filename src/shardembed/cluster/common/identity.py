@@ -41,6 +41,8 @@ def build_identity(
         "training.epochs": format_value(job.training.epochs),
         "training.max_steps": format_value(job.training.max_steps),
         "[commit]": redact_text(format_value(job.commit)),
+        "[evaluation]": format_value(job.evaluation),
+        "[export]": format_value(job.export),
         "the hash of the plan settings": describe_plan_settings(job),
         "the hash of the files of data.eval": eval_listing.fingerprint,
         "the presence of warm_start": format_value(job.warm_start is not None),
