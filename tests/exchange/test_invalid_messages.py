@@ -46,7 +46,7 @@ def test_mutated_messages_are_rejected_or_stay_in_bounds(tmp_path, pytestconfig)
 
 
 def is_vector_accepted(incoming, header, byte_count):
-    message = np.array([header, *[0] * (byte_count // 2)], np.uint16)
+    message = np.array([header, 0, *[0] * byte_count], np.uint8)
     return locate_vectors(
         message.ctypes.data, 0, message.nbytes, incoming.widths, incoming.references
     )
@@ -61,11 +61,13 @@ def test_only_headers_that_the_encoder_writes_are_accepted(incoming):
     accepted = {
         (header, byte_count)
         for header in range(128)
-        for byte_count in range(0, 130, 2)
+        for byte_count in range(130)
         if is_vector_accepted(incoming, header, byte_count)
     }
     packed = {(exponent << 6 | bits, 2 * bits) for bits in range(24, 53) for exponent in (0, 1)}
-    assert accepted == {(0, 64), (1, 128), *packed}
+    packed |= {(1 << 6 | bits, 2 * bits) for bits in range(3, 24)}
+    with_block_exponents = {(bits, 2 * bits + 1) for bits in range(3, 24)}
+    assert accepted == {(0, 64), (1, 128), *packed, *with_block_exponents}
 
 
 @pytest.mark.parametrize("is_absent_first", [False, True])

@@ -33,6 +33,7 @@ def run_fault_injection(
         list[str] | None, typer.Option(help="For each agent. {directory} is the job's directory.")
     ] = None,
     injected_bug: Annotated[str, typer.Option(help="A name from planted_bugs.py.")] = "",
+    exchange_bits: Annotated[int | None, typer.Option(help="training.exchange_bits")] = None,
 ):
     fault_counts, totals = collections.Counter(), collections.Counter()
     context = multiprocessing.get_context("spawn")
@@ -49,6 +50,7 @@ def run_fault_injection(
                 fault_free_seconds=fault_free_seconds,
                 agent_arguments=tuple(agent_argument or ()),
                 injected_bug=injected_bug,
+                exchange_bits=exchange_bits,
             )
             for seed in range(first_seed, first_seed + job_count)
         ]

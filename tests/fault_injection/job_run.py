@@ -34,6 +34,7 @@ class RunSettings(NamedTuple):
     scenario_names: tuple[str, ...] = ()
     fault_free_seconds: float = 0
     injected_bug: str = ""
+    exchange_bits: int | None = None
     # More arguments of `shardembed agent`.
     agent_arguments: tuple[str, ...] = ()
     ends_with_export: bool = True
@@ -109,7 +110,7 @@ def run_job(settings):
     enter_private_mount_namespace()
     directory, start_time = settings.directory, time.time()
     options = draw_job_options(settings.seed, random.Random(settings.seed))
-    job_path = write_fault_job(directory / "job", options)
+    job_path = write_fault_job(directory / "job", options, settings.exchange_bits)
     arguments = [
         *(job_path, "--workers", settings.worker_count, "--output", directory / "model"),
         *("--min-hosts", REDUNDANT_HOST_COUNT, "--progress-timeout", PROGRESS_TIMEOUT_SECONDS),

@@ -59,7 +59,7 @@ def draw_job_options(seed, rng):
     }
 
 
-def write_fault_job(directory, options):
+def write_fault_job(directory, options, exchange_bits=None):
     """The job does not end until `training.max_steps` is set."""
     return write_job(
         directory,
@@ -67,7 +67,12 @@ def write_fault_job(directory, options):
         sample_counts=SAMPLE_COUNTS,
         eval_sample_count=1_003,
         row_group_size=1_500,
-        training={"batch_size": BATCH_SIZE, "micro_batch_size": 16, "epochs": 10_000},
+        training={
+            "batch_size": BATCH_SIZE,
+            "micro_batch_size": 16,
+            "epochs": 10_000,
+            "exchange_bits": exchange_bits,
+        },
         **options,
     )
 

@@ -7,6 +7,7 @@ from tests.support.hosts import ThreadCluster, draw_plan, train_reference
 from tests.support.jobs import create_job
 
 OPTIMIZERS = ["rowwise_adagrad", "adam", "rowwise_adagrad", "adagrad", "sgd"]
+EXCHANGE_BITS = [None] * len(OPTIMIZERS) + [16, 12, 8, 5, 21]
 PLANS_PER_JOB = 12
 
 
@@ -24,8 +25,8 @@ def draw_table(rng, index):
     }
 
 
-@pytest.mark.parametrize("seed", range(len(OPTIMIZERS)))
-def test_random_plans_equal_the_reference(tmp_path, seed):
+@pytest.mark.parametrize(("seed", "exchange_bits"), list(enumerate(EXCHANGE_BITS)))
+def test_random_plans_equal_the_reference(tmp_path, seed, exchange_bits):
     rng = np.random.default_rng(seed)
     job = create_job(
         tmp_path,
@@ -39,8 +40,9 @@ def test_random_plans_equal_the_reference(tmp_path, seed):
             "micro_batch_size": int(rng.integers(1, 10)),
             "epochs": 2,
             "warmup_steps": seed,
+            "exchange_bits": exchange_bits,
         },
-        optimizer={"sparse": {"name": OPTIMIZERS[seed], "lr": 0.05}},
+        optimizer={"sparse": {"name": OPTIMIZERS[seed % len(OPTIMIZERS)], "lr": 0.05}},
     )
     with ThreadCluster(job, worker_counts=[1, 3, 2, 1]) as cluster:
         expected = train_reference(job)

@@ -81,7 +81,7 @@ def build_row_probe(
     def encode_rows(message: int, is_packed: bool) -> float:
         work = (arena.address, context.scratch, draw_rows(1), references, 0, VECTOR_COUNT)
         start_time = time.perf_counter()
-        byte_count = sums.encode_sums(*work, arena.address + message, is_packed)
+        byte_count = sums.encode_sums(*work, arena.address + message, sums.Encoding(is_packed))
         seconds = (time.perf_counter() - start_time) / VECTOR_COUNT
         sums.locate_vectors(arena.address, message, byte_count, received.widths, references)
         return seconds
@@ -89,10 +89,10 @@ def build_row_probe(
     def time_kernels() -> list[float]:
         updates = received._replace(targets=rng.integers(row_count, size=VECTOR_COUNT + 1))
         return [
-            time_kernel(sums.write_sums, draw_rows(BAG_LENGTH), arena.address + next(buffers)),
+            time_kernel(sums.write_sums, draw_rows(BAG_LENGTH), arena.address + next(buffers), 0),
             encode_rows(next(buffers), is_packed=False),
             encode_rows(next(buffers), is_packed=True),
-            time_kernel(sums.write_sums, received, arena.address + next(buffers)),
+            time_kernel(sums.write_sums, received, arena.address + next(buffers), 0),
             time_kernel(sums.update_rows, updates, rules, np.ones(2), np.empty(0, np.float32)),
         ]
 

@@ -72,6 +72,10 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     warmup_steps: NonNegativeInt = 0
     max_gradient_norm: PositiveFloat | None = None
     portable_arithmetic: bool = False
+    # Rounds rows as read, pooled vectors and their gradients to this many bits per value. 16 sends
+    # about 35% fewer bytes. It is unset because it changes the model's bits; set it when the link
+    # limits a job. See journal/exchange-bits.md.
+    exchange_bits: Annotated[int, Meta(ge=4, le=23)] | None = None
     deadline: str | None = None
     stop_at_deadline: bool = False
 

@@ -74,7 +74,8 @@ def get_gradient_bit_count(job: Job) -> int:
 
     Elementwise Adagrad amplifies the error of small elements. See journal/arithmetic.md.
     """
-    return FLOAT32_PRECISION + 4 * (job.optimizer.sparse.name == "adagrad")
+    default_bit_count = FLOAT32_PRECISION + 4 * (job.optimizer.sparse.name == "adagrad")
+    return job.training.exchange_bits or default_bit_count
 
 
 def compute_weight_grid(initializer_scale: float) -> float:

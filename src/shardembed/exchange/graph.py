@@ -17,6 +17,7 @@ from shardembed.exchange.replicas import CopyList
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.task_arguments import COPY_LIST, VECTOR_LISTS
+from shardembed.numerics.codec import MIN_BIT_COUNT
 from shardembed.system.arena import Scope
 from shardembed.transport.mesh import Mesh
 
@@ -98,8 +99,12 @@ class ExchangeGraph(Graph):
         priorities: Priorities,
         indexed: Node,
         sendable: Dependencies,
+        is_reply: bool = False,
     ) -> Transfer:
-        """Exchange the vectors of one round and route. `indexed` sets their lists."""
+        """Exchange the vectors of one round and route. `indexed` sets their lists.
+
+        `training.exchange_bits` rounds the rows of a reply. Other vectors are sent as they are.
+        """
         routing, route = self.routing, self.routing.route_names[route_index]
         if routing.host_count == 1:
             return Transfer(self.add_node(f"send_{name}", [indexed, *sendable]), indexed)
@@ -113,6 +118,8 @@ class ExchangeGraph(Graph):
             # The baseline route emulates one message per pair of workers.
             min_frame_count=self.worker_count**2 if route == "direct" else 1,
             is_packed=routing.plan.is_packed,
+            min_bit_count=routing.features.row_bit_count or MIN_BIT_COUNT,
+            row_bit_count=routing.features.row_bit_count * is_reply,
         )
         rest = (settings, functools.partial(build_message_error, "vectors"))
         send = TaskKernel(vector_tasks.send_vectors, vector_tasks.count_send_tasks, *rest)
@@ -132,11 +139,14 @@ class ExchangeGraph(Graph):
         indexed: Node,
         sendable: Dependencies,
         earlier: Sequence[Transfer],
+        is_reply: bool = False,
     ) -> Transfer:
         """Exchange one round on all routes. The result also waits for the `earlier` rounds."""
         priorities = Priorities(priorities.task + round_index, priorities.frame + round_index)
         transfers = [
-            self.add_all_to_all(name, argument, round_index, index, priorities, indexed, sendable)
+            self.add_all_to_all(
+                name, argument, round_index, index, priorities, indexed, sendable, is_reply
+            )
             for index in range(len(self.routing.route_names))
         ]
         sent, received = zip(*transfers, *earlier[-1:], strict=True)

@@ -66,5 +66,6 @@ def install_row_group(worker_address: int) -> int:
     """Copy received rows to their targets, which index the floats of the whole arena."""
     worker = view_record(worker_address, WORKER)
     base, scratch, sums, references, start, stop = select_task_sums(worker)
-    write_sums(base, scratch, sums, references, start, stop, base)
+    row_bit_count = int(np.int64(0))  # Moves are exact. A literal 0 would compile the kernel again.
+    write_sums(base, scratch, sums, references, start, stop, base, row_bit_count)
     return TASK_FINISHED

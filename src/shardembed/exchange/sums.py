@@ -20,11 +20,12 @@ from shardembed.numerics.codec import (
     FLOAT64_HEADER,
     MAX_MAGNITUDE_BITS,
     MIN_BIT_COUNT,
-    add_vector,
     decode_float32,
     encode_float32,
     encode_vector,
     get_encoded_size,
+    has_block_exponents,
+    load_scratch,
     prefetch_range,
     read_block,
     write_float32,
@@ -36,6 +37,7 @@ from shardembed.numerics.optimizers import (
     sum_block_squares,
     update_row,
 )
+from shardembed.numerics.row_rounding import encode_rounded, load_rounded, round_floats
 
 HEADER_BITS = 16
 HEADER_MASK = 2**HEADER_BITS - 1
@@ -63,6 +65,14 @@ class SumList(NamedTuple):
     # For model inputs, the index of the first output float. For messages, the most 4-byte words
     # that the earlier sums can take, with one more element. For updates, the row key.
     targets: NDArray[np.int64]
+
+
+class Encoding(NamedTuple):
+    """How `encode_sums` writes its vectors."""
+
+    is_packed: bool
+    min_bit_count: int = MIN_BIT_COUNT
+    row_bit_count: int = 0  # As in `Sources`.
 
 
 @inline_kernel
@@ -94,12 +104,16 @@ class Sources(NamedTuple):
     sources: int
     references: int
     end: int
+    # If not 0, each source outside a message is a row. Rows and finished sums are rounded to it.
+    row_bit_count: int
 
 
 @inline_kernel
-def open_sources(base: int, sums: SumList, references: NDArray[np.int64], stop: int) -> Sources:
+def open_sources(
+    base: int, sums: SumList, references: NDArray[np.int64], stop: int, row_bit_count: int = 0
+) -> Sources:
     addresses = simd.get_address(sums.sources), simd.get_address(references)
-    return Sources(base, addresses[0], addresses[1], int(sums.starts[stop] + 0))
+    return Sources(base, addresses[0], addresses[1], int(sums.starts[stop] + 0), row_bit_count + 0)
 
 
 @inline_kernel
@@ -123,6 +137,15 @@ def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
 
 
 @inline_kernel
+def read_addend(
+    lanes: simd.Vector, address: int, header: int, column: int, width: int, row_bit_count: int
+) -> simd.Vector:
+    if row_bit_count:
+        return simd.convert(load_rounded(lanes, address, column, width, row_bit_count), np.float64)
+    return read_block(lanes, address, header, column, width)
+
+
+@inline_kernel
 def add_sources(
     lanes: simd.Vector, sources: Sources, start: int, stop: int, width: int, scratch: int
 ) -> None:
@@ -131,10 +154,16 @@ def add_sources(
     is_in_registers = width <= simd.count_lanes(lanes)
     for index in range(start, stop):
         address, header = read_source(sources, index, width)
+        is_local = simd.load_scalar(sources.sources + 8 * index, np.int64) >= 0
+        row_bit_count = sources.row_bit_count * is_local
         if is_in_registers:
-            total += read_block(lanes, address, header, np.int64(0), width)
-        else:
-            add_vector(lanes, scratch, address, header, width, index == start)
+            total += read_addend(lanes, address, header, np.int64(0), width, row_bit_count)
+            continue
+        for column in range(0, width, simd.count_lanes(lanes)):
+            values = read_addend(lanes, address, header, column, width, row_bit_count)
+            if index > start:
+                values += load_scratch(lanes, scratch, column)
+            simd.store(scratch + 8 * column, values)
     if is_in_registers:
         simd.store(scratch, total)
 
@@ -151,12 +180,17 @@ def write_sum(
     next_target: int,
 ) -> None:
     prefetch_range(next_target, 4 * width)
+    is_written = False
     if stop - start == 1:
         address, header = read_source(sources, start, width)
-        if decode_float32(lanes, address, header, target, width):
+        is_written = decode_float32(lanes, address, header, target, width)
+        if has_block_exponents(header):  # Its sender has rounded it.
             return
-    add_sources(lanes, sources, start, stop, width, scratch)
-    write_float32(lanes, scratch, target, width)
+    if not is_written:
+        add_sources(lanes, sources, start, stop, width, scratch)
+        write_float32(lanes, scratch, target, width)
+    if sources.row_bit_count:
+        round_floats(lanes, target, target, width, sources.row_bit_count)
 
 
 @inline_kernel
@@ -169,8 +203,9 @@ def encode_sum(
     scratch: int,
     target: int,
     is_finished: bool,
-    is_packed: bool,
+    encoding: Encoding,
 ) -> int:
+    is_packed, min_bit_count, row_bit_count = encoding
     prefetch_range(target + TARGET_PREFETCH_BYTES, 4 * width)
     source = scratch
     if stop - start == 1 and get_source(sources, start)[1] == FLOAT32_HEADER:
@@ -178,9 +213,11 @@ def encode_sum(
     else:
         add_sources(lanes, sources, start, stop, width, scratch)
         if not is_finished:
-            return encode_vector(lanes, scratch, target, width, is_packed)
+            return encode_vector(lanes, scratch, target, width, is_packed, min_bit_count)
         write_float32(lanes, scratch, scratch, width)
-    return encode_float32(lanes, source, target, width, is_packed)
+    if row_bit_count:
+        return encode_rounded(lanes, source, target, width, row_bit_count, is_packed)
+    return encode_float32(lanes, source, target, width, is_packed, min_bit_count)
 
 
 @inline_kernel
@@ -212,10 +249,11 @@ def write_sums(
     start: int,
     stop: int,
     output: int,
+    row_bit_count: int,
 ) -> None:
     """Write the sums in `[start, stop)` as float32 to their targets from the address `output`."""
     starts, _, widths, targets = sums
-    sources = open_sources(base, sums, references, stop)
+    sources = open_sources(base, sums, references, stop, row_bit_count)
     for index in range(start, stop):
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
         target = output + 4 * targets[index]
@@ -253,14 +291,15 @@ def encode_sums(
     start: int,
     stop: int,
     message: int,
-    is_packed: bool,
+    encoding: Encoding,
 ) -> int:
     """Write the header of each sum, and then the vectors, to an address. Return the byte count."""
     starts, _, widths, _ = sums
-    sources, target = open_sources(base, sums, references, stop), message + 2 * (stop - start)
+    sources = open_sources(base, sums, references, stop, encoding.row_bit_count)
+    target = message + 2 * (stop - start)
     for index in range(start, stop):
         first, last = np.int64(starts[index]), np.int64(starts[index + 1])
-        width, rest = np.int64(abs(widths[index])), (scratch, target, widths[index] < 0, is_packed)
+        width, rest = np.int64(abs(widths[index])), (scratch, target, widths[index] < 0, encoding)
         if first == last:
             header = ABSENT_HEADER
         elif width == WIDE_LANE_COUNT:
@@ -286,7 +325,7 @@ def locate_vectors(
     for index in range(len(widths)):
         header = np.int64(simd.load_scalar(base + offset + 2 * index, np.uint16))
         width, bit_count = np.int64(widths[index]), header & BIT_COUNT_MASK
-        if (header <= FLOAT64_HEADER) | (MIN_BIT_COUNT <= bit_count <= MAX_MAGNITUDE_BITS + 1):
+        if (header <= FLOAT64_HEADER) | (ABSENT_HEADER < bit_count <= MAX_MAGNITUDE_BITS + 1):
             references[index] = position << HEADER_BITS | header
             position += get_encoded_size(header, abs(width))
         elif header == ABSENT_HEADER and width < 0:

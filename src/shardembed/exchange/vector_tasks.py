@@ -15,7 +15,7 @@ from shardembed.engine.kernels.tasks import (
     get_node_index,
     locate_settings,
 )
-from shardembed.exchange.sums import SumList, encode_sums, get_task_range, locate_vectors
+from shardembed.exchange.sums import Encoding, SumList, encode_sums, get_task_range, locate_vectors
 from shardembed.exchange.task_arguments import (
     TASK_COST,
     get_cost,
@@ -34,7 +34,7 @@ ALL_TO_ALL = define_record(
     "peers",  # The other hosts, in the order in which they are served.
     "frame_bytes",  # Before packing.
     "min_frame_count",
-    "is_packed",
+    *Encoding._fields,
 )
 
 
@@ -77,6 +77,7 @@ def send_vectors(worker_address: int) -> int:
     lists = get_vector_lists(instance, settings.argument)
     sums, references = view_sums(instance, lists), view_array(instance, lists.references, np.int64)
     set_count, peer_count = count_peer_sets(instance, settings, lists), engine.host_count - 1
+    encoding = Encoding(settings.is_packed != 0, settings.min_bit_count, settings.row_bit_count)
     frame_index, set_index = divmod(worker.task, set_count)
     first_peer = set_index * peer_count // set_count
     for index in range(first_peer, (set_index + 1) * peer_count // set_count):
@@ -89,9 +90,15 @@ def send_vectors(worker_address: int) -> int:
         capacity = 2 * (stop - start) + 4 * (sums.targets[stop] - sums.targets[start])
         frame = create_frame(worker, capacity, frame_index, frame_count)
         frame.first_item, frame.item_count = start - first, stop - start
-        output = (locate_payload(frame), settings.is_packed != 0)
         frame.byte_count = encode_sums(
-            engine.base, worker.scratch, sums, references, start, stop, *output
+            engine.base,
+            worker.scratch,
+            sums,
+            references,
+            start,
+            stop,
+            locate_payload(frame),
+            encoding,
         )
         send_frame(worker, frame, get_node_index(instance) + 1, peer)
     return TASK_FINISHED

@@ -6,6 +6,10 @@ bit count, or FLOAT32_HEADER or FLOAT64_HEADER, and bits 6 to 15 the biased expo
 16 values, offset to be non-negative, takes `2 * bit_count` bytes: the low 24 bits (32 if the bit
 count exceeds 31) as whole integers, then one uint16 mask for each higher bit.
 
+Only messages of a job with `training.exchange_bits` have fewer than 24 bits. The whole integers
+then have 16, 8 or no bits. A header that is just such a bit count means that each column block has
+its own exponent: one byte after the last group, biased as in a float32.
+
 Vectors are encoded from and decoded into a float64 scratch buffer, zero-padded to whole groups.
 The packed encoding turns -0.0 into 0.0; grid rounding never produces -0.0. The encoding does not
 depend on `lanes`, which may be wide only for a multiple of its width. Commit files contain it.
@@ -16,6 +20,7 @@ from numpy.typing import NDArray
 
 from shardembed.jit import simd
 from shardembed.jit.addresses import allocate_aligned
+from shardembed.jit.column_blocks import BLOCK_LANE_COUNT, expand_block_values, load_block_bytes
 from shardembed.jit.compilation import inline_kernel
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
 
@@ -28,7 +33,7 @@ ABSENT_HEADER = 2  # The vector is in another message.
 BIT_COUNT_MASK = 63
 EXPONENT_SHIFT = 6
 EXPONENT_BIAS = 512
-MIN_BIT_COUNT = 24
+MIN_BIT_COUNT = 24  # In commit files, and in messages without `training.exchange_bits`.
 MAX_MAGNITUDE_BITS = 51
 # Within this range of exponents, scaling a float32 value to an integer or back is exact.
 MAX_FLOAT32_EXPONENT = 90
@@ -48,11 +53,17 @@ def get_power_of_two(exponent: int) -> float:
 
 
 @inline_kernel
+def has_block_exponents(header: int) -> bool:
+    return (header > ABSENT_HEADER) & (header < MIN_BIT_COUNT)
+
+
+@inline_kernel
 def get_encoded_size(header: int, width: int) -> int:
     bit_count = header & BIT_COUNT_MASK
     if bit_count <= FLOAT64_HEADER:
         return width * 4 << bit_count
-    return ((width + LANE_COUNT - 1) >> 4) * 2 * bit_count * (bit_count != ABSENT_HEADER)
+    size = ((width + LANE_COUNT - 1) >> 4) * 2 * bit_count * (bit_count != ABSENT_HEADER)
+    return size + ((width + BLOCK_LANE_COUNT - 1) >> 5) * has_block_exponents(header)
 
 
 @inline_kernel
@@ -85,8 +96,48 @@ def locate_block(address: int, column: int, bit_count: int) -> int:
 
 
 @inline_kernel
+def locate_block_exponent(address: int, column: int, width: int, bit_count: int) -> int:
+    return locate_block(address, (width + LANE_COUNT - 1) & -LANE_COUNT, bit_count) + (column >> 5)
+
+
+@inline_kernel
+def read_short_block(lanes: simd.Vector, address: int, bit_count: int) -> simd.Vector:
+    """Return the values of a packed block of fewer than 24 bits."""
+    values, stride = lanes, 2 * bit_count
+    if bit_count >= 16:
+        values = simd.convert(simd.load_groups(lanes, address, np.uint16, stride), np.int32)
+    elif bit_count >= 8:
+        values = simd.convert(simd.load_groups(lanes, address, np.uint8, stride), np.int32)
+    return read_bit_planes(address, values, bit_count & -8, bit_count) - get_bias(bit_count)
+
+
+@inline_kernel
+def write_short_block(address: int, values: simd.Vector, bit_count: int) -> None:
+    """Write a packed block of fewer than 24 bits. The higher bits of `values` are ignored."""
+    values += get_bias(bit_count)
+    if bit_count >= 16:
+        simd.store_groups(address, values, 2 * bit_count, np.uint16)
+    elif bit_count >= 8:
+        simd.store_groups(address, values, 2 * bit_count, np.uint8)
+    write_bit_planes(address, values, bit_count & -8, bit_count)
+
+
+@inline_kernel
+def read_rounded_block(
+    lanes: simd.Vector, address: int, bit_count: int, column: int, width: int
+) -> simd.Vector:
+    """Return the float32 values from `column` of a vector that has block exponents."""
+    integers = read_short_block(lanes, locate_block(address, column, bit_count), bit_count)
+    exponents = load_block_bytes(lanes, locate_block_exponent(address, column, width, bit_count))
+    grids = simd.reinterpret(simd.convert(exponents, np.int32) << 23, np.float32)
+    return simd.convert(integers, np.float32) * expand_block_values(lanes, grids)
+
+
+@inline_kernel
 def read_int32_block(lanes: simd.Vector, address: int, bit_count: int) -> simd.Vector:
     """Return the values of a packed block of fewer than 32 bits."""
+    if bit_count < MIN_BIT_COUNT:
+        return read_short_block(lanes, address, bit_count)
     stride = 2 * bit_count
     values = simd.convert(simd.load_groups(lanes, address, np.uint16, stride), np.int32)
     values |= simd.convert(simd.load_groups(lanes, address + 32, np.uint8, stride), np.int32) << 16
@@ -95,6 +146,9 @@ def read_int32_block(lanes: simd.Vector, address: int, bit_count: int) -> simd.V
 
 @inline_kernel
 def write_int32_block(address: int, values: simd.Vector, bit_count: int) -> None:
+    if bit_count < MIN_BIT_COUNT:
+        write_short_block(address, values, bit_count)
+        return
     values += get_bias(bit_count)
     simd.store_groups(address, values, 2 * bit_count, np.uint16)
     simd.store_groups(address + 32, values >> 16, 2 * bit_count, np.uint8)
@@ -104,7 +158,6 @@ def write_int32_block(address: int, values: simd.Vector, bit_count: int) -> None
 @inline_kernel
 def create_header(bit_count: int, top_exponent: int) -> int:
     """Return the header for values below `2**top_exponent` in magnitude, in `bit_count` bits."""
-    bit_count = max(bit_count, MIN_BIT_COUNT)
     return bit_count | (top_exponent + 1 - bit_count + EXPONENT_BIAS) << EXPONENT_SHIFT
 
 
@@ -128,6 +181,8 @@ def read_block(
         return simd.convert(load_floats(lanes, address, column, width), np.float64)
     if bit_count == FLOAT64_HEADER:
         return simd.load_block(lanes, address + 8 * column, np.float64, width - column)
+    if has_block_exponents(header):
+        return simd.convert(read_rounded_block(lanes, address, header, column, width), np.float64)
     scale = get_power_of_two((header >> EXPONENT_SHIFT) - EXPONENT_BIAS)
     address = locate_block(address, column, bit_count)
     if bit_count < 32:
@@ -151,7 +206,7 @@ def add_vector(
 
 
 @inline_kernel
-def choose_packed_header(lanes: simd.Vector, scratch: int, width: int) -> int:
+def choose_packed_header(lanes: simd.Vector, scratch: int, width: int, min_bit_count: int) -> int:
     """Return the header of the narrowest exact packed encoding, or FLOAT64_HEADER if none is."""
     largest = used_bits = simd.convert(lanes, np.int64)
     for column in range(0, width, simd.count_lanes(lanes)):
@@ -159,7 +214,7 @@ def choose_packed_header(lanes: simd.Vector, scratch: int, width: int) -> int:
         largest = simd.maximum(simd.reinterpret(magnitudes, np.int64), largest)
     largest_bits = simd.reduce_maximum(largest)
     if largest_bits == 0:
-        return create_header(np.int64(0), np.int64(0))
+        return create_header(min_bit_count, np.int64(0))
     top_exponent = (largest_bits >> 52) - 1022
     if abs(top_exponent) > EXPONENT_BIAS - 64:
         return FLOAT64_HEADER
@@ -175,7 +230,7 @@ def choose_packed_header(lanes: simd.Vector, scratch: int, width: int) -> int:
     zero_count = simd.count_trailing_zeros(simd.reduce_or(used_bits))
     if zero_count == 0:
         return FLOAT64_HEADER
-    return create_header(MAX_MAGNITUDE_BITS + 2 - zero_count, top_exponent)
+    return create_header(max(MAX_MAGNITUDE_BITS + 2 - zero_count, min_bit_count), top_exponent)
 
 
 @inline_kernel
@@ -197,10 +252,19 @@ def write_float32(lanes: simd.Vector, scratch: int, address: int, width: int) ->
 
 @inline_kernel
 def encode_vector(
-    lanes: simd.Vector, scratch: int, address: int, width: int, is_packed: bool
+    lanes: simd.Vector,
+    scratch: int,
+    address: int,
+    width: int,
+    is_packed: bool,
+    min_bit_count: int = MIN_BIT_COUNT,
 ) -> int:
     """Write `scratch` to `address` in at most `8 * width` bytes, and return the header."""
-    header = choose_packed_header(lanes, scratch, width) if is_packed else FLOAT64_HEADER
+    header = (
+        choose_packed_header(lanes, scratch, width, np.int64(min_bit_count))
+        if is_packed
+        else FLOAT64_HEADER
+    )
     size = get_encoded_size(header, width)
     if size >= 4 * width and is_float32_exact(lanes, scratch, width):
         write_float32(lanes, scratch, address, width)
@@ -250,7 +314,12 @@ def find_largest_bits(lanes: simd.Vector, address: int, width: int) -> np.int32:
 
 @inline_kernel
 def encode_float32(
-    lanes: simd.Vector, source: int, address: int, width: int, is_packed: bool
+    lanes: simd.Vector,
+    source: int,
+    address: int,
+    width: int,
+    is_packed: bool,
+    min_bit_count: int = MIN_BIT_COUNT,
 ) -> int:
     """Encode the float32 vector at `source` without a scratch buffer, in half the instructions."""
     top_exponent = (find_largest_bits(lanes, source, width) >> 23) - 126
@@ -264,7 +333,7 @@ def encode_float32(
             restored = simd.convert(integers, np.float32) * get_power_of_two(top_exponent - 31)
             fractions |= simd.reinterpret(restored - values, np.int32)
         zero_count = simd.count_trailing_zeros(np.int64(simd.reduce_or(used_bits)))
-        header = create_header(32 - zero_count, top_exponent)
+        header = create_header(max(32 - zero_count, min_bit_count), top_exponent)
         if not simd.reduce_or(fractions) and get_encoded_size(header, width) < 4 * width:
             bit_count = header & BIT_COUNT_MASK
             for column in range(0, width, simd.count_lanes(lanes)):
@@ -283,7 +352,12 @@ def decode_float32(lanes: simd.Vector, address: int, header: int, target: int, w
     if bit_count == FLOAT32_HEADER:
         copy_floats(lanes, address, target, width)
         return True
-    if not MIN_BIT_COUNT <= bit_count < 32 or abs(exponent) > MAX_FLOAT32_EXPONENT:
+    if has_block_exponents(header):
+        for column in range(0, width, simd.count_lanes(lanes)):
+            values = read_rounded_block(lanes, address, header, column, width)
+            simd.store_prefix(target + 4 * column, values, width - column)
+        return True
+    if not ABSENT_HEADER < bit_count < 32 or abs(exponent) > MAX_FLOAT32_EXPONENT:
         return False
     scale = np.float32(get_power_of_two(exponent))
     for column in range(0, width, simd.count_lanes(lanes)):

@@ -32,6 +32,7 @@ class FeatureArrays(NamedTuple):
     widths: NDArray[np.int64]
     is_per_id: NDArray[np.bool_]
     gradient_bit_count: int = FLOAT32_PRECISION
+    row_bit_count: int = 0  # Of rows as read and of pooled vectors. 0 leaves them unrounded.
 
 
 def build_feature_arrays(job: Job) -> FeatureArrays:
@@ -40,6 +41,7 @@ def build_feature_arrays(job: Job) -> FeatureArrays:
         np.array([feature.embedding_dim for feature in job.features], np.int64),
         np.array([feature.is_per_id for feature in job.features], np.bool_),
         get_gradient_bit_count(job),
+        job.training.exchange_bits or 0,
     )
 
 

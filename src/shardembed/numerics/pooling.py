@@ -8,6 +8,7 @@ from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.codec import prefetch_range
 from shardembed.numerics.gradients import FeatureArrays
+from shardembed.numerics.row_rounding import load_rounded, round_floats
 
 PREFETCH_DISTANCE = 12
 
@@ -31,7 +32,8 @@ def pool_rows(
 
     `vector_addresses` receives the address of the vector that each lookup contributes to.
     """
-    output = simd.get_address(vectors)
+    output, bit_count = simd.get_address(vectors), features.row_bit_count
+    lanes = simd.get_narrow_lanes()
     for feature in range(len(features.widths)):
         width = features.widths[feature]
         for bag in range(feature * sample_count, (feature + 1) * sample_count):
@@ -45,8 +47,11 @@ def pool_rows(
                 for column in range(0, width, LANE_COUNT):
                     total = simd.broadcast(0, np.float64)
                     for lookup in range(start, stop):
-                        total += load_widened(row_addresses[lookup], column, width)
+                        row = load_rounded(lanes, row_addresses[lookup], column, width, bit_count)
+                        total += simd.convert(row, np.float64)
                     rounded = simd.convert(total, np.float32)
                     simd.store_prefix(output + 4 * column, rounded, width - column)
+                if bit_count and stop - start > 1:
+                    round_floats(lanes, output, output, width, bit_count)
                 output += 4 * width
                 start = stop

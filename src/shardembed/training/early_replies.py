@@ -30,7 +30,9 @@ class EarlyReplyNodes:
         for round_index in range(graph.routing.round_count):
             lists = ("early_replies", self._argument, round_index, priorities.EARLY_REPLIES)
             readable = [model_finished.get_earlier()]
-            self.rounds.append(graph.add_round(*lists, self.split, readable, self.rounds))
+            self.rounds.append(
+                graph.add_round(*lists, self.split, readable, self.rounds, is_reply=True)
+            )
 
     def _split_replies(self, task: Task) -> None:
         owner, requester = map(task.get_result, (self._index.indexed, self._index.requester))

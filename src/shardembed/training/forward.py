@@ -27,7 +27,7 @@ def add_replies(
     rounds: list[Transfer] = []
     for round_index in range(graph.routing.round_count):
         lists = ("replies", argument, round_index, priorities.REPLIES)
-        rounds.append(graph.add_round(*lists, indexed, readable, rounds))
+        rounds.append(graph.add_round(*lists, indexed, readable, rounds, is_reply=True))
     return rounds
 
 
@@ -77,6 +77,7 @@ class ModelNodes:
             part.input_slice_start,
             part.input_slice_stop,
             arena.address + self._vector_buffer,
+            context.features.row_bit_count,
         )
         vectors = arena.get_array(self._vector_buffer, np.float32, part.float_stop)
         size = runner.job.training.micro_batch_size

@@ -95,7 +95,7 @@ def load_worker_kernels() -> None:
         load_kernel(function, 0)
     no_work = (0, 0, NO_SUMS, NO_INTEGERS, 0, 0)
     sums.get_task_range(NO_SUMS.starts, 0, 0, 0, 1)
-    sums.write_sums(*no_work, 0)
+    sums.write_sums(*no_work, 0, 0)
     sums.update_rows(*no_work, NO_RULES, np.ones(2), NO_FLOATS)
     sums.write_block_squares(*no_work, 1.0, NO_FLOATS, NO_INTEGERS)
     sum_owned_squares(*no_work, NO_RULES, NO_INTEGERS)
