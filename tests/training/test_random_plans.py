@@ -1,5 +1,7 @@
 """P4: any tables, data, cluster shape and plan give the reference's bits."""
 
+import gc
+
 import numpy as np
 import pytest
 
@@ -44,6 +46,7 @@ def test_random_plans_equal_the_reference(tmp_path, seed, exchange_bits):
         },
         optimizer={"sparse": {"name": OPTIMIZERS[seed % len(OPTIMIZERS)], "lr": 0.05}},
     )
+    gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     with ThreadCluster(job, worker_counts=[1, 3, 2, 1]) as cluster:
         expected = train_reference(job)
         for index in range(PLANS_PER_JOB):

@@ -322,7 +322,10 @@ def encode_float32(
     min_bit_count: int = MIN_BIT_COUNT,
 ) -> int:
     """Encode the float32 vector at `source` without a scratch buffer, in half the instructions."""
-    top_exponent = (find_largest_bits(lanes, source, width) >> 23) - 126
+    largest_bits = find_largest_bits(lanes, source, width)
+    # Commit files store a vector of zeros as float32.
+    packs_zeros = largest_bits == 0 and min_bit_count < MIN_BIT_COUNT
+    top_exponent = 0 if packs_zeros else (largest_bits >> 23) - 126
     if is_packed and abs(top_exponent) <= MAX_FLOAT32_EXPONENT:
         scale = np.float32(get_power_of_two(31 - top_exponent))
         used_bits = fractions = lanes

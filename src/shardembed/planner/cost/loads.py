@@ -39,15 +39,16 @@ class ValueBits(NamedTuple):
     pooled: float
     gradient: float
     gradient_sum: float
+    moved_weight: float  # `training.exchange_bits` does not round a row that changes its holder.
     dense_gradient: float
 
 
-PACKED_BITS = ValueBits(26, 28, 24, 28, 36)
+PACKED_BITS = ValueBits(26, 28, 24, 28, 26, 36)
 # Beyond this many dense rows, gradients were measured to pack into fewer bits.
 SMALL_DENSE_ROW_COUNT = 2**10
 LARGE_DENSE_GRADIENT_BITS = 30
 # An unpacked sum of gradients takes 64 bits per value unless it is exact in float32.
-UNPACKED_BITS = ValueBits(32, 32, 32, 52, 64)
+UNPACKED_BITS = ValueBits(32, 32, 32, 52, 32, 64)
 
 
 class ShardShapes(NamedTuple):
@@ -111,7 +112,11 @@ def get_value_bits(profile: AccessProfile, is_packed: bool) -> ValueBits:
     sum_growth = PACKED_BITS.gradient_sum - PACKED_BITS.gradient
     large_fraction = max(1 - SMALL_DENSE_ROW_COUNT / max(profile.layouts[-1].row_count, 1), 0)
     saved_bits = large_fraction * (PACKED_BITS.dense_gradient - LARGE_DENSE_GRADIENT_BITS)
+    exchange_bits = profile.job.training.exchange_bits
+    row_bits = exchange_bits and exchange_bits + 8 / COLUMN_BLOCK_WIDTH  # With block exponents.
     return PACKED_BITS._replace(
+        weight=row_bits or PACKED_BITS.weight,
+        pooled=row_bits or PACKED_BITS.pooled,
         gradient=gradient,
         gradient_sum=gradient + sum_growth,
         dense_gradient=PACKED_BITS.dense_gradient - saved_bits,
@@ -143,8 +148,8 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     updates = sharded[:, UPDATES] * is_trained + replica_updates
 
     bits = get_value_bits(profile, is_packed)
-    weight, pooled, gradient, gradient_sum = (
-        VECTOR_HEADER_BYTES + value_bits * columns / 8 for value_bits in bits[:4]
+    weight, pooled, gradient, gradient_sum, moved_weight = (
+        VECTOR_HEADER_BYTES + value_bits * columns / 8 for value_bits in bits[:5]
     )
     layout = profile.layouts[0]
     peer_counts = (shapes.column_block_counts - 1) * (layout.optimizer.name == "rowwise_adagrad")
@@ -185,7 +190,7 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     relocated_bytes = moving * (
         shared_count * (weight + gradient)
         + np.minimum(remote_share**2 * repeated_requests, shared_count) * (gradient_sum - gradient)
-        + move_count * (weight + MOVED_STATE_BYTES + LOCATION_BYTES)
+        + move_count * (moved_weight + MOVED_STATE_BYTES + LOCATION_BYTES)
         + row_requests * remote_share * LOCATION_BYTES
     )
     # The work for a row that moves is spread like the samples, apart from the directory.
