@@ -47,6 +47,16 @@ def list_routes(profile: AccessProfile) -> list[tuple[Route, Route]]:
     return [("host", "host"), ("host", "grid"), ("grid", "grid")]
 
 
+def list_round_counts(profile: AccessProfile) -> list[int]:
+    if profile.job.plan.round_count != "auto":
+        return [min(profile.job.plan.round_count, MAX_ROUND_COUNT)]
+    return [count for count in ROUND_COUNTS if count <= profile.host_micro_batch_counts.max()]
+
+
+def get_message_limit(profile: AccessProfile) -> float:
+    return MESSAGE_LIMIT * max(1, profile.host_count / MESSAGE_LIMIT_HOST_COUNT) ** 2
+
+
 def iterate_cost_models(
     profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int
 ) -> Iterator[CostModel]:
@@ -79,22 +89,16 @@ def choose_exchange_settings(
     profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int = 0
 ) -> PlanResult:
     """Return the fastest complete plan with the embedding shards of `tables`."""
-    round_counts = [
-        count for count in ROUND_COUNTS if count <= profile.host_micro_batch_counts.max()
-    ]
-    if profile.job.plan.round_count != "auto":
-        round_counts = [min(profile.job.plan.round_count, MAX_ROUND_COUNT)]
-    message_limit = MESSAGE_LIMIT * max(1, profile.host_count / MESSAGE_LIMIT_HOST_COUNT) ** 2
 
     def get_rank(candidate: tuple[CostModel, int]) -> tuple[bool, float]:
         costs = candidate[0].compute_step_costs(candidate[1])
-        return costs.message_count > message_limit, float(costs.compute_step_seconds())
+        return costs.message_count > get_message_limit(profile), float(costs.compute_step_seconds())
 
     model, round_count = min(
         (
             (model, count)
             for model in iterate_cost_models(profile, tables, relocation_pool_row_count)
-            for count in round_counts
+            for count in list_round_counts(profile)
         ),
         key=get_rank,
     )

@@ -111,10 +111,10 @@ def queue_relayed_frame(worker: Record, frame: Record) -> None:
     The counter has the messages that have begun in its high half, and their missing frames in its
     low half.
     """
-    engine, frame_count = view_record(worker.engine, ENGINE), np.int64(frame.frame_count)
+    engine, frame_count = view_record(worker.engine, ENGINE), int(np.int64(frame.frame_count))
     node, change = get_node(engine, frame.node), (min(frame_count, 1) << 32) + frame_count - 1
     counter = locate_field(get_instance(node, frame.iteration), "relay_counter")
-    destination, complete_value = np.int64(frame.destination), node.relayed_message_count << 32
+    destination, complete_value = int(np.int64(frame.destination)), node.relayed_message_count << 32
     queue_frame(worker, frame, destination)
     if not complete_value:
         mark_unflushed(worker, destination)

@@ -1,7 +1,5 @@
 """The loop in which a worker serves sockets, runs the most urgent task and releases successors."""
 
-import numpy as np
-
 from shardembed.engine.kernels.polling import serve_events, wait_for_events
 from shardembed.engine.kernels.scheduler import claim_task, end_sleep, finish_task, wake_worker
 from shardembed.engine.kernels.state import (
@@ -50,7 +48,7 @@ def wait_for_task(worker: Record) -> bool:
         is_claimed = claim_task(worker, will_sleep)
         if worker.unflushed_count and not (is_claimed and get_claimed_node(worker).batches_frames):
             worker.must_flush = 1
-            serve_events(worker, np.int64(0))
+            serve_events(worker, 0)
         if is_claimed:
             return True
         event_count = wait_for_events(worker, SLEEP_MILLISECONDS * will_sleep)
