@@ -23,8 +23,10 @@ import pyarrow.parquet as pq
 
 from shardembed.config.job import Job
 from shardembed.config.loader import load_job
+from shardembed.data.kernel_loading import load_page_kernels
 from shardembed.data.listing import list_dataset
-from shardembed.data.reader import iterate_batches
+from shardembed.data.reader import iterate_batches, iterate_loader
+from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.synthetic import generate_workload
 
 CRITEO_JOB = Path(__file__).parents[2] / "examples/criteo/job.toml"
@@ -47,10 +49,11 @@ def draw_criteo_rows(sample_count: int) -> pa.Table:
 def write_jobs(directory: Path, sample_count: int) -> dict[str, Job]:
     paths = {
         name: generate_workload(name, directory / name, files=8, samples_per_file=sample_count // 8)
-        for name in ("marketplace", "multihot")
+        for name in ("marketplace", "multihot", "long_bags")
     }
     table = pq.read_table(directory / "marketplace/train")
     pq.write_table(table, directory / "one_group.parquet", row_group_size=sample_count)
+    pq.write_table(table, directory / "zstd.parquet", row_group_size=8192, compression="zstd")
     table = draw_criteo_rows(sample_count)
     pq.write_table(table, directory / "criteo.parquet")
     options = pyarrow.csv.WriteOptions(include_header=False, delimiter="\t", quoting_style="none")
@@ -65,26 +68,32 @@ def write_jobs(directory: Path, sample_count: int) -> dict[str, Job]:
         "marketplace": load_job(paths["marketplace"]),
         "marketplace, shuffled": load_job(paths["marketplace"], ["data.shuffle=true"]),
         "marketplace, one row group": load_with_file(paths["marketplace"], "one_group.parquet"),
+        "marketplace, zstd": load_with_file(paths["marketplace"], "zstd.parquet"),
         "multihot": load_job(paths["multihot"]),
+        "long_bags": load_job(paths["long_bags"]),
     } | {
         name: load_with_file(CRITEO_JOB, name, "training.batch_size=4096")
         for name in ("criteo.parquet", "criteo.tsv", "criteo.tsv.gz")
     }
 
 
-def measure_path(warmup_job: Job, job: Job) -> dict[str, float]:
+def measure_path(warmup_job: Job, job: Job, thread_count: int) -> dict[str, float]:
     list(iterate_batches(warmup_job, list_dataset(warmup_job, "train"), "train"))
+    load_page_kernels()
     Path("/proc/self/clear_refs").write_text("5")  # Reset the peak resident memory.
     initial_bytes = psutil.Process().memory_info().rss
     start = time.perf_counter()
     listing = list_dataset(job, "train")
     list_seconds, start = time.perf_counter() - start, time.process_time()
-    sample_count = sum(batch.sample_count for batch in iterate_batches(job, listing, "train"))
+    start_time = time.perf_counter()
+    loader = SampleLoader(job, listing, "train", 0, 1, 0, thread_count=thread_count)
+    sample_count = sum(batch.sample_count for batch in iterate_loader(loader))
     cpu_seconds = time.process_time() - start
     peak_kib = int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0])
     return {
         "list_seconds": round(list_seconds, 3),
         "read_cpu_us": round(cpu_seconds / sample_count * 1e6, 1),
+        "samples_per_second": round(sample_count / (time.perf_counter() - start_time)),
         "memory_mib": (peak_kib * 1024 - initial_bytes) >> 20,
     }
 
@@ -93,6 +102,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scratch_directory", type=Path)
     parser.add_argument("--samples", type=int, default=65536)
+    parser.add_argument("--threads", type=int, default=1, help="decoding threads")
     arguments = parser.parse_args()
     directory = arguments.scratch_directory.resolve() / "input_paths"
     directory.mkdir(parents=True)
@@ -102,7 +112,9 @@ def main() -> None:
         context = multiprocessing.get_context("spawn")
         with ProcessPoolExecutor(1, context, max_tasks_per_child=1) as executor:
             for name, job in jobs.items():
-                result = executor.submit(measure_path, warmup_jobs[name], job).result()
+                result = executor.submit(
+                    measure_path, warmup_jobs[name], job, arguments.threads
+                ).result()
                 print(json.dumps({"path": name, "samples": arguments.samples} | result), flush=True)
     finally:
         shutil.rmtree(directory)
