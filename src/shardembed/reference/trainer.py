@@ -332,7 +332,7 @@ def run_reference(
     evaluation = replace(
         evaluation,
         sample_count=evaluation.sample_count - len(eval_samples),
-        unseen_id_count=eval_loader.reader.decoder.unseen_id_count,
+        unseen_id_count=eval_loader.unseen_id_count,
     )
     summary = Summary(
         committed_step=progress.step,

@@ -1,4 +1,4 @@
-"""The entry point of a host's template process, which forks the workers."""
+"""A host's template process, which forks the workers."""
 
 import functools
 import gc
@@ -97,7 +97,3 @@ def main() -> None:
         run_template(Connection(control_descriptor), Arena(arena_descriptor))
     except (EOFError, ConnectionError):  # The agent or the model check has exited.
         os._exit(0)
-
-
-if __name__ == "__main__":
-    main()

@@ -125,7 +125,7 @@ class WorkerPool:
         with template_end:
             self._template = self._parent_thread.submit(
                 subprocess.Popen,
-                [sys.executable, "-P", "-m", "shardembed.training.worker", *arguments],
+                [sys.executable, "-P", "-m", "shardembed.training.template_main", *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=2,  # Standard output carries only the summary, even if the model prints.
                 env=os.environ | get_worker_environment(self._job),

@@ -14,6 +14,7 @@ from shardembed.cluster.common.workers import Workers
 from shardembed.config.job import Job
 from shardembed.errors import ShardembedError
 from shardembed.metadata.store import MetadataStore
+from shardembed.system.garbage_collection import defer_garbage_collection
 from shardembed.telemetry.events import (
     AgentStartedEvent,
     AgentStoppedEvent,
@@ -49,9 +50,10 @@ def run_agent(
                 workers = Workers(job, settings.worker_count, events)
                 stack.callback(workers.pool.close)
 
-            from shardembed.cluster.agent.supervisor import Supervisor
-            from shardembed.cluster.common.host import Host
-            from shardembed.cluster.common.job_metadata import JobMetadata
+            with defer_garbage_collection():
+                from shardembed.cluster.agent.supervisor import Supervisor
+                from shardembed.cluster.common.host import Host
+                from shardembed.cluster.common.job_metadata import JobMetadata
 
             store = stack.enter_context(contextlib.closing(open_store()))
             metadata = JobMetadata(store, settings.job_id)
