@@ -4,6 +4,7 @@ import gc
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.support.hosts import ThreadCluster, draw_plan, train_reference
 from tests.support.jobs import create_job
@@ -51,4 +52,7 @@ def test_random_plans_equal_the_reference(tmp_path, seed, exchange_bits):
         expected = train_reference(job)
         for index in range(PLANS_PER_JOB):
             plan = draw_plan(rng, cluster.layouts, host_count=1 + index % 4)
+            if index % 3 == 1:
+                weights = np.random.default_rng([seed, index]).permutation(plan.host_count + 1)
+                plan = replace(plan, micro_batch_counts=(1, *weights[2:].tolist())[:: (-1) ** seed])
             assert cluster.train(plan) == expected, plan

@@ -13,6 +13,7 @@ from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes
 from shardembed.faults import reach_fault_point
 from shardembed.system.arena import round_up
 from shardembed.system.buffers import acquire_buffer
+from shardembed.system.disk_meter import disk_meter
 from shardembed.system.durability import fsync_directory
 
 COMMIT_DIRECTORY_NAME = "commits"
@@ -32,8 +33,9 @@ def open_private_file(path: str, flags: int) -> int:
 
 
 def sync_directory(path: Path) -> None:
-    reach_fault_point("commit.fsync_directory", path=path)
-    fsync_directory(path)
+    with disk_meter.measure_operation():
+        reach_fault_point("commit.fsync_directory", path=path)
+        fsync_directory(path)
 
 
 def create_directory(path: Path) -> None:
@@ -72,8 +74,9 @@ class DurableFile:
     def finish(self) -> None:
         set_direct_io(self._file.fileno(), False)
         self._write(self._buffer[: self._buffered_count])
-        reach_fault_point("commit.fsync", path=self._path)
-        os.fsync(self._file.fileno())
+        with disk_meter.measure_operation():
+            reach_fault_point("commit.fsync", path=self._path)
+            os.fsync(self._file.fileno())
         reach_fault_point("commit.synced", path=self._path)
         self._file.close()
         sync_directory(self._path.parent)
@@ -85,9 +88,10 @@ class DurableFile:
             self._path.unlink()
 
     def _write(self, content: ByteArray) -> None:
-        reach_fault_point("commit.write", path=self._path)
-        while len(content):
-            content = content[self._file.write(content.data) :]
+        with disk_meter.measure_operation(len(content)):
+            reach_fault_point("commit.write", path=self._path)
+            while len(content):
+                content = content[self._file.write(content.data) :]
 
 
 class CommitDirectory:

@@ -8,7 +8,7 @@ import threading
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -108,12 +108,13 @@ class SampleLoader:
         is_interleaved: bool = False,
         skipped_samples: SkippedSampleQueue | None = None,
         thread_count: int = 1,
+        host_weights: Sequence[int] = (),
     ) -> None:
         self.job = job
         self.skipped_samples = skipped_samples or SkippedSampleQueue(job)
         self.is_training = split == "train"
         self.is_interleaved = is_interleaved
-        self.schedule = StepSchedule(job, listing, split)
+        self.schedule = StepSchedule(job, listing, split, host_weights)
         self.host_index = host_index
         self.host_count = host_count
         self.start_step = start_step

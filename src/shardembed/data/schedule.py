@@ -5,8 +5,10 @@ segments form a window, from which a step takes samples in proportion to their s
 shuffling a window is one segment. journal/sample-order.md has the reasons.
 """
 
+import bisect
 import functools
-from collections.abc import Iterator
+import itertools
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -55,7 +57,11 @@ def split_proportionally(count: int, sizes: list[int]) -> list[int]:
 class StepSchedule:
     """The steps of a split. A batch never spans two epochs, and evaluation is one ordered pass."""
 
-    def __init__(self, job: Job, listing: Listing, split: Split) -> None:
+    def __init__(
+        self, job: Job, listing: Listing, split: Split, host_weights: Sequence[int] = ()
+    ) -> None:
+        """Hosts get micro-batches in proportion to `host_weights`, or equally if it is empty."""
+        self._weight_bounds = [0, *itertools.accumulate(host_weights)] if host_weights else None
         training = job.training
         self.listing = listing
         self.seed = job.seed
@@ -88,9 +94,10 @@ class StepSchedule:
         """Return the positions in `step` of a host's micro-batches. The range may be empty."""
         sample_count = self.get_sample_count(step)
         micro_batch_count = -(-sample_count // self.micro_batch_size)
+        bounds = self._weight_bounds or range(host_count + 1)
         start, stop = (
-            min(sample_count, -(-index * micro_batch_count // host_count) * self.micro_batch_size)
-            for index in (host_index, host_index + 1)
+            min(sample_count, -(-bound * micro_batch_count // bounds[-1]) * self.micro_batch_size)
+            for bound in bounds[host_index : host_index + 2]
         )
         return start, stop
 
@@ -103,8 +110,10 @@ class StepSchedule:
         """Yield each host that trains on a part of `run`, with that part."""
         micro_batch_count = -(-self.get_sample_count(step) // self.micro_batch_size)
         start, position = run.start, run.position
+        bounds = self._weight_bounds or range(host_count + 1)
         while start < run.stop:
-            host_index = position // self.micro_batch_size * host_count // micro_batch_count
+            weight = position // self.micro_batch_size * bounds[-1] // micro_batch_count
+            host_index = bisect.bisect_right(bounds, weight) - 1
             host_stop = self.get_host_range(step, host_index, host_count)[1]
             count = min(run.stop - start, host_stop - position)
             yield host_index, Run(run.turn, start, start + count, position)

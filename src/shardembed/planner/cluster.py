@@ -52,6 +52,8 @@ class HostDescription(Struct, frozen=True):
     core_count: float | None = None
     # None selects the median of the other hosts, or the defaults.
     kernel_times: KernelTimes | None = None
+    # The speed of its cores in the running job, relative to the measurement of `kernel_times`.
+    speed_factor: float = 1.0
 
 
 class LinkDescription(Struct, frozen=True):
@@ -108,6 +110,8 @@ class ClusterDescription(Struct, frozen=True):
     hosts: tuple[HostDescription, ...]
     link: LinkDescription = LinkDescription()
     constants: ModelConstants = ModelConstants()
+    # Gives hosts of any speed equally many micro-batches, which is faster if links are the limit.
+    has_equal_shares: bool = False
 
     @property
     def host_count(self) -> int:

@@ -78,6 +78,7 @@ def iterate_cost_models(
             plan = Plan(
                 host_count=profile.host_count,
                 tables=(*routed_tables, build_dense_table(profile, control_route)),
+                micro_batch_counts=profile.unequal_micro_batch_counts,
                 is_packed=is_packed,
                 control_route=control_route,
                 relocation_pool_row_count=relocation_pool_row_count,

@@ -69,6 +69,8 @@ class Plan(Struct, frozen=True, kw_only=True):
     tables: tuple[TablePlan, ...]
     # Each host's micro-batches of a step are exchanged and computed in this many rounds.
     round_count: int = 1
+    # Each host's micro-batches in a full step. Empty divides them equally.
+    micro_batch_counts: tuple[int, ...] = ()
     # Whether vectors cross links in the lossless packed encoding.
     is_packed: bool = True
     # The route of samples, dense gradients, dense parameters and replicas.

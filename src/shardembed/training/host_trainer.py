@@ -73,7 +73,14 @@ class HostTrainer:
         steps = range(progress.step, StepSchedule(job, listing, "train").step_count)
         is_interleaved = self._pool.describe_model().is_interleaved
         loader = SampleLoader(
-            job, listing, "train", *host, steps.start, is_interleaved, skipped_samples
+            job,
+            listing,
+            "train",
+            *host,
+            steps.start,
+            is_interleaved,
+            skipped_samples,
+            host_weights=self._routing.plan.micro_batch_counts,
         )
         with contextlib.closing(loader):
             engine = self._start_engine(progress)
@@ -103,7 +110,16 @@ class HostTrainer:
         is_interleaved = self._pool.describe_model().interleaves_predictions
         labels = (self._job.data.label_names, self._dense_layout.raw_labels)
         own_metrics, metrics = MetricAccumulator(*labels), MetricAccumulator(*labels)
-        loader = SampleLoader(self._job, listing, "eval", *host, 0, is_interleaved, skipped_samples)
+        loader = SampleLoader(
+            self._job,
+            listing,
+            "eval",
+            *host,
+            0,
+            is_interleaved,
+            skipped_samples,
+            host_weights=self._routing.plan.micro_batch_counts,
+        )
         with contextlib.closing(loader):
             steps = range(loader.schedule.step_count)
             self._forwarders.append(SampleForwarder(engine, evaluation.SAMPLE_QUEUE, loader, steps))
@@ -130,6 +146,9 @@ class HostTrainer:
 
     def get_counters(self) -> EngineCounters | None:
         return self._engine.monitor.get_counters() if self._engine else None
+
+    def get_task_seconds(self) -> float:
+        return self._engine.monitor.get_busy_seconds() if self._engine else 0.0
 
     def list_pending_peers(self) -> list[int]:
         return self._engine.monitor.list_pending_peers() if self._engine and self._loop else []

@@ -10,6 +10,7 @@ from shardembed.errors import AbortedError
 from shardembed.transport.connector import Connector
 from shardembed.transport.frames import compute_stream_id
 from shardembed.transport.grid import HostGrid
+from shardembed.transport.send_counters import SendCounters, read_send_counters
 from shardembed.transport.server import Server
 from shardembed.transport.sockets import interrupt_socket
 from shardembed.transport.tuning import MeshTuning, tune_connection
@@ -56,6 +57,12 @@ class Mesh:
 
     def get_descriptors(self) -> dict[int, int]:
         return {peer: connection.fileno() for peer, connection in self._sockets.items()}
+
+    def read_send_counters(self, max_count: int) -> dict[int, SendCounters]:
+        """Return the counters of the first `max_count` connected peers after this host."""
+        with self._lock:
+            peers = sorted(self._sockets, key=lambda peer: (peer < self.host_index, peer))
+            return {peer: read_send_counters(self._sockets[peer]) for peer in peers[:max_count]}
 
     def get_unconnected_peers(self) -> list[int]:
         return self._connector.get_missing_peers()

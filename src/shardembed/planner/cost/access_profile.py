@@ -17,6 +17,7 @@ from shardembed.planner.cluster import (
     KernelTimes,
     RowTimes,
 )
+from shardembed.planner.cost.micro_batches import divide_micro_batches
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import TablePlan
 
@@ -90,7 +91,17 @@ class AccessProfile:
 
     @cached_property
     def host_micro_batch_counts(self) -> IntArray:
-        return -np.diff(-np.arange(self.host_count + 1) * self.micro_batch_count // self.host_count)
+        capacities = np.minimum(self.worker_counts, self.core_counts) * self.cpu_speeds
+        if self.cluster.has_equal_shares:
+            capacities = np.ones(self.host_count)
+        return divide_micro_batches(self.micro_batch_count, capacities)
+
+    @cached_property
+    def unequal_micro_batch_counts(self) -> tuple[int, ...]:
+        """The value of `Plan.micro_batch_counts`."""
+        counts = self.host_micro_batch_counts
+        equal_counts = divide_micro_batches(self.micro_batch_count, np.ones(self.host_count))
+        return () if (counts == equal_counts).all() else tuple(counts.tolist())
 
     @cached_property
     def sample_shares(self) -> FloatArray:
@@ -133,7 +144,7 @@ class AccessProfile:
         log_speeds = np.median(log_times[0] - log_times[1:], axis=1)
         # A host that is wrongly taken for fast would delay every step, so none counts as faster.
         is_slow = -log_speeds > np.log1p(CORE_SPEED_NOISE / np.sqrt(self.worker_counts))
-        return np.exp(log_speeds * is_slow)
+        return np.exp(log_speeds * is_slow) * [host.speed_factor for host in self.cluster.hosts]
 
     def get_row_times(self, widths: FloatArray) -> FloatArray:
         """Return [field of RowTimes, entry of `widths`], linear in the width."""
