@@ -3,11 +3,12 @@
 import contextlib
 import functools
 import math
+from collections import deque
 from typing import NamedTuple
 
 import numpy as np
 
-from shardembed.engine.engine import Engine
+from shardembed.engine.engine import Engine, Request
 from shardembed.engine.gather import GatherGraph
 from shardembed.engine.graph import Graph, Messages, Node
 from shardembed.engine.kernels.messages import NO_MESSAGE
@@ -22,8 +23,7 @@ LATENCY_REPEAT_COUNT = 16
 EXCHANGE_BYTES = 2**21
 MIN_MESSAGE_BYTES = 2**15
 # Like the rounds of a step, several are in flight, so that one late host leaves no link idle.
-CONCURRENT_EXCHANGE_COUNT = 3
-MAX_EXCHANGE_COUNT = 256
+CONCURRENT_EXCHANGE_COUNT = 4
 MIN_MESSAGE_SECONDS = 5e-6
 STOP_TIMEOUT_SECONDS = 20
 
@@ -35,32 +35,43 @@ class Series(NamedTuple):
 
 
 class SeriesGraph:
-    """Each iteration runs one series of all-to-alls, `concurrent_count` at a time."""
+    """Each iteration runs a series of up to `max_count` all-to-alls, one after the other.
+
+    `concurrent_count` iterations overlap. As in training, each reuses the frames of earlier ones.
+    """
 
     def __init__(self, mesh: Mesh, max_count: int, concurrent_count: int, payload: int) -> None:
         self._host_index, self._host_count = mesh.host_index, mesh.host_count
         self._payload, self._queue_name = payload, f"series {concurrent_count}"
-        self.graph = graph = Graph(open_iteration_count=1)
+        self.graph = graph = Graph(open_iteration_count=concurrent_count)
         self._started = graph.add_node("start_series", action=self._queue_name)
+        self._started.add_dependencies(self._started.get_earlier())
+        self._start_requests: deque[Request] = deque()
         self._sent: list[Node] = []
         self._received: list[Node] = []
         for index in range(max_count):
-            earlier = self._received[-concurrent_count:][: index >= concurrent_count]
             send = functools.partial(self._send_messages, index)
             self._sent.append(
-                graph.add_node("send", [self._started, *earlier], send, priority=index)
+                graph.add_node("send", [self._started, *self._received[-1:]], send, priority=index)
             )
             messages = Messages(0, "host", index)
             self._received.append(graph.add_node("receive", self._sent[-1:], messages=messages))
         graph.add_node("end_series", self._received, self._queue_name)
 
-    def time_series(self, engine: Engine, series: Series) -> list[float]:
-        """Return the time at which the series began, and at which each all-to-all ended."""
-        engine.finish_request(engine.take_request(self._queue_name), series)
-        request = engine.take_request(self._queue_name)
-        nodes = [self._sent[0], *self._received[: series.exchange_count]]
-        times = [engine.get_release_time(node, request.iteration) for node in nodes]
-        engine.finish_request(request)
+    def time_series(self, engine: Engine, series: Series, repeat_count: int = 1) -> list[float]:
+        """Return the times at which each repetition began, and at which its all-to-alls ended."""
+        times, started_count, ended_count = [], 0, 0
+        while ended_count < repeat_count:
+            if self._start_requests and started_count < repeat_count:
+                engine.finish_request(self._start_requests.popleft(), series)
+                started_count += 1
+            elif (request := engine.take_request(self._queue_name)).node is self._started:
+                self._start_requests.append(request)
+            else:
+                nodes = [self._sent[0], *self._received[: series.exchange_count]]
+                times += [engine.get_release_time(node, request.iteration) for node in nodes]
+                engine.finish_request(request)
+                ended_count += 1
         return times
 
     def _send_messages(self, index: int, task: Task) -> None:
@@ -79,7 +90,7 @@ class LinkProbe:
         payload = scope.arena.get_offset(scope.create_zeros(np.uint8, EXCHANGE_BYTES))
         self._gather = GatherGraph(mesh.host_count, "host")
         self._serial = SeriesGraph(mesh, LATENCY_REPEAT_COUNT, 1, payload)
-        self._stream = SeriesGraph(mesh, MAX_EXCHANGE_COUNT, CONCURRENT_EXCHANGE_COUNT, payload)
+        self._stream = SeriesGraph(mesh, 1, CONCURRENT_EXCHANGE_COUNT, payload)
         graphs = [self._gather.graph, self._serial.graph, self._stream.graph]
         self.engine = Engine(graphs, pool, mesh, scope)
 
@@ -95,9 +106,9 @@ class LinkProbe:
     def time_stream(self, message_bytes: int, exchange_count: int) -> list[float]:
         """Return the time and the workers' socket time per all-to-all of an overlapping series."""
         start_seconds = self.engine.monitor.get_counters().socket_seconds
-        times = self._stream.time_series(self.engine, Series(exchange_count, message_bytes))
+        times = self._stream.time_series(self.engine, Series(1, message_bytes), exchange_count)
         socket_seconds = self.engine.monitor.get_counters().socket_seconds - start_seconds
-        durations = max(times) - times[0], socket_seconds
+        durations = max(times) - min(times), socket_seconds
         return self.compute_host_medians(*(seconds / exchange_count for seconds in durations))
 
     def measure_link(self, peer_count: int, stream_seconds: float) -> LinkDescription:
@@ -107,7 +118,7 @@ class LinkProbe:
         message_bytes = max(EXCHANGE_BYTES // peer_count, MIN_MESSAGE_BYTES)
         # The first series opens TCP windows, maps pages and empties a traffic shaper's bucket.
         seconds, _ = self.time_stream(message_bytes, CONCURRENT_EXCHANGE_COUNT)
-        exchange_count = min(math.ceil(stream_seconds / seconds), MAX_EXCHANGE_COUNT)
+        exchange_count = math.ceil(stream_seconds / seconds)
         seconds, cpu_seconds = self.time_stream(message_bytes, max(exchange_count, 1))
         byte_count = message_bytes * peer_count
         return LinkDescription(

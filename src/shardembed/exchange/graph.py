@@ -87,8 +87,8 @@ class ExchangeGraph(Graph):
 
     def expect_all_hosts(self, priority: int, is_deferred: bool = False) -> Messages:
         """Describe one message from each host, this one too, on the control route."""
-        routing = self.routing
-        return Messages(routing.host_count, routing.plan.control_route, priority, is_deferred)
+        host_count, route = self.routing.host_count, self.routing.plan.control_route
+        return Messages(host_count, route, priority, is_deferred, is_all_to_all=True)
 
     def add_all_to_all(
         self,
@@ -122,9 +122,11 @@ class ExchangeGraph(Graph):
             row_bit_count=routing.features.row_bit_count * is_reply,
         )
         rest = (settings, functools.partial(build_message_error, "vectors"))
-        send = TaskKernel(vector_tasks.send_vectors, vector_tasks.count_send_tasks, *rest)
+        send = TaskKernel(
+            vector_tasks.send_vectors, vector_tasks.count_send_tasks, *rest, batches_frames=True
+        )
         receive = TaskKernel(vector_tasks.receive_vectors, vector_tasks.count_single_task, *rest)
-        messages = Messages(routing.host_count - 1, route, priorities.frame)
+        messages = Messages(routing.host_count - 1, route, priorities.frame, is_all_to_all=True)
         return Transfer(
             self.add_node(f"send_{name}", [indexed, *sendable], send, priority=priorities.task),
             self.add_node(f"receive_{name}", [indexed], receive, messages=messages),
@@ -141,13 +143,14 @@ class ExchangeGraph(Graph):
         earlier: Sequence[Transfer],
         is_reply: bool = False,
     ) -> Transfer:
-        """Exchange one round on all routes. The result also waits for the `earlier` rounds."""
+        """Exchange one round on the tables' routes. The result also waits for `earlier` rounds."""
         priorities = Priorities(priorities.task + round_index, priorities.frame + round_index)
         transfers = [
             self.add_all_to_all(
                 name, argument, round_index, index, priorities, indexed, sendable, is_reply
             )
-            for index in range(len(self.routing.route_names))
+            for index, route in enumerate(self.routing.route_names)
+            if any(table.route == route for table in self.routing.plan.tables[:-1])
         ]
         sent, received = zip(*transfers, *earlier[-1:], strict=True)
         return Transfer(
@@ -173,7 +176,11 @@ class ExchangeGraph(Graph):
             scales=scales,
         )
         action = TaskKernel(
-            row_tasks.update_row_group, row_tasks.count_row_tasks, settings, build_error
+            row_tasks.update_row_group,
+            row_tasks.count_row_tasks,
+            settings,
+            build_error,
+            batches_frames=True,
         )
         return self.add_node("update_rows", dependencies, action, priority=priority)
 

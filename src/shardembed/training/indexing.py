@@ -60,7 +60,9 @@ class IndexNodes:
         self._requests = [
             graph.add_node(
                 "receive_requests",
-                messages=Messages(routing.host_count, route, priorities.REQUESTS.frame),
+                messages=Messages(
+                    routing.host_count, route, priorities.REQUESTS.frame, is_all_to_all=True
+                ),
             )
             for route in routing.route_names
         ]
