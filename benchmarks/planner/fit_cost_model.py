@@ -27,6 +27,7 @@ PART_PATTERNS = {
     "update": "update|block_s",
     "dense_update": "dense|replicas",
     "sockets": "sockets",
+    "owner_indexing": "index_owned_rows|plan_moves",
 }
 # Of the logarithmic errors of the parts of a step, and of the distance from the current constants.
 PART_WEIGHT = 0.3
@@ -50,6 +51,8 @@ def compute_errors(record: Record, model: CostModel) -> list[float]:
     """Return the weighted logarithmic errors of the step time and of the CPU time of its parts."""
     round_count = model.plan.round_count
     predictions = model.host_work._asdict() | {"sockets": model.compute_socket_seconds(round_count)}
+    predictions["owner_indexing"] = model.sum_by_host(model.loads.owner_index_seconds)
+    predictions["indexing"] = predictions["indexing"] - predictions["owner_indexing"]
     measurements = dict.fromkeys(predictions, 0.0) | {"agent": np.mean(record.agent_cpu_seconds)}
     for host_spans in record.span_seconds:
         for name, seconds in host_spans.items():

@@ -143,6 +143,7 @@ class TimeModel(TrafficModel):
             constants.input_id_operations * profile.access_counts[:, LOOKUPS].sum()
             + constants.input_bag_operations * len(profile.job.features) * profile.batch_size
         )
+        agent_operations += constants.mark_operations * self.sum_by_host(loads.updated_row_counts)
         return HostWork(
             self.get_host_seconds(loads.reply_seconds, loads.gradient_seconds),
             self.get_host_seconds(none, loads.pooling_seconds) + compute_dense_seconds(profile),
