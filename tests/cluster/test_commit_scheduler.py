@@ -1,3 +1,4 @@
+import itertools
 from concurrent.futures import Future
 from types import SimpleNamespace
 
@@ -13,19 +14,31 @@ from tests.support.clusters import read_events
 
 
 class SimulatedHost:
-    """Runs steps on a simulated clock. A commit lasts 8 steps, and doubles their duration."""
+    """Runs steps on a simulated clock. A commit doubles the duration of its steps."""
 
-    def __init__(self, directory, monkeypatch, interval_seconds, step_count):
+    def __init__(
+        self,
+        directory,
+        monkeypatch,
+        interval_seconds,
+        step_count,
+        commit_step_count=8,
+        fault_ages=(),
+    ):
         self.time, self.snapshot_steps = 0.0, []
         self.needs_commit = self.is_commit_running = False
         monkeypatch.setattr(commit_scheduler, "time", SimpleNamespace(monotonic=lambda: self.time))
         recorder = SimpleNamespace(progress=TrainingProgress(), record_step=lambda report: None)
         recorder.get_recent_times = lambda: SimpleNamespace(step_seconds=1.0)
         config, events = CommitConfig(interval_seconds=interval_seconds), EventLog(directory)
-        hooks = CommitScheduler(config, self, recorder, events, 0, step_count, lambda *_: None)
+        hooks = CommitScheduler(
+            config, self, recorder, events, 0, step_count, lambda *_: None, fault_ages
+        )
         counts = dict.fromkeys(StepReport.__struct_fields__, 0)
         for step in range(1, step_count + 1):
-            self.is_commit_running = any(step - start <= 8 for start in self.snapshot_steps)
+            self.is_commit_running = any(
+                step - start <= commit_step_count for start in self.snapshot_steps
+            )
             seconds = 1.0 + self.is_commit_running
             self.time += seconds
             recorder.progress = progress = TrainingProgress(step=step)
@@ -50,3 +63,21 @@ def test_cost_of_a_commit_is_logged(tmp_path, monkeypatch):
     (event,) = read_events(tmp_path, "commit_cost")
     assert (event["busy_step_count"], event["idle_step_count"]) == (8, 32)
     assert (event["longest_busy_step_seconds"], event["cost_seconds"]) == (2, 8)
+
+
+@pytest.mark.parametrize(("cost_seconds", "expected_seconds"), [(0, 10), (2, 50), (100, 600)])
+def test_automatic_interval_is_the_shortest_that_costs_4_percent(
+    tmp_path, monkeypatch, cost_seconds, expected_seconds
+):
+    steps = SimulatedHost(tmp_path, monkeypatch, "auto", 3000, cost_seconds).snapshot_steps
+    assert steps[-2] - steps[-3] + cost_seconds == expected_seconds
+
+
+def test_automatic_interval_is_short_after_faults_and_grows_again(tmp_path, monkeypatch):
+    def list_intervals(*fault_ages):
+        steps = SimulatedHost(tmp_path, monkeypatch, "auto", 6000, 2, fault_ages).snapshot_steps
+        return [steps[0], *(stop - start + 2 for start, stop in itertools.pairwise(steps[:-1]))]
+
+    single, repeated = list_intervals(0), list_intervals(0, 60, 120, 180)
+    assert single[:2] == repeated[:2] == [5, 14]  # sqrt(2 * 2 s * (19 s + 30 s))
+    assert repeated[8] < single[8] < single[-1] == repeated[-1] == 50

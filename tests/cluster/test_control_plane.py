@@ -1,4 +1,4 @@
-"""Broadcast, probes, backoff, commit intervals and deadlines."""
+"""Broadcast, probes, backoff, heartbeat relays and deadlines."""
 
 import collections
 import datetime
@@ -6,12 +6,19 @@ import types
 
 import pytest
 
-from shardembed.cluster.common import commit_interval
-from shardembed.cluster.common.commit_interval import DurationStatistics
-from shardembed.cluster.common.job_metadata import MemberRecord
-from shardembed.cluster.common.messages import Envelope, Export, Failure, Heartbeat
+from shardembed.cluster.agent.heartbeat_relay import HeartbeatRelay
+from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
+from shardembed.cluster.common.messages import (
+    Envelope,
+    Export,
+    Failure,
+    Heartbeat,
+    HeartbeatResponse,
+)
 from shardembed.cluster.common.rpc import BROADCAST_FANOUT, ControlRpcClient
-from shardembed.cluster.coordinator.agent_registry import MAX_PROBE_TARGET_COUNT, AgentRegistry
+from shardembed.cluster.coordinator.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.probes import MAX_PROBE_TARGET_COUNT, probe_agents
+from shardembed.cluster.coordinator.responses import assign_relays
 from shardembed.config.deadline import parse_deadline
 from shardembed.errors import InvalidJobError, PeerError
 
@@ -59,15 +66,16 @@ def test_command_reaches_1000_hosts_with_a_bounded_fanout():
 
 def test_probes_of_1000_hosts_are_bounded_and_include_reported_pairs():
     network = InMemoryNetwork(1000)
-    registry = AgentRegistry(
-        types.SimpleNamespace(get_time=lambda: 0.0), network.control_clients["0"]
-    )
+    registry = AgentRegistry(types.SimpleNamespace(get_time=lambda: 0.0))
     for address in network.control_clients:
-        registry.record_heartbeat(create_heartbeat(address))
+        registry.record_heartbeat(create_heartbeat(address), 0)
     network.blocked_pairs |= {("700", "30"), ("0", "999")}
     failure = Failure(kind="peer", message="timeout", peer_address="700")
-    registry.record_heartbeat(create_heartbeat("30", failure=failure))
-    result = registry.probe_agents(list(network.control_clients), 1)
+    registry.record_heartbeat(create_heartbeat("30", failure=failure), 0)
+    ids_by_address = {address: address for address in network.control_clients}
+    result = probe_agents(
+        network.control_clients["0"], ids_by_address, registry.suspected_addresses, 1
+    )
     assert ("700", "30") in result.broken_pairs
     assert result.failed_ids == {"999"}
     assert all(
@@ -77,39 +85,49 @@ def test_probes_of_1000_hosts_are_bounded_and_include_reported_pairs():
 
 def test_backoff_doubles_and_is_bounded():
     clock = types.SimpleNamespace(get_time=lambda: clock.time, time=0.0)
-    registry = AgentRegistry(clock, None)
-    registry.record_heartbeat(create_heartbeat("a"))
+    registry = AgentRegistry(clock)
+    registry.record_heartbeat(create_heartbeat("a"), 0)
     durations = []
     for _ in range(8):
         start_time = clock.time
         registry.count_failure("a", tolerated_failure_count=1)
-        while registry.build_views(())[0].is_backing_off:
+        while registry.build_views((), (), clock.time)[0].is_backing_off:
             clock.time += 1
         durations.append(clock.time - start_time)
     assert durations == [0, 1, 2, 4, 8, 16, 30, 30]
 
 
-@pytest.mark.parametrize(("cost_seconds", "expected"), [(0.01, 10), (2, 50), (100, 600)])
-@pytest.mark.parametrize("interval_seconds", [10, 600])
-def test_interval_converges_to_the_shortest_that_costs_under_5_percent(
-    interval_seconds, cost_seconds, expected
-):
-    for _ in range(20):
-        interval_seconds = commit_interval.adapt_interval(interval_seconds, cost_seconds)
-    assert interval_seconds == pytest.approx(expected)
+def test_heartbeat_tree_of_1000_hosts_has_a_bounded_fanin():
+    generation = GenerationRecord(1, "nonce", 999, 0)
+    heartbeats = [create_heartbeat(str(index), generation=generation) for index in range(1000)]
+    relays = assign_relays(heartbeats, "0")
+    assert not set(relays.values()) & {"0", *relays}
+    assert max(1000 - len(relays), *collections.Counter(relays.values()).values()) <= 34
 
 
-def test_commit_cost_includes_slower_steps_but_not_noise():
-    def collect(durations):
-        statistics = DurationStatistics()
-        for seconds in durations:
-            statistics.add(seconds)
-        return statistics
+def test_relay_reports_the_age_of_heartbeats_and_serves_no_stale_response():
+    clock = types.SimpleNamespace(get_time=lambda: clock.time, time=0.0)
+    relay, response, heartbeat = (
+        HeartbeatRelay(clock),
+        HeartbeatResponse(status=None),
+        create_heartbeat("a"),
+    )
+    relay.set_response("coordinator", response, 1)
+    assert relay.handle_heartbeat("coordinator", heartbeat) == response
+    with pytest.raises(PeerError):
+        relay.handle_heartbeat("successor", heartbeat)
+    clock.time = 2
+    with pytest.raises(PeerError):
+        relay.handle_heartbeat("coordinator", heartbeat)
+    assert relay.take_heartbeats() == [(heartbeat, 2)]
+    assert relay.take_heartbeats() == []
 
-    idle = collect([0.09, 0.11] * 50)
-    estimate = commit_interval.estimate_commit_cost
-    assert estimate(collect([0.12] * 100), idle, 0.1) == pytest.approx(2, rel=0.1)
-    assert estimate(collect([0.101] * 100), idle, 0.05) == 0.05
+
+def test_late_relayed_heartbeat_does_not_replace_a_newer_one():
+    registry = AgentRegistry(None)
+    registry.record_heartbeat(create_heartbeat("a", sequence=2, is_leaving=True), 1)
+    assert not registry.record_heartbeat(create_heartbeat("a", sequence=1), 0)
+    assert registry.get_heartbeat("a").is_leaving
 
 
 def test_deadline_formats():

@@ -8,15 +8,14 @@ import pytest
 
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.decisions import (
+from shardembed.cluster.coordinator.decisions import decide_action, find_excluded
+from shardembed.cluster.coordinator.observation import (
     AgentView,
     GenerationView,
     Observation,
     Policy,
     ProbeResult,
     RetryState,
-    decide_action,
-    find_excluded,
 )
 
 POLICY = Policy(min_host_count=4, required_host_count=3)
@@ -37,8 +36,14 @@ def observe(names="abcd", changes=None, has_trained=True, **fields):
 
 def test_healthy_generation_continues_although_a_host_is_slow():
     generation = GenerationView(IDS, stalled_seconds=60)
-    observation = observe(changes={"b": {"heartbeat_age_seconds": 3.9}}, generation=generation)
+    observation = observe(changes={"b": {"heartbeat_age_seconds": 1.9}}, generation=generation)
     assert decide_action(observation, POLICY) == decisions.Continue()
+
+
+def test_next_plan_is_searched_without_a_pause_while_a_host_timeout_runs():
+    generation = GenerationView(IDS, stalled_seconds=60)
+    observation = observe(changes={"b": {"heartbeat_age_seconds": 3.9}}, generation=generation)
+    assert decide_action(observation, POLICY) == decisions.Plan(("a", "c", "d"))
 
 
 @pytest.mark.parametrize(
@@ -191,3 +196,30 @@ def test_generation_waits_until_agents_stop_connecting():
 
     assert isinstance(decide(1), decisions.Wait)
     assert isinstance(decide(3), decisions.Start)
+
+
+@pytest.mark.parametrize(
+    ("commit_members", "expected_members"), [("", "bcd"), ("bcde", "bcde"), ("abde", "bde")]
+)
+def test_dedicated_coordinator_gets_no_shards_and_no_member_becomes_a_standby(
+    commit_members, expected_members
+):
+    changes = {name: {"is_commit_member": True} for name in commit_members}
+    observation = observe("abcde", changes, probe=CLEAN_PROBE)
+    policy = replace(POLICY, coordinator_host_count=2)
+    assert decide_action(observation, policy) == decisions.Start(tuple(expected_members), False)
+    running = replace(observation, generation=GenerationView(tuple(expected_members)))
+    assert decide_action(running, policy) == decisions.Continue()
+    assert set(decisions.select_standby_ids(running, policy)) == set("bcde") - set(expected_members)
+
+
+def test_recovery_waits_a_bounded_time_for_a_restarted_member():
+    change = {"is_commit_member": True, "has_trained": False, "fingerprint": None, "age_seconds": 1}
+    observation = observe(changes={"b": change}, probe=CLEAN_PROBE)
+    planning = replace(
+        observation, generation=GenerationView(tuple("acd"), "planning", age_seconds=2)
+    )
+    assert isinstance(decide_action(planning, POLICY), decisions.Pause)
+    assert isinstance(decide_action(observation, POLICY), decisions.Wait)
+    assert decide_action(replace(planning, idle_seconds=20), POLICY) == decisions.Continue()
+    assert decide_action(replace(observation, idle_seconds=20), POLICY).agent_ids == tuple("acd")

@@ -87,6 +87,10 @@ def run_action(action, released_path, context):
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
     elif action == "reply_503":
         raise OSError("AWS Error UNKNOWN (HTTP status 503) during HeadObject operation")
+    elif action == "use_large_cluster_paths":
+        from shardembed.cluster.coordinator import plan_search, responses
+
+        plan_search.MIN_PROCESS_HOST_COUNT = responses.MIN_TREE_AGENT_COUNT = 1
     elif action == "corrupt_gradients":
         context["gradients"][:] = float("nan")
     elif action == "corrupt_replicas":

@@ -10,7 +10,7 @@ from shardembed.checkpoint.assignment import (
     group_pieces,
     merge_segments,
 )
-from shardembed.checkpoint.cancellation import start_thread
+from shardembed.checkpoint.cancellation import Cancellation, start_thread
 from shardembed.checkpoint.errors import (
     CommitUnavailableError,
     CommitWriteError,
@@ -61,7 +61,7 @@ SPARE_TIMEOUT_SECONDS = 3
 class CommitCoordinator:
     """Only this object has the manifest. Each agent receives the part that concerns it.
 
-    The checkpointer's `abort` ends its calls.
+    `cancellation`, by default that of the checkpointer, ends its calls.
     """
 
     def __init__(
@@ -70,12 +70,14 @@ class CommitCoordinator:
         head: CommitHead | None,
         inventories: Sequence[Inventory],
         fence: RunFence | None = None,
+        cancellation: Cancellation | None = None,
     ) -> None:
         """Read the manifest of `head`, and check that all of its files can be read."""
         self.head = head
         self.manifest: Manifest | None = None
         self._checkpointer = checkpointer
         self._fence = fence
+        self._cancellation = cancellation or checkpointer.cancellation
         # A superseded run can still write a head, which must then be restorable.
         self._other_generations = fence.other_generations if fence else frozenset()
         self._shared_store = checkpointer.locations.shared_store
@@ -97,7 +99,7 @@ class CommitCoordinator:
             file = self._manifest_file = index.locate_file(head.manifest)
             reader = checkpointer.create_reader()
             future = start_thread(lambda: read_manifest(reader, head, file), "commit-manifest")
-            self.manifest = index.locate_segments(checkpointer.cancellation.get_result(future))
+            self.manifest = index.locate_segments(self._cancellation.get_result(future))
             check_readable(head, self._list_files())
             self._corrupt_files |= index.find_truncated_pieces(self._list_files())
             self._corrupt_files |= checkpointer.maintainer.corrupt_files
@@ -211,7 +213,7 @@ class CommitCoordinator:
         address = checkpointer.locations.address
         host_index = self._members.index(address) if address in self._member_set else 0
         candidates = list_candidates(self._members, host_index)
-        writer = checkpointer.create_writer(name, candidates, checkpointer.cancellation)
+        writer = checkpointer.create_writer(name, candidates, self._cancellation)
         return writer.write_file(lambda stream: stream.append(content), RateLimit())
 
     def _complete_head(self, head: CommitHead, failures: dict[str, str]) -> None:
@@ -283,8 +285,7 @@ class CommitCoordinator:
                 return None
 
         client, addresses = self._checkpointer.locations.client, list(self._inventories)
-        cancellation = self._checkpointer.cancellation
-        replies = cancellation.map_in_threads(call_agent, addresses, THREAD_COUNT)
+        replies = self._cancellation.map_in_threads(call_agent, addresses, THREAD_COUNT)
         failures = {}
         for address, reply in zip(addresses, replies, strict=True):
             if reply is None:

@@ -54,6 +54,14 @@ def run_agent(
     max_hosts: Annotated[
         int | None, typer.Option(min=1, help="Hosts beyond this count are spares.")
     ] = None,
+    coordinator_hosts: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            help="Hosts that do not train: the coordinator and its standbys. "
+            "Default: one per 128 hosts, up to 3.",
+        ),
+    ] = None,
     name: Annotated[
         str | None, typer.Option(help="The name of this host. Default: its address.")
     ] = None,
@@ -96,6 +104,7 @@ def run_agent(
         worker_count=workers,
         min_host_count=min_hosts,
         max_host_count=max_hosts,
+        coordinator_host_count=coordinator_hosts,
         output=output,
         token=read_token(token_file),
         metrics_address=metrics_address,

@@ -10,7 +10,7 @@ from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.cost.access_profile import AccessProfile, IntArray
 from shardembed.planner.cost.estimate import COUNTER_NAMES, compute_imbalance
-from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings
+from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings, estimate_plan
 from shardembed.planner.feasibility import (
     InfeasiblePlanError,
     check_total_memory,
@@ -194,6 +194,17 @@ def list_incremental_plans(
 
 def count_empty_hosts(result: PlanResult) -> int:
     return sum(host.shard_count == 0 for host in result.estimate.hosts)
+
+
+def retain_plan(
+    job: Job,
+    layouts: Sequence[TableLayout],
+    statistics: Statistics,
+    cluster: ClusterDescription,
+    plan: Plan,
+) -> PlanResult:
+    profile = AccessProfile(job, tuple(layouts), statistics, cluster)
+    return PlanResult(plan, estimate_plan(profile, plan))
 
 
 def create_plan(

@@ -8,10 +8,12 @@ import ctypes
 import functools
 import math
 import os
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
 MFD_CLOEXEC = 1
+PR_SET_PDEATHSIG = 1
 # The same on x86-64 and AArch64. glibc has no wrappers for them before version 2.36.
 SYS_PIDFD_SEND_SIGNAL = 424
 SYS_PIDFD_OPEN = 434
@@ -40,6 +42,13 @@ def open_pidfd(pid: int) -> int:
 def send_pidfd_signal(descriptor: int, signal_number: int) -> None:
     result = libc.syscall(SYS_PIDFD_SEND_SIGNAL, descriptor, signal_number, 0, 0)
     check_result(result, "pidfd_send_signal")
+
+
+def exit_with_parent(parent_pid: int) -> None:
+    """Make the kernel kill this process when the thread of `parent_pid` that started it exits."""
+    libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        os._exit(0)
 
 
 def read_cgroup_limits(

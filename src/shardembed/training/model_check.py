@@ -5,10 +5,8 @@ CPU tensors, and PyTorch refuses backward passes in all processes that are forke
 See journal/worker-start.md.
 """
 
-import ctypes
 import multiprocessing
 import os
-import signal
 from multiprocessing.connection import Connection
 
 from shardembed.errors import ShardembedError
@@ -16,15 +14,7 @@ from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import compute_default_loss
 from shardembed.models.probe import create_probe_input, get_probe_sample_count
 from shardembed.models.runner import DenseRunner
-
-PR_SET_PDEATHSIG = 1
-
-
-def exit_with_parent(parent_pid: int) -> None:
-    """Make the kernel kill this process when the thread of `parent_pid` that started it exits."""
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent_pid:
-        os._exit(0)
+from shardembed.system.linux import exit_with_parent
 
 
 def send_description(runner: DenseRunner, connection: Connection, parent_pid: int) -> None:

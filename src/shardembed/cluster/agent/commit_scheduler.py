@@ -1,7 +1,7 @@
 """Connects the step pipeline of one generation to the commit protocol."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 
 import numpy as np
@@ -11,9 +11,11 @@ from shardembed.checkpoint.format.records import HostCommit
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.cluster.agent.step_recorder import StepRecorder
 from shardembed.cluster.common.commit_interval import (
-    MIN_INTERVAL_SECONDS,
+    MIN_IDLE_STEP_COUNT,
     DurationStatistics,
+    choose_interval,
     estimate_commit_cost,
+    estimate_seconds_between_faults,
 )
 from shardembed.cluster.common.messages import CommitPart
 from shardembed.config.job import CommitConfig
@@ -23,8 +25,9 @@ from shardembed.planner.drift import TrafficCounters
 from shardembed.telemetry.events import CommitCostEvent, EventLog
 from shardembed.training.hooks import CommitFlags, StepReport
 
-# A commit is sent over this part of the interval, so that no single step pays for it.
-RATE_LIMITED_INTERVAL_FRACTION = 2 / 3
+# A commit is sent over this part of the interval, so that no single step pays for it. Until it is
+# confirmed, a fault replays the whole previous interval. See journal/commit-interval.md.
+RATE_LIMITED_INTERVAL_FRACTION = 1 / 5
 # No commit is requested within this part of the interval before the last step.
 AUTOMATIC_FINAL_FRACTION = 1 / 2
 FIXED_FINAL_FRACTION = 1 / 10
@@ -45,6 +48,7 @@ class CommitScheduler:
         host_index: int,
         step_count: int,
         submit_commit: CommitSubmitter,
+        fault_ages: Sequence[float] = (),
     ) -> None:
         self._config = config
         self._checkpointer = checkpointer
@@ -59,7 +63,8 @@ class CommitScheduler:
         self._request_time: float | None = None
         self._request_delay_seconds = 0.0
         self._reset_measurements()
-        self.automatic_interval_seconds = MIN_INTERVAL_SECONDS
+        self._fault_times = [time.monotonic() - age for age in fault_ages]
+        self._previous_interval_seconds = 0.0
         self.requires_stop = False
         self.commit_count = 0
 
@@ -67,7 +72,12 @@ class CommitScheduler:
         if self._config.interval_steps:
             return self._config.interval_steps * self._recorder.get_recent_times().step_seconds
         if self._config.interval_seconds == "auto":
-            return self.automatic_interval_seconds
+            now = time.monotonic()
+            return choose_interval(
+                self._estimate_cost(),
+                estimate_seconds_between_faults(now - each for each in self._fault_times),
+                self._previous_interval_seconds,
+            )
         return self._config.interval_seconds
 
     def get_commit_flags(self) -> CommitFlags:
@@ -90,26 +100,23 @@ class CommitScheduler:
 
     def start_commit(self, progress: TrainingProgress, is_rate_limited: bool) -> None:
         reach_fault_point("cluster.snapshot", step=progress.step, host_index=self._host_index)
-        interval_seconds = min(self.get_interval_seconds(), self._estimate_remaining_seconds())
+        elapsed_seconds = time.monotonic() - self._snapshot_time
+        interval_seconds = min(elapsed_seconds, self._estimate_remaining_seconds())
         duration_seconds = (
             RATE_LIMITED_INTERVAL_FRACTION * interval_seconds if is_rate_limited else 0.0
         )
         future: Future[HostCommit] = self._checkpointer.take_snapshot(progress, duration_seconds)
         traffic = self._traffic
-        cost_seconds = None
-        if self._is_rate_limited:
-            cost_seconds = estimate_commit_cost(self._busy, self._idle, self._blocked_seconds)
-            if self._host_index == 0:
-                self._log_cost(cost_seconds)
+        if self._is_rate_limited and self._host_index == 0:
+            self._log_cost(self._estimate_cost())
+        self._previous_interval_seconds = elapsed_seconds
         self._snapshot_time = time.monotonic()
         if self._request_time is not None:
             self._request_delay_seconds = self._snapshot_time - self._request_time
         self._request_time = None
         self._is_rate_limited = is_rate_limited
         self._reset_measurements()
-        self._submit_commit(
-            self.commit_count, lambda: CommitPart(future.result(), traffic, cost_seconds)
-        )
+        self._submit_commit(self.commit_count, lambda: CommitPart(future.result(), traffic))
         self.commit_count += 1
 
     def report_step(self, report: StepReport) -> None:
@@ -118,7 +125,7 @@ class CommitScheduler:
         is_busy = self._checkpointer.is_commit_running or self._request_time is not None
         durations = self._busy if is_busy else self._idle
         durations.add(report.step_seconds)
-        self._blocked_seconds += report.commit_wait_seconds
+        self._blocked_seconds += report.commit_wait_seconds * is_busy
         self._traffic.add(
             report.sample_count,
             report.lookup_count,
@@ -127,6 +134,12 @@ class CommitScheduler:
             report.updated_row_count,
         )
         reach_fault_point("cluster.step", step=report.progress.step, host_index=self._host_index)
+
+    def _estimate_cost(self) -> float:
+        """Return the cost of the latest commit. A repair predicts nothing about the next one."""
+        if not self._is_rate_limited:
+            return 0.0
+        return estimate_commit_cost(self._busy, self._idle, self._blocked_seconds)
 
     def _log_cost(self, cost_seconds: float) -> None:
         self._events.append(
@@ -149,10 +162,14 @@ class CommitScheduler:
         advance_seconds = min(self._request_delay_seconds, interval_seconds / 2)
         # A commit just before the last step would only delay the final one.
         is_automatic = self._config.interval_seconds == "auto"
+        is_measured = not is_automatic or self._idle.count >= MIN_IDLE_STEP_COUNT
         fraction = AUTOMATIC_FINAL_FRACTION if is_automatic else FIXED_FINAL_FRACTION
         if self._estimate_remaining_seconds() < fraction * interval_seconds:
             self._request_time = None
-        elif time.monotonic() - self._snapshot_time >= interval_seconds - advance_seconds:
+        elif (
+            is_measured
+            and time.monotonic() - self._snapshot_time >= interval_seconds - advance_seconds
+        ):
             self._request_time = self._request_time or time.monotonic()
         return self._request_time is not None
 

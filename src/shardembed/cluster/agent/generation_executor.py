@@ -97,9 +97,10 @@ class GenerationExecutor:
             self.host_index,
             prepared.step_count,
             self._submit_commit,
+            [begin.generation.start_time - each for each in begin.generation.recovery_times],
         )
         self._commands.put(begin)
-        self._thread = threading.Thread(target=self._run_commands, name="session", daemon=True)
+        self._thread = threading.Thread(target=self._run_generation, name="executor", daemon=True)
         self._thread.start()
 
     @property
@@ -173,10 +174,14 @@ class GenerationExecutor:
         """Return when no worker or thread of this generation can write to shared memory."""
         self._thread.join(timeout)
 
-    def _run_commands(self) -> None:
+    def _run_generation(self) -> None:
         if self._previous:
             self._previous.join()
             self._previous = None
+        with self._host.shard_lock:
+            self._run_commands()
+
+    def _run_commands(self) -> None:
         try:
             with self._lock:
                 self._check_aborted()

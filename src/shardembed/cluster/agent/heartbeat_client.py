@@ -1,5 +1,7 @@
 """An agent's side of the protocol: it sends heartbeats and runs the coordinator's commands."""
 
+import contextlib
+import itertools
 import random
 import threading
 import time
@@ -8,13 +10,25 @@ from collections.abc import Callable
 import msgspec
 
 from shardembed.cluster.agent.generation_executor import GenerationExecutor
+from shardembed.cluster.agent.heartbeat_relay import HeartbeatRelay
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import JobIdentity, check_same_identity
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.membership import Membership
-from shardembed.cluster.common.messages import Begin, Command, Heartbeat, HeartbeatResponse
+from shardembed.cluster.common.messages import (
+    AgedHeartbeat,
+    Begin,
+    Command,
+    Heartbeat,
+    HeartbeatResponse,
+    RecipientState,
+)
+from shardembed.cluster.common.settings import Timeouts
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
+
+# One of this many heartbeats bypasses the relay, to fetch the current RecipientState.
+DIRECT_HEARTBEAT_PERIOD = 16
 
 
 class HeartbeatClient:
@@ -29,11 +43,17 @@ class HeartbeatClient:
         self._heartbeat_due = threading.Event()
         self._has_head = host.checkpointer.get_inventory().head is not None
         self._is_closed = False
+        self._relay = HeartbeatRelay(host.clock)
+        self._sequences = itertools.count(random.randrange(DIRECT_HEARTBEAT_PERIOD))
+        self.recipient_state: RecipientState | None = None
         self.executor: GenerationExecutor | None = None
         self.heartbeat_response: HeartbeatResponse | None = None
         self.contact_time = host.clock.get_time()
         self.is_leaving = False
         host.control_rpc.register_command_handler(self._handle_command, host.timeouts.progress)
+        host.control_rpc.register_method(
+            "relay", tuple[str, Heartbeat], lambda request: self._relay.handle_heartbeat(*request)
+        )
         host.control_rpc.register_method(
             "identity", type(None), lambda _: host.get_prepared_job().identity
         )
@@ -43,6 +63,7 @@ class HeartbeatClient:
         if coordinator != self._coordinator:
             self._coordinator = self._host.listing_provider.coordinator = coordinator
             self._heartbeat_due = due = threading.Event()
+            self.recipient_state = None
             if coordinator:
                 threading.Thread(
                     target=self._send_heartbeats,
@@ -89,6 +110,7 @@ class HeartbeatClient:
         heartbeat = Heartbeat(
             member=host.member,
             worker_count=host.settings.worker_count,
+            sequence=next(self._sequences),
             has_head=self._has_head,
             fingerprint=prepared.fingerprint if prepared else None,
             description=prepared.description if prepared else None,
@@ -131,10 +153,12 @@ class HeartbeatClient:
                 time.sleep(jitter_seconds)
                 is_first = False
             try:
-                heartbeat = self._build_heartbeat()
-                heartbeat_response = host.control_rpc.call(
-                    coordinator.address, "heartbeat", heartbeat, HeartbeatResponse, timeouts.probe
-                )
+                relayed = self._relay.take_heartbeats()
+                heartbeat_response = self._send_heartbeat(coordinator, relayed, timeouts)
+                if relayed:
+                    interval = timeouts.heartbeat_interval
+                elif heartbeat_response.has_relays:
+                    interval = min(interval, 2 * timeouts.heartbeat_interval)
                 if due is self._heartbeat_due:
                     self._apply_heartbeat_response(heartbeat_response)
             except RecoverableError:
@@ -146,24 +170,39 @@ class HeartbeatClient:
                 return
             due.wait(interval)
 
+    def _send_heartbeat(
+        self, coordinator: MemberRecord, relayed: list[AgedHeartbeat], timeouts: Timeouts
+    ) -> HeartbeatResponse:
+        heartbeat, call = self._build_heartbeat(), self._host.control_rpc.call
+        relay_address = state.relay_address if (state := self.recipient_state) else None
+        is_direct = relayed or self.is_leaving or heartbeat.sequence % DIRECT_HEARTBEAT_PERIOD == 0
+        if relay_address and not is_direct:
+            with contextlib.suppress(PeerError):
+                request = (coordinator.agent_id, heartbeat)
+                return call(relay_address, "relay", request, HeartbeatResponse, timeouts.relay)
+        beats = [AgedHeartbeat(heartbeat, 0.0), *relayed]
+        response = call(coordinator.address, "heartbeat", beats, HeartbeatResponse, timeouts.probe)
+        self._relay.set_response(coordinator.agent_id, response, 2 * timeouts.relay)
+        return response
+
     def _apply_heartbeat_response(self, heartbeat_response: HeartbeatResponse) -> None:
         self.heartbeat_response = heartbeat_response
         self.contact_time = self._host.clock.get_time()
         self._membership.report_heartbeat(is_answered=True, has_lease=heartbeat_response.has_lease)
-        self._membership.needs_registration = not heartbeat_response.is_registered
+        standby_ids, agent_id = heartbeat_response.standby_ids, self._host.member.agent_id
+        self._membership.defers_to_standby = bool(standby_ids) and agent_id not in standby_ids
+        if recipient := heartbeat_response.recipient:
+            self.recipient_state = recipient
+            self._membership.needs_registration = not recipient.is_registered
         if heartbeat_response.outcome:
             self._on_outcome(heartbeat_response.outcome)
-        elif heartbeat_response.conflicting_address:
-            self._raise_conflict(heartbeat_response.conflicting_address)
+        elif recipient and recipient.conflicting_address:
+            self._raise_conflict(recipient.conflicting_address)
         elif executor := self.executor:
             if executor.generation.number <= heartbeat_response.ended_generation_number:
                 executor.abort(heartbeat_response.pause_reason)
             elif executor.generation.generation_id == heartbeat_response.stopping_generation_id:
                 executor.request_stop()
-            if heartbeat_response.commit_interval_seconds:
-                executor.hooks.automatic_interval_seconds = (
-                    heartbeat_response.commit_interval_seconds
-                )
 
     def _raise_conflict(self, address: str) -> None:
         host = self._host

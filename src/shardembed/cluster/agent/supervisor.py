@@ -20,7 +20,7 @@ from shardembed.cluster.common.job_metadata import (
     MemberRecord,
 )
 from shardembed.cluster.common.membership import Membership
-from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
+from shardembed.cluster.common.messages import AgedHeartbeat, Failure, ResultHeader
 from shardembed.cluster.common.rpc import start_task
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.common.workers import Workers
@@ -73,7 +73,9 @@ class Supervisor:
         self._store_error = ""
         control_rpc = host.control_rpc
         control_rpc.register_method(
-            "heartbeat", Heartbeat, lambda beat: self._get_coordinator().handle_heartbeat(beat)
+            "heartbeat",
+            list[AgedHeartbeat],
+            lambda beats: self._get_coordinator().handle_heartbeats(beats),
         )
         control_rpc.register_method(
             "result",
@@ -246,10 +248,10 @@ class Supervisor:
             self._leave_time = now
             heartbeat_client.is_leaving = True
             heartbeat_client.request_heartbeat()
-        heartbeat_response = heartbeat_client.heartbeat_response
+        recipient_state = heartbeat_client.recipient_state
         if (
             heartbeat_client.executor is None
-            or (heartbeat_response and heartbeat_response.may_leave)
+            or (recipient_state and recipient_state.may_leave)
             or now - heartbeat_client.contact_time > 2 * timeouts.host
             or now - self._leave_time > timeouts.wait
         ):

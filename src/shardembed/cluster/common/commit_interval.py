@@ -1,37 +1,32 @@
 """The automatic commit interval. See journal/commit-interval.md."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 MIN_INTERVAL_SECONDS = 10.0
 MAX_INTERVAL_SECONDS = 600.0
+MIN_INTERVAL_AFTER_FAULT_SECONDS = 4.0
 # Below the limit of 5%, because the measured cost varies from commit to commit.
 TARGET_COST_FRACTION = 0.04
-MAX_GROWTH_FACTOR = 3.0
-MIN_SHRINK_FACTOR = 0.75
-MIN_STEP_COUNT = 5
+# Limits the effect of an unrelated stall during a commit.
+MAX_GROWTH_FACTOR = 4.0
+# The assumed time between faults immediately after a single one.
+FAULT_PRIOR_SECONDS = 30.0
+FAULT_EXPIRY_SECONDS = 3600.0
+MIN_IDLE_STEP_COUNT = 5
 
 
 @dataclass
 class DurationStatistics:
     count: int = 0
     total: float = 0.0
-    square_total: float = 0.0
     longest: float = 0.0
 
     def add(self, seconds: float) -> None:
         self.count += 1
         self.total += seconds
-        self.square_total += seconds**2
         self.longest = max(self.longest, seconds)
-
-    @property
-    def mean(self) -> float:
-        return self.total / self.count
-
-    @property
-    def variance(self) -> float:
-        return max(0.0, self.square_total / self.count - self.mean**2)
 
 
 def estimate_commit_cost(
@@ -39,18 +34,31 @@ def estimate_commit_cost(
 ) -> float:
     """Return the seconds of training that one commit cost.
 
-    `busy` has the steps that ran during the commit and `idle` those between it and the next one.
-    Their difference includes contention for links and cores; it counts only beyond one standard
-    error. `blocked_seconds`, the time in which steps waited for the commit, is a lower bound.
+    `busy` has the steps that ran during the commit and `idle` those since. Their difference
+    includes contention for links and cores. `blocked_seconds`, the time in which steps waited for
+    the commit, is a lower bound.
     """
-    if min(busy.count, idle.count) < MIN_STEP_COUNT:
+    if not idle.count:
         return blocked_seconds
-    standard_error = math.sqrt(idle.variance * (1 / busy.count + 1 / idle.count))
-    return max(blocked_seconds, busy.count * (busy.mean - idle.mean - standard_error))
+    return max(blocked_seconds, busy.total - busy.count * idle.total / idle.count)
 
 
-def adapt_interval(interval_seconds: float, cost_seconds: float) -> float:
-    """Move toward the interval at which a commit of `cost_seconds` costs the target fraction."""
-    factor = cost_seconds / TARGET_COST_FRACTION / interval_seconds
-    interval_seconds *= min(max(factor, MIN_SHRINK_FACTOR), MAX_GROWTH_FACTOR)
-    return min(max(interval_seconds, MIN_INTERVAL_SECONDS), MAX_INTERVAL_SECONDS)
+def estimate_seconds_between_faults(fault_ages: Iterable[float]) -> float:
+    """Return the lowest mean over the windows that begin at a fault and end now, or infinity."""
+    ages = sorted(max(0.0, age) for age in fault_ages if age < FAULT_EXPIRY_SECONDS)
+    means = ((age + FAULT_PRIOR_SECONDS) / count for count, age in enumerate(ages, 1))
+    return min(means, default=math.inf)
+
+
+def choose_interval(
+    cost_seconds: float, seconds_between_faults: float, previous_interval_seconds: float
+) -> float:
+    """Return the time from the snapshot of a commit that cost `cost_seconds` to the next one."""
+    limit = MAX_GROWTH_FACTOR * max(previous_interval_seconds, MIN_INTERVAL_SECONDS)
+    seconds = max(cost_seconds / TARGET_COST_FRACTION, MIN_INTERVAL_SECONDS)
+    seconds = min(seconds, limit, MAX_INTERVAL_SECONDS)
+    if math.isinf(seconds_between_faults):
+        return seconds
+    # Young's interval minimizes the sum of the commits' cost and the expected replayed steps.
+    optimal_seconds = math.sqrt(2 * cost_seconds * seconds_between_faults)
+    return min(seconds, max(optimal_seconds, MIN_INTERVAL_AFTER_FAULT_SECONDS))

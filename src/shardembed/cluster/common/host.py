@@ -2,6 +2,7 @@
 
 import datetime
 import secrets
+import threading
 from collections.abc import Callable
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
@@ -31,6 +32,7 @@ from shardembed.jit.cache_locks import is_compiling
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
+from shardembed.storage.plan import Plan
 from shardembed.storage.shards import ShardStore
 from shardembed.telemetry.events import EventLog, StepCommittedEvent, WaitingEvent
 from shardembed.training.kernel_loading import load_agent_kernels
@@ -100,6 +102,8 @@ class Host:
         )
         self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
         self.prepared: PreparedJob | None = None
+        # Held by the one thread that may change the shards, such as that of a generation.
+        self.shard_lock = threading.Lock()
         # What delays `prepare_job`. Heartbeats carry it to the job's status.
         self.startup_wait_reason = ""
         self.control_rpc.register_method(
@@ -150,6 +154,16 @@ class Host:
     def get_prepared_job(self) -> PreparedJob:
         assert self.prepared, "the coordinator selects only hosts that are ready"
         return self.prepared
+
+    def release_shards(self) -> None:
+        """Free the memory of a former member, unless its generation does not end in time."""
+        if self.shard_lock.acquire(timeout=self.timeouts.host):
+            try:
+                store = self.get_prepared_job().store
+                store.assign_shards(Plan(host_count=1, tables=()), 0)
+                store.arena.release_free_memory()
+            finally:
+                self.shard_lock.release()
 
     def close(self) -> None:
         self.checkpointer.close()

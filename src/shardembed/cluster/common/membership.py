@@ -61,6 +61,8 @@ class Membership:
         self.last_error = ""
         # Set by the agent when the coordinator cannot find its record.
         self.needs_registration = False
+        # Set by the agent while others can replace the coordinator without moving shards.
+        self.defers_to_standby = False
 
     @property
     def has_lease(self) -> bool:
@@ -174,6 +176,8 @@ class Membership:
         # A live coordinator whose lease expired in a pause may continue without a new generation.
         if self._is_coordinator_alive and self._coordinator != self._member:
             delay_seconds = max(delay_seconds, self._lease_seconds / 2)
+        if self.defers_to_standby and self._coordinator != self._member:
+            delay_seconds += self._lease_seconds / 4
         if state.generation and not self._is_ready():
             delay_seconds = max(delay_seconds, 2 * RETRY_SECONDS)
         return self._is_candidate() and vacant_seconds >= delay_seconds

@@ -1,6 +1,6 @@
 """The messages between the coordinator and the agents."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
@@ -33,6 +33,8 @@ class Failure(Struct, frozen=True, kw_only=True):
 class Heartbeat(Struct, frozen=True, kw_only=True):
     member: MemberRecord
     worker_count: int
+    # Increases with each heartbeat of the agent.
+    sequence: int = 0
     # Whether the state directory had a commit when the agent started.
     has_head: bool = False
     # None while the host cannot train: its workers are starting, or its last generation is stuck.
@@ -55,6 +57,21 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     times: StepTimes = StepTimes()
 
 
+class AgedHeartbeat(NamedTuple):
+    heartbeat: Heartbeat
+    age_seconds: float  # The time for which a relay has buffered it.
+
+
+class RecipientState(Struct, frozen=True, kw_only=True):
+    is_registered: bool
+    # The address of a host whose job differs from the recipient's. The recipient must exit.
+    conflicting_address: str | None
+    # Whether the job no longer needs a host that is leaving.
+    may_leave: bool
+    # The agent that forwards the recipient's heartbeats.
+    relay_address: str | None
+
+
 class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     """The reply to a heartbeat."""
 
@@ -64,14 +81,14 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     # Generations up to this number have ended.
     ended_generation_number: int = 0
     pause_reason: str = ""
-    is_registered: bool = True
     # The generation that must commit and stop.
     stopping_generation_id: str | None = None
-    commit_interval_seconds: float | None = None
-    # The address of a host whose job differs from the recipient's. The recipient must exit.
-    conflicting_address: str | None = None
-    # Whether the job no longer needs a host that is leaving.
-    may_leave: bool = False
+    # These agents stand for the next election first.
+    standby_ids: tuple[str, ...] = ()
+    # With relays, more frequent heartbeats do not overload the coordinator.
+    has_relays: bool = False
+    # None in the reply of a relay.
+    recipient: RecipientState | None = None
     outcome: Outcome | None = None
 
 
@@ -119,8 +136,6 @@ class CommitPart(Struct, frozen=True):
 
     commit: HostCommit
     traffic: TrafficCounters
-    # The training time that the previous commit cost.
-    previous_cost_seconds: float | None
     # Those that this host decoded for the steps since the previous snapshot.
     skipped_samples: list[SkippedSample] = []
 

@@ -28,6 +28,11 @@ class Timeouts(Struct, frozen=True, kw_only=True):
         return self.host / 2
 
     @property
+    def relay(self) -> float:
+        """An agent whose relay fails reaches the coordinator before it counts as disconnected."""
+        return self.host / 8
+
+    @property
     def abort(self) -> float:
         """A host whose aborted generation has not ended in this time cannot join the next."""
         return self.progress / 8
@@ -43,7 +48,7 @@ class Timeouts(Struct, frozen=True, kw_only=True):
         )
 
     def get_heartbeat_interval(self, host_count: int) -> float:
-        """Return an interval at which the coordinator receives at most 500 heartbeats a second."""
+        """Return an interval at which a coordinator gets at most 500 direct heartbeats a second."""
         return max(self.heartbeat_interval, host_count / 500)
 
     def get_watch_interval(self, host_count: int) -> float:
@@ -65,6 +70,8 @@ class AgentSettings(Struct, frozen=True, kw_only=True):
     min_host_count: int = 1
     # Hosts beyond this count are spares.
     max_host_count: int | None = None
+    # The hosts without shards: the coordinator and its standbys. None depends on the host count.
+    coordinator_host_count: int | None = None
     output: str | None = None
     token: str | None = None
     metrics_address: str | None = None

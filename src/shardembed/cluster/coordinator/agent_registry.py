@@ -1,24 +1,18 @@
-"""The coordinator's view of the agents: heartbeats, counted failures and probes."""
+"""The coordinator's view of the agents: heartbeats and counted failures."""
 
-import random
+import itertools
 import sys
-import threading
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 
 from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.messages import Heartbeat
-from shardembed.cluster.common.rpc import ControlRpcClient, map_concurrently
-from shardembed.cluster.coordinator.decisions import AgentView, ProbeResult
-from shardembed.errors import PeerError
+from shardembed.cluster.coordinator.observation import AgentView, ProbeResult
 
 MIN_BACKOFF_SECONDS = 1.0
 MAX_BACKOFF_SECONDS = 30.0
 FAILURE_EXPIRY_SECONDS = 600.0
-# In a larger cluster each host probes a sample, and every pair that has failed before.
-MAX_PROBE_TARGET_COUNT = 32
-LARGE_CLUSTER_SAMPLE_COUNT = 4
 SWITCH_SECONDS_PER_AGENT = 20e-6
 
 
@@ -46,30 +40,31 @@ def lengthen_switch_interval(agent_count: int) -> None:
 
 
 class AgentRegistry:
-    """`record_heartbeat` is called from server threads, and the rest from the control loop."""
-
-    def __init__(self, clock: ProcessClock, control_rpc: ControlRpcClient) -> None:
+    def __init__(self, clock: ProcessClock) -> None:
         self._clock = clock
-        self._control_rpc = control_rpc
-        self._lock = threading.Lock()
         self._contacts: dict[str, Contact] = {}
         # By disk ID, which outlives an agent process.
         self._failure_counts: defaultdict[str, FailureCount] = defaultdict(FailureCount)
-        self._suspected_addresses: defaultdict[str, set[str]] = defaultdict(set)
+        # For each address, those with which a connection has failed.
+        self.suspected_addresses: defaultdict[str, frozenset[str]] = defaultdict(frozenset)
         # Agents that failed a probe and have not been members since.
         self.unreachable_ids: set[str] = set()
         # Agents on whose disk a commit has failed.
         self.failed_disk_ids: set[str] = set()
 
-    def record_heartbeat(self, heartbeat: Heartbeat) -> bool:
+    @property
+    def agent_count(self) -> int:
+        return len(self._contacts)
+
+    def record_heartbeat(self, heartbeat: Heartbeat, time: float) -> bool:
         """Return whether the heartbeat changes more than counters."""
-        now = self._clock.get_time()
-        with self._lock:
-            previous = self._contacts.get(heartbeat.member.agent_id)
-            first_time = previous.first_time if previous else now
-            self._contacts[heartbeat.member.agent_id] = Contact(heartbeat, first_time, now)
-            if heartbeat.failure and heartbeat.failure.peer_address:
-                self._suspect_pair(heartbeat.member.address, heartbeat.failure.peer_address)
+        previous = self._contacts.get(heartbeat.member.agent_id)
+        if previous and heartbeat.sequence < previous.heartbeat.sequence:
+            return False  # A direct heartbeat has arrived before this relayed one.
+        first_time = previous.first_time if previous else time
+        self._contacts[heartbeat.member.agent_id] = Contact(heartbeat, first_time, time)
+        if heartbeat.failure and heartbeat.failure.peer_address:
+            self._suspect_pair(heartbeat.member.address, heartbeat.failure.peer_address)
         return previous is None or any(
             getattr(heartbeat, name) != getattr(previous.heartbeat, name)
             for name in ("fingerprint", "is_leaving", "failure")
@@ -78,14 +73,23 @@ class AgentRegistry:
     def get_heartbeat(self, agent_id: str) -> Heartbeat:
         return self._contacts[agent_id].heartbeat
 
-    def has_any_head(self) -> bool:
-        with self._lock:
-            return any(contact.heartbeat.has_head for contact in self._contacts.values())
+    def get_heartbeats(self, agent_ids: Iterable[str]) -> tuple[Heartbeat, ...]:
+        return tuple(map(self.get_heartbeat, agent_ids))
 
-    def build_views(self, registered_ids: Collection[str]) -> tuple[AgentView, ...]:
-        now = self._clock.get_time()
-        with self._lock:
-            contacts = list(self._contacts.values())
+    def has_any_head(self) -> bool:
+        return any(contact.heartbeat.has_head for contact in self._contacts.values())
+
+    def list_latest_member_disk_ids(self) -> frozenset[str]:
+        """Return the disk IDs of the agents that report the highest generation."""
+        beats = [contact.heartbeat for contact in self._contacts.values()]
+        numbers = {beat.member.disk_id: beat.generation.number for beat in beats if beat.generation}
+        latest_number = max(numbers.values(), default=0)
+        return frozenset(disk_id for disk_id, number in numbers.items() if number == latest_number)
+
+    def build_views(
+        self, registered_ids: Collection[str], committed_disk_ids: Collection[str], now: float
+    ) -> tuple[AgentView, ...]:
+        contacts = self._contacts.values()
         newest = {c.heartbeat.member.disk_id: c for c in sorted(contacts, key=get_first_time)}
         views = []
         for contact in contacts:
@@ -105,6 +109,7 @@ class AgentRegistry:
                 is_registered=member.agent_id in registered_ids,
                 is_leaving=heartbeat.is_leaving,
                 has_trained=heartbeat.generation is not None,
+                is_commit_member=member.disk_id in committed_disk_ids,
                 has_failed_disk=member.agent_id in self.failed_disk_ids,
                 waiting_for=heartbeat.waiting_for,
                 is_backing_off=bool(
@@ -134,46 +139,23 @@ class AgentRegistry:
             ):
                 failure_record.count = max(0, failure_record.count - 1)
 
-    def expire_heartbeat(self, agent_id: str, heartbeat_age_seconds: float) -> None:
-        """Treat an agent as disconnected until its next heartbeat."""
-        with self._lock:
-            contact = self._contacts[agent_id]
-            contact.last_time = min(
-                contact.last_time, self._clock.get_time() - heartbeat_age_seconds
-            )
+    def record_exclusion(
+        self, agent_ids: Sequence[str], probe: ProbeResult, heartbeat_age_seconds: float
+    ) -> None:
+        """`agent_ids` failed `probe`. An agent that did not answer it counts as disconnected."""
+        for agent_id in agent_ids:
+            self.count_failure(agent_id)
+        self.unreachable_ids.update(agent_ids)
+        expiry_time = self._clock.get_time() - heartbeat_age_seconds
+        for contact in map(self._contacts.__getitem__, probe.failed_ids):
+            contact.last_time = min(contact.last_time, expiry_time)
+        for pair in probe.broken_pairs:
+            self._suspect_pair(*(beat.member.address for beat in self.get_heartbeats(pair)))
 
-    def probe_agents(self, agent_ids: Sequence[str], timeout: float) -> ProbeResult:
-        """Ask each agent which of the others it cannot connect to."""
-        ids_by_address = {self.get_heartbeat(key).member.address: key for key in agent_ids}
-        addresses = list(ids_by_address)
-
-        def probe_from(address: str) -> list[str] | None:
-            targets = set(addresses)
-            if len(addresses) > MAX_PROBE_TARGET_COUNT:
-                with self._lock:
-                    suspected = list(self._suspected_addresses[address] & targets)
-                targets = {*suspected[:MAX_PROBE_TARGET_COUNT]}
-                targets.update(random.sample(addresses, LARGE_CLUSTER_SAMPLE_COUNT))
-            request = (sorted(targets - {address}), timeout)
-            try:
-                return self._control_rpc.call(address, "probe", request, list[str], 1.5 * timeout)
-            except PeerError:
-                return None
-
-        results = dict(zip(addresses, map_concurrently(probe_from, addresses), strict=True))
-        pairs = [(source, target) for source in addresses for target in results[source] or ()]
-        with self._lock:
-            for source, target in pairs:
-                self._suspect_pair(source, target)
-        return ProbeResult(
-            frozenset(agent_ids),
-            frozenset(ids_by_address[a] for a in addresses if results[a] is None),
-            frozenset((ids_by_address[source], ids_by_address[target]) for source, target in pairs),
-        )
-
-    def _suspect_pair(self, first_address: str, second_address: str) -> None:
-        self._suspected_addresses[first_address].add(second_address)
-        self._suspected_addresses[second_address].add(first_address)
+    def _suspect_pair(self, *addresses: str) -> None:
+        for source, target in itertools.permutations(addresses):
+            if target not in self.suspected_addresses[source]:
+                self.suspected_addresses[source] |= {target}
 
 
 def get_first_time(contact: Contact) -> float:

@@ -5,11 +5,19 @@ No decision is needed for safety, which rests on `job_metadata`. A wrong one onl
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from shardembed.cluster.common.messages import Failure
-from shardembed.cluster.common.settings import Timeouts
-from shardembed.telemetry.status import Phase
+from shardembed.cluster.coordinator.observation import (
+    AgentView,
+    GenerationView,
+    Observation,
+    Policy,
+    ProbeResult,
+    select_connected,
+    select_ready,
+    select_starting,
+)
 from shardembed.telemetry.summary import StopReason
 
 MAX_LISTED_NAME_COUNT = 5
@@ -17,95 +25,6 @@ MAX_LISTED_NAME_COUNT = 5
 MAX_BLOCKED_ATTEMPT_COUNT = 3
 # A host fault that recurs this often at one step is caused by the job.
 MAX_REPEATED_FAULT_COUNT = 10
-
-
-@dataclass(frozen=True)
-class AgentView:
-    """An agent that has sent a heartbeat to this coordinator."""
-
-    agent_id: str
-    name: str
-    worker_count: int = 1
-    # None while the agent is starting.
-    fingerprint: str | None = ""
-    heartbeat_age_seconds: float = 0.0
-    # Since the first heartbeat.
-    age_seconds: float = 0.0
-    is_registered: bool = True
-    is_leaving: bool = False
-    has_trained: bool = False
-    is_backing_off: bool = False
-    has_failed_disk: bool = False
-    waiting_for: str = ""
-
-
-@dataclass(frozen=True)
-class GenerationView:
-    agent_ids: tuple[str, ...]
-    phase: Phase = "training"
-    # With the ID of the agent that reported it, or None if the coordinator found it.
-    failures: tuple[tuple[str | None, Failure], ...] = ()
-    stalled_seconds: float = 0.0
-    is_stopping: bool = False
-    is_deadline_due: bool = False
-    # Whether the commit that restores redundancy after a change of members is running.
-    is_repairing: bool = False
-
-
-@dataclass(frozen=True)
-class ProbeResult:
-    agent_ids: frozenset[str]
-    # The agents that did not answer the coordinator.
-    failed_ids: frozenset[str] = frozenset()
-    broken_pairs: frozenset[tuple[str, str]] = frozenset()
-
-
-@dataclass(frozen=True)
-class RetryState:
-    """Why the last generation could not run on the agents that were connected."""
-
-    message: str
-    # None if the cause may be temporary.
-    exit_status: int | None
-    agent_ids: frozenset[str]
-    attempt_count: int
-    is_retry_due: bool
-
-
-@dataclass(frozen=True)
-class Policy:
-    min_host_count: int = 1
-    max_host_count: int | None = None
-    # The hosts that the redundancy of commits needs.
-    required_host_count: int = 1
-    # Set if no other agents than this many exist.
-    fixed_agent_count: int | None = None
-    timeouts: Timeouts = field(default_factory=Timeouts)
-
-
-@dataclass(frozen=True)
-class Observation:
-    coordinator_id: str
-    # In the order of their host indices.
-    agents: tuple[AgentView, ...]
-    # Agents that hold a lease but have sent no heartbeat to this coordinator.
-    unconnected_agent_count: int = 0
-    generation: GenerationView | None = None
-    has_head: bool = False
-    previous_host_count: int = 0
-    probe: ProbeResult | None = None
-    retry_state: RetryState | None = None
-    is_stop_requested: bool = False
-    # Since the election.
-    term_seconds: float = 0.0
-    # Since the first agent was ready to train.
-    ready_seconds: float = 0.0
-    # Since the election or the last step, whichever is later.
-    idle_seconds: float = 0.0
-    # The number of consecutive generations that stalled, which doubles the progress timeout.
-    stall_count: int = 0
-    # The number of consecutive host faults at the same step.
-    repeated_fault_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -120,6 +39,13 @@ class Wait:
 
 @dataclass(frozen=True)
 class Probe:
+    agent_ids: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Plan:
+    """These agents will probably form the next generation, so search for its plan now."""
+
     agent_ids: tuple[str, ...]
 
 
@@ -168,26 +94,13 @@ class End:
     stop_reason: StopReason | None = None
 
 
-Decision = Continue | Wait | Probe | Exclude | Start | Pause | Stop | Refuse | Resign | End
+Decision = Continue | Wait | Probe | Plan | Exclude | Start | Pause | Stop | Refuse | Resign | End
 
 
 def format_names(agents: Sequence[AgentView]) -> str:
     names = ", ".join(agent.name for agent in agents[:MAX_LISTED_NAME_COUNT])
     omitted_count = len(agents) - MAX_LISTED_NAME_COUNT
     return f"{names} and {omitted_count} more" if omitted_count > 0 else names
-
-
-def select_connected(observation: Observation, policy: Policy) -> list[AgentView]:
-    """Return the agents to build on. Ending a generation takes twice as long a silence."""
-    return [a for a in observation.agents if a.heartbeat_age_seconds < policy.timeouts.host / 2]
-
-
-def select_ready(agents: Iterable[AgentView]) -> list[AgentView]:
-    return [a for a in agents if a.worker_count and a.fingerprint is not None and not a.is_leaving]
-
-
-def select_starting(agents: Iterable[AgentView]) -> list[AgentView]:
-    return [a for a in agents if a.worker_count and a.fingerprint is None and not a.is_leaving]
 
 
 def describe_startup(agents: Iterable[AgentView]) -> str:
@@ -224,6 +137,59 @@ def verify_connectivity(
         return Probe(agent_ids)
     excluded = find_excluded(probe, preferred_ids)
     return Exclude(excluded) if excluded else None
+
+
+def select_members(
+    observation: Observation, policy: Policy, ready: Sequence[AgentView]
+) -> tuple[str, ...]:
+    """Return the members of the next generation, in the order of their host indices."""
+    running_ids = set(observation.generation.agent_ids if observation.generation else ())
+    candidates = [a for a in ready if not a.is_backing_off or a.agent_id in running_ids]
+    dedicated_id = observation.coordinator_id if policy.coordinator_host_count else None
+    # Members hold shards, so spares only fill vacancies and replace failed disks.
+    ranked = sorted(
+        candidates,
+        key=lambda agent: (
+            agent.agent_id == dedicated_id,
+            agent.agent_id not in running_ids,
+            agent.has_failed_disk,
+            not agent.is_commit_member,
+            not agent.has_trained,
+        ),
+    )
+    host_count = max(
+        len(candidates) - policy.coordinator_host_count,
+        # No shard moves only to create a standby.
+        sum(agent.is_commit_member and agent.agent_id != dedicated_id for agent in candidates),
+        policy.required_host_count,
+    )
+    selected_ids = {agent.agent_id for agent in ranked[:host_count][: policy.max_host_count]}
+    return tuple(agent.agent_id for agent in candidates if agent.agent_id in selected_ids)
+
+
+def select_standby_ids(observation: Observation, policy: Policy) -> tuple[str, ...]:
+    """Return agents that can replace a dedicated coordinator without a change of members."""
+    if observation.generation is None:
+        return ()
+    used_ids = {observation.coordinator_id, *observation.generation.agent_ids}
+    ready = select_ready(select_connected(observation, policy))
+    agent_ids = [agent.agent_id for agent in ready if agent.agent_id not in used_ids]
+    return tuple(agent_ids[: policy.coordinator_host_count])
+
+
+def select_restarted(
+    observation: Observation, policy: Policy, connected: Sequence[AgentView]
+) -> list[AgentView]:
+    """Return the restarted members that a recovery waits for. Their shards need not move."""
+    # If the job could not run without an agent, the timeout begins with its return.
+    is_blocked = observation.retry_state and observation.retry_state.exit_status
+    return [
+        agent
+        for agent in connected
+        if agent.is_commit_member and agent.worker_count
+        if not (agent.has_trained or agent.is_backing_off or agent.is_leaving)
+        if (agent.age_seconds if is_blocked else observation.idle_seconds) < policy.timeouts.restart
+    ]
 
 
 def decide_action(observation: Observation, policy: Policy) -> Decision:
@@ -283,17 +249,30 @@ def decide_during_generation(
     if leaving := [a for a in connected if a.is_leaving and a.agent_id in member_ids]:
         return Stop(f"{format_names(leaving)} received a signal")
 
-    free_host_count = (policy.max_host_count or len(connected)) - len(member_ids)
-    joining = [a for a in ready if a.agent_id not in member_ids and not a.is_backing_off]
-    if generation.phase != "training" or free_host_count <= 0 or not joining:
+    if generation.phase == "planning" and (
+        restarted := [
+            agent
+            for agent in select_restarted(observation, policy, connected)
+            if agent.age_seconds < generation.age_seconds and agent.agent_id not in member_ids
+        ]
+    ):
+        return Pause(Failure(kind="peer", message=f"{format_names(restarted)} restarted"))
+    if generation.phase != "training":
+        return Continue()
+    agent_ids = select_members(observation, policy, ready)
+    if not member_ids.issubset(agent.agent_id for agent in connected):
+        return Plan(agent_ids) if agent_ids else Continue()  # A member's timeout is running.
+    if generation.has_proposal:
+        return Stop("the traffic calls for a new plan")
+    joining_ids = set(agent_ids) - member_ids
+    if len(agent_ids) <= len(member_ids):
         return Continue()
     if generation.is_repairing:  # A stop now would leave all hosts idle until it has finished.
         return Continue()
     # Hosts that start together join together.
     if any(agent.age_seconds < policy.timeouts.restart for agent in select_starting(connected)):
         return Continue()
-    joining = joining[:free_host_count]
-    agent_ids = (*generation.agent_ids, *(agent.agent_id for agent in joining))
+    joining = [agent for agent in ready if agent.agent_id in joining_ids]
     check = verify_connectivity(observation, agent_ids, member_ids)
     return check or Stop(f"{format_names(joining)} can join")
 
@@ -363,6 +342,8 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         return Wait("the coordinator's own heartbeat")
     if refusal := find_refusal(ready):
         return refusal
+    if select_starting(select_restarted(observation, policy, connected)):
+        return Wait("the workers of restarted hosts")
     candidates = [agent for agent in ready if not agent.is_backing_off]
     if len(candidates) < policy.required_host_count:
         reason = (
@@ -382,10 +363,6 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         if not retry_state.is_retry_due:
             return Wait(retry_state.message)
 
-    # Hosts that have trained hold shards in memory, so spares only fill vacancies
-    # and replace failed disks.
-    ranked = sorted(candidates, key=lambda agent: (agent.has_failed_disk, not agent.has_trained))
-    selected_ids = {agent.agent_id for agent in ranked[: policy.max_host_count]}
-    agent_ids = tuple(a.agent_id for a in candidates if a.agent_id in selected_ids)
+    agent_ids = select_members(observation, policy, ready)
     check = verify_connectivity(observation, agent_ids, [observation.coordinator_id])
     return check or Start(agent_ids, is_restart)

@@ -1,7 +1,7 @@
 """What the coordinator remembers about failed generations, to space out further attempts."""
 
 from shardembed.cluster.common.messages import Failure
-from shardembed.cluster.coordinator.decisions import RetryState
+from shardembed.cluster.coordinator.observation import RetryState
 from shardembed.errors import RecoverableError
 
 # Faults often come in pairs, such as a crash during a recovery, so these retries are immediate.

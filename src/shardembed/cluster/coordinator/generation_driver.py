@@ -1,5 +1,6 @@
 """The coordinator's script for one generation: fence, plan, restore, train, evaluate, export."""
 
+import threading
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -7,10 +8,10 @@ from typing import Any
 
 import msgspec
 
+from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.fencing import RunFence, RunToken
 from shardembed.checkpoint.format.records import CommitHead, Inventory, select_latest_head
-from shardembed.cluster.common.commit_interval import MIN_INTERVAL_SECONDS, adapt_interval
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import describe_plan_settings
 from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata
@@ -32,7 +33,7 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.common.resume import check_commit
 from shardembed.cluster.common.rpc import map_concurrently
-from shardembed.cluster.common.summary import build_summary
+from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.planning import (
     ClusterState,
     Planning,
@@ -46,13 +47,10 @@ from shardembed.errors import InvalidJobError, PeerError
 from shardembed.export.index import PartInfo
 from shardembed.export.writer import publish_export
 from shardembed.faults import reach_fault_point
-from shardembed.models.metrics import EvaluationResult
 from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
-from shardembed.telemetry.summary import HostTotals, StopReason, Summary
-
-SLOW_STORE_SECONDS = 1.0
+from shardembed.telemetry.summary import HostTotals, StopReason
 
 
 @dataclass(frozen=True)
@@ -67,11 +65,11 @@ class GenerationRequest:
     # Begin with a commit, which shows at once whether the disks work again.
     requires_commit: bool
     pause_reason: str
-    commit_interval_seconds: float = MIN_INTERVAL_SECONDS
+    is_coordinator_dedicated: bool
 
 
 class GenerationDriver:
-    """`run` blocks in its own thread. The control loop reads the attributes and may `abort` it."""
+    """`run` blocks in its own thread. It reports each new state to `on_change`."""
 
     def __init__(
         self,
@@ -79,7 +77,7 @@ class GenerationDriver:
         metadata: JobMetadata,
         planning: Planning,
         request: GenerationRequest,
-        on_change: Callable[[], None],
+        on_change: Callable[[GenerationState], None],
     ) -> None:
         self._host = host
         self._metadata = metadata
@@ -89,66 +87,48 @@ class GenerationDriver:
         self.agent_ids = tuple(heartbeat.member.agent_id for heartbeat in request.members)
         self.addresses = tuple(heartbeat.member.address for heartbeat in request.members)
         self.result_collector = ResultCollector(len(request.members))
-        self.phase: Phase = "planning"
-        self.generation: GenerationRecord | None = None
-        self.head: CommitHead | None = None
-        self.confirmed_head: CommitHead | None = None
-        self.start_step = 0
-        self.starts_with_commit = True
-        self._warm_start_report: tuple[str, ...] = ()
+        self.deadline_reached = threading.Event()
+        self._cancellation = Cancellation()
+        self._state = GenerationState()
         self._fence: RunFence | None = None
         if (token := host.settings.run_token) and (
             store := host.checkpointer.locations.shared_store
         ):
             self._fence = RunFence(store, host.settings.job_id, RunToken(*token))
-        self._skipped_rows: SkippedRows | None = None  # None until the manifest has been read.
-        self.commit_count = 0
-        self.commit_interval_seconds = request.commit_interval_seconds
-        self._store_call_time: float | None = None
-        self.is_stopping = False
-        self.stop_reason: StopReason | None = None
-        self.totals: Sequence[HostTotals] = ()
-        self.progress: TrainingProgress | None = None
-
-    @property
-    def has_unfinished_work(self) -> bool:
-        is_stopped = self.phase == "training" and self.progress is not None
-        return self.phase not in ("planning", "restoring") and not is_stopped
-
-    @property
-    def is_waiting_for_store(self) -> bool:
-        call_time = self._store_call_time
-        return call_time is not None and time.monotonic() - call_time > SLOW_STORE_SECONDS
-
-    def request_stop(self, stop_reason: StopReason | None) -> None:
-        self.stop_reason = stop_reason
-        self.is_stopping = True
 
     def abort(self) -> None:
         self.result_collector.abort()
+        self._cancellation.cancel()
 
     def run(self) -> Outcome | None:
         """Return the outcome of the job, or None if another generation must follow."""
         prepared = self._host.get_prepared_job()
         self._enter_phase("planning")
+        self._planning.start_search(self.request.members)
         commits = self._begin_generation()
         manifest = commits.manifest
         attachment = None
         if manifest:
             attachment = decode_cluster_state(manifest)
             check_commit(manifest, attachment, self._host.job, prepared)
-        self._skipped_rows = attachment.skipped_rows if attachment else SkippedRows()
-        self._skipped_rows.check_limit(self._host.job)
+            self._update_state(committed_disk_ids=frozenset(attachment.disk_ids))
+        skipped_rows = attachment.skipped_rows if attachment else SkippedRows()
+        self._update_state(skipped_rows=skipped_rows)
+        skipped_rows.check_limit(self._host.job)
         members = self.request.members
         disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
-        if attachment and attachment.disk_ids != disk_ids:
+        if self.request.is_coordinator_dedicated:
+            self._host.release_shards()
+        elif attachment and attachment.disk_ids != disk_ids:
             # The search needs up to 200 MB on a host that the last plan may have filled.
             prepared.store.arena.release_free_memory(keeps_growing_buffers=True)
             release_heap_memory()
         hardware = self._planning.measure_hardware(
             members, attachment, self.request.is_restart, self._run_command
         )
-        placement = self._planning.choose_placement(members, hardware, manifest, attachment)
+        placement = self._planning.choose_placement(
+            members, hardware, manifest, attachment, self._cancellation
+        )
         plan = placement.result.plan
         self._host.events.append(PlanChosenEvent(), placement.describe_prediction())
         if manifest is None or manifest.plan != plan:
@@ -156,21 +136,21 @@ class GenerationDriver:
 
         self._enter_phase("restoring")
         commits.begin_generation(self._get_generation().number, plan, self.addresses)
-        self.confirmed_head = self.head
+        self._update_state(confirmed_head=self._state.head)
         restore = Restore(plan, manifest is not None, self.request.is_full_restore)
         results: list[RestoreResult] = self._run_command(restore, RestoreResult)
         if manifest:
             commits.check_digests([result.digest for result in results])
         progress = manifest.progress if manifest else build_initial_progress(results)
-        self.start_step = progress.step
 
-        self._enter_phase("training")
         # The next recovery keeps the shards of the latest manifest's plan where they are.
         is_unchanged = (
             manifest and attachment and (manifest.plan, attachment.disk_ids) == (plan, disk_ids)
         )
-        self.starts_with_commit = self.request.requires_commit or not is_unchanged
-        self._broadcast_command(Train(progress, self.starts_with_commit))
+        starts_with_commit = self.request.requires_commit or not is_unchanged
+        self._update_state(start_step=progress.step, starts_with_commit=starts_with_commit)
+        self._enter_phase("training")
+        self._broadcast_command(Train(progress, starts_with_commit))
         attachment = ClusterState(
             identity=prepared.identity,
             statistics=placement.statistics,
@@ -181,45 +161,35 @@ class GenerationDriver:
             kernel_times=hardware.kernel_times,
             warm_start_id=(attachment or results[0]).warm_start_id,
         )
-        self._warm_start_report = attachment.warm_start_report
+        self._update_state(warm_start_report=attachment.warm_start_report)
         progress = self._commit_snapshots(commits, attachment)
-        self.progress = progress
-        self.totals = self._run_command(ReportTotals(), HostTotals)
+        self._update_state(progress=progress)
+        self._update_state(totals=tuple(self._run_command(ReportTotals(), HostTotals)))
 
         if progress.step >= prepared.step_count:
             total_count = prepared.listing.sample_count * self._host.job.training.epochs
             is_complete = progress.sample_count >= total_count
             return self._finish_job(progress, "completed" if is_complete else "max_steps")
-        if self.stop_reason == "deadline":
+        if self.deadline_reached.is_set():
             return self._finish_job(progress, "deadline")
         return None
 
-    def build_summary(
-        self, stop_reason: StopReason, evaluation: EvaluationResult | None = None
-    ) -> Summary:
-        train_loss = self.progress.train_loss if self.progress else None
-        recovery_count = self.generation.recovery_count if self.generation else 0
-        summary = msgspec.structs.replace(
-            build_summary(self.head, stop_reason, recovery_count),
-            train_loss=train_loss,
-            warm_start_report=list(self._warm_start_report) or msgspec.UNSET,
-        )
-        summary = summary.add_skipped_rows(self._skipped_rows)
-        return summary.add_evaluation(evaluation).add_host_totals(self.totals)
+    def _update_state(self, **changes: object) -> None:
+        self._state = msgspec.structs.replace(self._state, **changes)
+        self._on_change(self._state)
 
     def _get_generation(self) -> GenerationRecord:
-        assert self.generation
-        return self.generation
+        assert self._state.generation
+        return self._state.generation
 
     def _enter_phase(self, phase: Phase) -> None:
-        self.result_collector.wait_until(lambda: True)
+        self._cancellation.check()
         reach_fault_point("cluster.phase", phase=phase)
-        self.phase = phase
         self._host.events.append(PhaseStartedEvent(phase=phase))
-        self._on_change()
+        self._update_state(phase=phase)
 
     def _broadcast_command(self, command: Command) -> None:
-        self.result_collector.wait_until(lambda: True)
+        self._cancellation.check()
         envelope = Envelope(self._get_generation().generation_id, self.addresses)
         self._host.control_rpc.broadcast_command(envelope, command, self._host.timeouts.progress)
 
@@ -232,8 +202,8 @@ class GenerationDriver:
         request, host = self.request, self._host
         min_number, is_recovery = request.min_number, request.is_recovery
         while True:
-            self._store_call_time = time.monotonic()
-            self.generation, self.head = self._metadata.raise_generation(
+            self._update_state(store_call_time=time.monotonic())
+            generation, head = self._metadata.raise_generation(
                 host.member,
                 min_number,
                 len(request.members),
@@ -241,25 +211,25 @@ class GenerationDriver:
                 is_recovery,
                 self.result_collector.aborted,
             )
-            self._store_call_time = None
-            begin = Begin(
-                self.generation, host.member.address, self.addresses, request.pause_reason
-            )
+            self._update_state(generation=generation, head=head, store_call_time=None)
+            begin = Begin(generation, host.member.address, self.addresses, request.pause_reason)
             self._run_command(begin, None)
             inventories = self._collect_inventories()
             if self._fence:
-                self._fence.register_generation(self.generation.number)
+                self._fence.register_generation(generation.number)
             # Hosts know only heads and generations that were stored, so a newer one means that
             # the store was emptied or restored from a backup.
-            head = select_latest_head([self.head, host.checkpointer.find_latest_head(inventories)])
+            head = select_latest_head([head, host.checkpointer.find_latest_head(inventories)])
             used_numbers = [head.generation if head else 0, *(i.generation for i in inventories)]
             used_numbers += self._fence.other_generations if self._fence else ()
             min_number, is_recovery = max(used_numbers) + 1, False
-            if self.generation.number >= min_number:
+            if generation.number >= min_number:
                 break
-        if head and head != self.head:
+        if head and head != self._state.head:
             self._publish_head(head)
-        return CommitCoordinator(host.checkpointer, head, inventories, self._fence)
+        return CommitCoordinator(
+            host.checkpointer, head, inventories, self._fence, self._cancellation
+        )
 
     def _collect_inventories(self) -> list[Inventory]:
         member_addresses = set(self.addresses)
@@ -280,12 +250,11 @@ class GenerationDriver:
         ]
 
     def _publish_head(self, head: CommitHead) -> None:
-        self._store_call_time = time.monotonic()
+        self._update_state(store_call_time=time.monotonic())
         self._metadata.publish_head(
-            self._get_generation(), self.head, head, self.result_collector.aborted
+            self._get_generation(), self._state.head, head, self.result_collector.aborted
         )
-        self._store_call_time = None
-        self.head = head
+        self._update_state(head=head, store_call_time=None)
 
     def _commit_snapshots(
         self, commits: CommitCoordinator, attachment: ClusterState
@@ -293,8 +262,8 @@ class GenerationDriver:
         """Commit each snapshot of the hosts until they have stopped, and return their progress."""
         result_collector = self.result_collector
         result: TrainResult | None = None
-        while result is None or self.commit_count < result.commit_count:
-            key = get_commit_key(self.commit_count)
+        while result is None or self._state.commit_count < result.commit_count:
+            key = get_commit_key(self._state.commit_count)
             result_collector.wait_until(
                 lambda: result_collector.is_complete(key) or result_collector.is_complete("Train")  # noqa: B023
             )
@@ -317,21 +286,20 @@ class GenerationDriver:
         )
         head = commits.write_manifest(host_commits, self._host.job, dense_layout, content)
         self._publish_head(head)
-        self._skipped_rows = skipped_rows
+        self._update_state(skipped_rows=skipped_rows)
         commits.confirm_commit(head)
-        self.confirmed_head = head
-        self.commit_count += 1
-        if (cost_seconds := parts[0].previous_cost_seconds) is not None:
-            interval_seconds = self.commit_interval_seconds
-            self.commit_interval_seconds = adapt_interval(interval_seconds, cost_seconds)
+        self._update_state(
+            confirmed_head=head,
+            committed_disk_ids=frozenset(attachment.disk_ids),
+            commit_count=self._state.commit_count + 1,
+        )
         self._planning.review_traffic([part.traffic for part in parts], head.step)
-        self._on_change()
 
     def _add_skipped_samples(self, parts: Sequence[CommitPart | EvaluationPart]) -> SkippedRows:
         """Log the rows that `parts` skipped, and return the job's totals including them."""
-        assert self._skipped_rows
+        assert self._state.skipped_rows
         samples = sorted(sample for part in parts for sample in part.skipped_samples)
-        skipped_rows = self._skipped_rows.add_samples(samples, self._host.job)
+        skipped_rows = self._state.skipped_rows.add_samples(samples, self._host.job)
         for sample in samples:
             if sample.message:
                 self._host.events.append(RowSkippedEvent(reason=sample.message))
@@ -343,11 +311,11 @@ class GenerationDriver:
         if prepared.eval_listing.sample_count:
             self._enter_phase("evaluating")
             results = self._run_command(Evaluate(), EvaluationPart)
-            self._skipped_rows = self._add_skipped_samples(results)
+            self._update_state(skipped_rows=self._add_skipped_samples(results))
             skipped_count = sum(len(part.skipped_samples) for part in results)
             sample_count = results[0].result.sample_count - skipped_count
             evaluation = msgspec.structs.replace(results[0].result, sample_count=sample_count)
-        summary = self.build_summary(stop_reason, evaluation)
+        summary = self._state.build_summary(stop_reason, evaluation)
         if output := host.settings.output:
             self._enter_phase("exporting")
             host_parts = self._run_command(Export(output), list[PartInfo])

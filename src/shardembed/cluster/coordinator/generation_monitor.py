@@ -1,36 +1,57 @@
 """Observes a running generation for the coordinator's control loop."""
 
 import time
+from collections.abc import Sequence
 from concurrent.futures import Future
 
 import msgspec
 
 from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host
-from shardembed.cluster.common.messages import Failure, Heartbeat
+from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
 from shardembed.cluster.common.rpc import start_task
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.deadline import estimate_finish_seconds
 from shardembed.cluster.coordinator.decisions import GenerationView
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
+from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.planning import Planning
 from shardembed.planner.search import InfeasiblePlanError
 from shardembed.telemetry.outcome import Outcome
+from shardembed.telemetry.summary import StopReason
 
 
 class GenerationMonitor:
-    def __init__(self, host: Host, registry: AgentRegistry, driver: GenerationDriver) -> None:
+    def __init__(
+        self, host: Host, registry: AgentRegistry, planning: Planning, driver: GenerationDriver
+    ) -> None:
         self._host = host
         self._registry = registry
+        self._planning = planning
+        self._start_time = host.clock.get_time()
         self._activity: object = None
         self._commit_activity: object = None
         self._activity_time = self._commit_activity_time = host.clock.get_time()
         self.driver = driver
-        self.result: Future[Outcome | None] = start_task("generation", driver.run)
+        self.state = GenerationState()
+        self.error: Exception | None = None
+        self.is_stopping = False
+        self.task: Future[Outcome | None] = start_task("generation", driver.run)
+
+    def request_stop(self, stop_reason: StopReason | None) -> None:
+        self.is_stopping = True
+        if stop_reason == "deadline":
+            self.driver.deadline_reached.set()
+
+    def put_result(self, header: ResultHeader, encoded_result: bytes) -> None:
+        generation = self.state.generation
+        if generation and generation.generation_id == header.generation_id:
+            self.driver.result_collector.put_result(header.key, header.host_index, encoded_result)
 
     def get_heartbeats(self) -> list[Heartbeat]:
         """Return the latest heartbeat of each member that has begun this generation."""
-        generation = self.driver.generation
-        heartbeats = [self._registry.get_heartbeat(agent_id) for agent_id in self.driver.agent_ids]
+        generation = self.state.generation
+        heartbeats = self._registry.get_heartbeats(self.driver.agent_ids)
         return [beat for beat in heartbeats if generation and beat.generation == generation]
 
     def get_step(self) -> int | None:
@@ -44,29 +65,31 @@ class GenerationMonitor:
             for beat in heartbeats
             if beat.failure
         ]
-        if self.result.done() and isinstance(error := self.result.exception(), Exception):
-            failures.append((None, self._classify_driver_error(error)))
+        if self.error:
+            failures.append((None, self._classify_driver_error(self.error)))
         return GenerationView(
             agent_ids=self.driver.agent_ids,
-            phase=self.driver.phase,
+            phase=self.state.phase,
             failures=tuple(failures),
             stalled_seconds=self._measure_stall(heartbeats),
-            is_stopping=self.driver.is_stopping,
-            is_repairing=self.driver.starts_with_commit and not self.driver.commit_count,
+            is_stopping=self.is_stopping,
+            is_repairing=self.state.starts_with_commit and not self.state.commit_count,
+            has_proposal=self.state.phase == "training" and self._planning.has_proposal(),
+            age_seconds=self._host.clock.get_time() - self._start_time,
             is_deadline_due=self._is_deadline_due(heartbeats),
         )
 
     def _classify_driver_error(self, error: Exception) -> Failure:
-        is_first_start = self.driver.request.is_restart and self.driver.head is None
+        is_first_start = self.driver.request.is_restart and self.state.head is None
         if isinstance(error, InfeasiblePlanError) and not is_first_start:
             return Failure(kind="unavailable", message=str(error), exit_status=error.exit_status)
         return classify_error(error, self.driver.addresses)
 
     def _measure_stall(self, heartbeats: list[Heartbeat]) -> float:
         """Return the seconds without progress of the generation, or of its running commit."""
-        now, driver = self._host.clock.get_time(), self.driver
-        commit_activity = (driver.commit_count, sum(b.commit_activity_counter for b in heartbeats))
-        activity = (driver.phase, sum(beat.activity_counter for beat in heartbeats))
+        now, state = self._host.clock.get_time(), self.state
+        commit_activity = (state.commit_count, sum(b.commit_activity_counter for b in heartbeats))
+        activity = (state.phase, sum(beat.activity_counter for beat in heartbeats))
         is_commit_running = any(beat.is_commit_running for beat in heartbeats)
         if commit_activity != self._commit_activity or not is_commit_running:
             self._commit_activity_time = now
@@ -100,7 +123,7 @@ def add_host_name(failure: Failure, name: str) -> Failure:
     return msgspec.structs.replace(failure, message=f"{name}: {failure.message}")
 
 
-def is_recovery(previous: GenerationDriver | None, connected: list[Heartbeat]) -> bool:
+def is_recovery(previous: GenerationState | None, connected: Sequence[Heartbeat]) -> bool:
     """Return whether a fault ended the last generation after it had begun to train."""
     if previous:
         return previous.has_unfinished_work

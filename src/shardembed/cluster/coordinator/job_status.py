@@ -8,8 +8,9 @@ import msgspec
 
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.host import Host
+from shardembed.cluster.common.job_metadata import GenerationRecord
 from shardembed.cluster.common.messages import Heartbeat
-from shardembed.cluster.coordinator.generation_driver import GenerationDriver
+from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
 from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes, find_slow_hosts
 
 MAX_SHARED_HOST_COUNT = 16
@@ -18,13 +19,14 @@ MAX_SHARED_HOST_COUNT = 16
 def build_job_status(
     host: Host,
     connected: Sequence[Heartbeat],
-    driver: GenerationDriver | None,
-    last_driver: GenerationDriver | None,
+    monitor: GenerationMonitor | None,
+    generation: GenerationRecord | None,
     head: CommitHead | None,
     waiting_for: str,
 ) -> JobStatus:
-    """`driver` is the running generation, and `last_driver` the latest one, running or not."""
-    indices = {agent_id: index for index, agent_id in enumerate(driver.agent_ids if driver else ())}
+    """`monitor` has the running generation. `generation` is the latest one, running or not."""
+    agent_ids = monitor.driver.agent_ids if monitor else ()
+    indices = {agent_id: index for index, agent_id in enumerate(agent_ids)}
     hosts = [
         HostStatus(
             name=heartbeat.member.name,
@@ -36,23 +38,22 @@ def build_job_status(
         )
         for heartbeat in connected
     ]
-    generation = last_driver.generation if last_driver else None
     training = [
         heartbeat
         for heartbeat in connected
-        if driver and heartbeat.progress and heartbeat.generation == driver.generation
+        if monitor and heartbeat.progress and heartbeat.generation == generation
     ]
     latest = max(training, key=lambda h: h.progress.step if h.progress else 0, default=None)
     progress = latest.progress if latest else None
     step = progress.step if progress else head.step if head else 0
     step_count = host.prepared.step_count if host.prepared else 0
     step_seconds = latest.times.step_seconds if latest else 0.0
-    if driver and driver.is_waiting_for_store and not waiting_for:
+    if monitor and monitor.state.is_waiting_for_store and not waiting_for:
         waiting_for = "the metadata store"
     return JobStatus(
         job_id=host.settings.job_id,
         time=time.time(),
-        phase=driver.phase if driver else "waiting",
+        phase=monitor.state.phase if monitor else "waiting",
         waiting_for=waiting_for,
         coordinator=host.member.name,
         generation=generation.number if generation else 0,

@@ -1,5 +1,8 @@
 """Chooses the plan of each generation, and proposes a new one when the traffic has changed."""
 
+import dataclasses
+import functools
+import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -10,11 +13,13 @@ import pyarrow
 from msgspec import Struct
 from msgspec.structs import replace
 
+from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.format.records import Manifest, decode_record
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import JobIdentity, describe_plan_settings
 from shardembed.cluster.common.messages import Command, Heartbeat, MeasureKernels, MeasureLink
 from shardembed.cluster.common.rpc import start_task
+from shardembed.cluster.coordinator.plan_search import PlanSearch, needs_process
 from shardembed.config.identity import describe_arithmetic
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.planner.cluster import ClusterDescription, KernelTimes, LinkDescription
@@ -24,13 +29,14 @@ from shardembed.planner.drift import (
     has_traffic_drifted,
     propose_plan,
 )
-from shardembed.planner.search import PlanResult, create_plan
+from shardembed.planner.search import PlanResult, create_plan, retain_plan
 from shardembed.planner.statistics import (
     SAMPLE_COUNT,
     Statistics,
     collect_statistics,
     list_vector_rates,
 )
+from shardembed.storage.plan import Plan
 from shardembed.system.arena import libc
 from shardembed.telemetry.events import LoadMeasuredEvent
 
@@ -68,10 +74,33 @@ class Hardware(NamedTuple):
     kernel_times: dict[str, KernelTimes]  # By disk ID. Hosts that joined later have none.
 
 
+class MemberKey(NamedTuple):
+    """A restarted agent with the same key can keep its part of a plan."""
+
+    disk_id: str
+    worker_count: int
+    memory_bytes: int
+
+
+def list_member_keys(members: Sequence[Heartbeat]) -> tuple[MemberKey, ...]:
+    return tuple(
+        MemberKey(beat.member.disk_id, beat.worker_count, beat.description.memory_bytes)
+        for beat in members
+        if beat.description
+    )
+
+
+class PendingSearch(NamedTuple):
+    member_keys: tuple[MemberKey, ...]
+    cluster: ClusterDescription
+    search: PlanSearch
+
+
 @dataclass(frozen=True)
 class Placement:
-    agent_ids: tuple[str, ...]
+    member_keys: tuple[MemberKey, ...]
     cluster: ClusterDescription
+    hardware: Hardware
     statistics: Statistics
     result: PlanResult
 
@@ -106,6 +135,10 @@ class Planning:
         self._initial_statistics: Future[Statistics] | None = None
         self._review: Future[Placement] | None = None
         self._placement: Placement | None = None
+        self._pending: PendingSearch | None = None
+        self._has_proposal = False
+        # The control loop and the scripts of generations share the cache.
+        self._lock = threading.Lock()
         # By host, since the last review.
         self._traffic: list[TrafficCounters] = []
 
@@ -147,36 +180,55 @@ class Planning:
             link = replace(link, bytes_per_second=bytes_per_second)
         return Hardware(link, kernel_times)
 
+    def start_search(self, members: Sequence[Heartbeat]) -> Future[PlanResult] | None:
+        """Begin to derive a plan for `members` from the latest one, if they differ from its."""
+        with self._lock:
+            base, keys = self._placement, list_member_keys(members)
+            if base is None or base.member_keys == keys:
+                return None
+            if self._pending is None or self._pending.member_keys != keys:
+                disk_ids = [key.disk_id for key in base.member_keys]
+                self._replace_search(
+                    members, base.hardware, base.statistics, base.result.plan, disk_ids
+                )
+            assert self._pending
+            return self._pending.search.task
+
     def choose_placement(
         self,
         members: Sequence[Heartbeat],
         hardware: Hardware,
         manifest: Manifest | None,
         attachment: ClusterState | None,
+        cancellation: Cancellation,
     ) -> Placement:
-        job, prepared = self._host.job, self._host.get_prepared_job()
-        agent_ids = tuple(heartbeat.member.agent_id for heartbeat in members)
-        cached, self._review, self._traffic = self._placement, None, []
-        if cached and cached.agent_ids == agent_ids:
-            return cached
-        statistics = self._get_statistics(attachment)
-        descriptions = tuple(
-            replace(beat.description, kernel_times=hardware.kernel_times.get(beat.member.disk_id))
-            for beat in members
-            if beat.description
-        )
-        cluster = ClusterDescription(descriptions, hardware.link or LinkDescription())
-        previous_plan, previous_indices = None, []
-        # With other plan settings, no shard needs to stay in place.
-        if manifest and attachment and attachment.plan_settings == describe_plan_settings(job):
-            indices = {disk_id: index for index, disk_id in enumerate(attachment.disk_ids)}
-            previous_plan = manifest.plan
-            previous_indices = [indices.get(heartbeat.member.disk_id) for heartbeat in members]
-        result = create_plan(
-            job, prepared.layouts, statistics, cluster, previous_plan, previous_indices
-        )
-        self._placement = Placement(agent_ids, cluster, statistics, result)
-        return self._placement
+        keys, statistics = list_member_keys(members), self._get_statistics(attachment)
+        with self._lock:
+            cancellation.check()
+            self._review, self._traffic, self._has_proposal = None, [], False
+            if self._placement and self._placement.member_keys == keys:
+                self._cancel_search()
+                return self._placement
+            if self._pending is None or self._pending.member_keys != keys:
+                previous_plan, disk_ids = None, attachment.disk_ids if attachment else ()
+                # With other plan settings, no shard needs to stay in place.
+                plan_settings = describe_plan_settings(self._host.job)
+                if manifest and attachment and attachment.plan_settings == plan_settings:
+                    previous_plan = manifest.plan
+                self._replace_search(members, hardware, statistics, previous_plan, disk_ids)
+            pending = self._pending
+        assert pending
+        try:
+            result = cancellation.get_result(pending.search.task)
+        finally:
+            with self._lock:
+                if self._pending is pending and pending.search.task.done():
+                    self._pending = None
+        placement = Placement(keys, pending.cluster, hardware, statistics, result)
+        with self._lock:
+            cancellation.check()
+            self._placement = placement
+        return placement
 
     def review_traffic(self, traffic: Sequence[TrafficCounters], step: int) -> None:
         """Search for a better plan in the background if `traffic` differs from the estimate."""
@@ -194,16 +246,48 @@ class Planning:
         if has_drifted and not self._review and step < self._host.get_prepared_job().step_count:
             self._review = start_task("plan review", self._propose_placement, placement, step)
 
-    def adopt_proposal(self) -> bool:
+    def has_proposal(self) -> bool:
         """Return whether a finished review has changed the plan of the next generation."""
-        review, placement = self._review, self._placement
-        if review is None or placement is None or not review.done():
-            return False
-        self._review = None
-        if review.exception():  # The steps report invalid input when they reach it.
-            return False
-        self._placement = review.result()
-        return self._placement.result.plan != placement.result.plan
+        with self._lock:
+            review, placement = self._review, self._placement
+            if review and placement and review.done():
+                self._review = None
+                if not review.exception():  # The steps report invalid input when they reach it.
+                    self._placement = review.result()
+                    self._has_proposal |= self._placement.result.plan != placement.result.plan
+            return self._has_proposal
+
+    def _cancel_search(self) -> None:
+        if self._pending:
+            self._pending.search.cancel()
+        self._pending = None
+
+    def _replace_search(
+        self,
+        members: Sequence[Heartbeat],
+        hardware: Hardware,
+        statistics: Statistics,
+        previous_plan: Plan | None,
+        previous_disk_ids: Sequence[str],
+    ) -> None:
+        descriptions = tuple(
+            replace(beat.description, kernel_times=hardware.kernel_times.get(beat.member.disk_id))
+            for beat in members
+            if beat.description
+        )
+        cluster = ClusterDescription(descriptions, hardware.link or LinkDescription())
+        indices = {disk_id: index for index, disk_id in enumerate(previous_disk_ids)}
+        previous_indices = [indices.get(heartbeat.member.disk_id) for heartbeat in members]
+        inputs = (self._host.job, self._host.get_prepared_job().layouts, statistics, cluster)
+        search = functools.partial(create_plan, *inputs, previous_plan, previous_indices)
+        # Only the coordinator has changed. A restarted agent may have other resources.
+        has_same_members = previous_indices == list(indices.values())
+        if previous_plan and has_same_members and all(beat.progress for beat in members):
+            search = functools.partial(retain_plan, *inputs, previous_plan)
+        uses_process = search.func is create_plan and needs_process(len(members))
+        self._cancel_search()
+        keys = list_member_keys(members)
+        self._pending = PendingSearch(keys, cluster, PlanSearch(search, uses_process))
 
     def _get_statistics(self, attachment: ClusterState | None) -> Statistics:
         if self._placement:
@@ -218,7 +302,8 @@ class Planning:
     def _propose_placement(self, placement: Placement, step: int) -> Placement:
         job, prepared = self._host.job, self._host.get_prepared_job()
         statistics = collect_statistics(job, prepared.listing, start_step=step)
-        result = propose_plan(
+        search = functools.partial(
+            propose_plan,
             job,
             prepared.layouts,
             statistics,
@@ -226,5 +311,6 @@ class Planning:
             placement.result.plan,
             prepared.step_count - step,
         )
+        result = PlanSearch(search, needs_process(len(placement.member_keys))).task.result()
         release_heap_memory()
-        return Placement(placement.agent_ids, placement.cluster, statistics, result)
+        return dataclasses.replace(placement, statistics=statistics, result=result)

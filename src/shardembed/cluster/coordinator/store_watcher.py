@@ -20,11 +20,10 @@ class StoreSnapshot:
 
 
 class StoreWatcher:
-    def __init__(self, metadata: JobMetadata, on_change: Callable[[], None]) -> None:
+    def __init__(self, metadata: JobMetadata, on_change: Callable[[StoreSnapshot], None]) -> None:
         self._metadata = metadata
         self._on_change = on_change
         self._closed = threading.Event()
-        self.snapshot: StoreSnapshot | None = None
         threading.Thread(target=self._watch_store, name="store watcher", daemon=True).start()
 
     def close(self) -> None:
@@ -37,8 +36,7 @@ class StoreWatcher:
                 revision = metadata.store.get_revision()
                 members, state = metadata.list_members(), metadata.read_state()
                 registered_ids = frozenset(member.agent_id for member in members)
-                self.snapshot = StoreSnapshot(state, registered_ids)
-                self._on_change()
+                self._on_change(StoreSnapshot(state, registered_ids))
                 time.sleep(PAUSE_SECONDS_PER_MEMBER * len(members))
                 metadata.store.wait_for_change(metadata.prefix, revision, WATCH_SECONDS)
             except ShardembedError:

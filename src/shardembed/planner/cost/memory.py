@@ -13,6 +13,8 @@ from shardembed.storage.plan import TablePlan
 # Per host of the cluster: a connection thread, its records and the search for a plan. Any host can
 # be elected. See journal/scaling.md.
 COORDINATOR_BYTES = 2**19
+# From this host count on, the coordinator holds no shards.
+HOSTS_PER_COORDINATOR_HOST = 128
 # A worker that runs the model in PyTorch holds this many copies of a padded micro-batch.
 ACTIVATION_COPY_COUNT = 8
 PYTORCH_WORKER_BYTES = 48 * 2**20
@@ -58,7 +60,7 @@ def compute_process_bytes(profile: AccessProfile) -> FloatArray:
     lookup_rate = sum(table.lookup_rate for table in profile.statistics.tables)
     return (
         HOST_BYTES
-        + COORDINATOR_BYTES * profile.host_count
+        + COORDINATOR_BYTES * min(profile.host_count, HOSTS_PER_COORDINATOR_HOST)
         + min(READER_BYTES * lookup_rate, MAX_READER_BYTES)
         + HOST_PARAMETER_BYTES * parameter_count
         + profile.worker_counts.astype(np.float64) * worker_bytes

@@ -1,0 +1,59 @@
+"""What the script of a generation reports to the control loop."""
+
+import time
+
+import msgspec
+from msgspec import Struct
+
+from shardembed.checkpoint.format.records import CommitHead
+from shardembed.cluster.common.job_metadata import GenerationRecord
+from shardembed.cluster.common.summary import build_summary
+from shardembed.config.progress import TrainingProgress
+from shardembed.data.invalid_rows import SkippedRows
+from shardembed.models.metrics import EvaluationResult
+from shardembed.telemetry.status import Phase
+from shardembed.telemetry.summary import HostTotals, StopReason, Summary
+
+SLOW_STORE_SECONDS = 1.0
+
+
+class GenerationState(Struct, frozen=True, kw_only=True):
+    phase: Phase = "planning"
+    generation: GenerationRecord | None = None
+    # The head in the metadata store, and the latest one that the hosts have fsynced.
+    head: CommitHead | None = None
+    confirmed_head: CommitHead | None = None
+    # Of the members of the latest commit. Empty until its manifest has been read.
+    committed_disk_ids: frozenset[str] = frozenset()
+    start_step: int = 0
+    starts_with_commit: bool = True
+    commit_count: int = 0
+    # The `time.monotonic()` at which the running call of the metadata store began.
+    store_call_time: float | None = None
+    skipped_rows: SkippedRows | None = None  # None until the manifest has been read.
+    warm_start_report: tuple[str, ...] = ()
+    # Set when training has stopped.
+    progress: TrainingProgress | None = None
+    totals: tuple[HostTotals, ...] = ()
+
+    @property
+    def has_unfinished_work(self) -> bool:
+        is_stopped = self.phase == "training" and self.progress is not None
+        return self.phase not in ("planning", "restoring") and not is_stopped
+
+    @property
+    def is_waiting_for_store(self) -> bool:
+        call_time = self.store_call_time
+        return call_time is not None and time.monotonic() - call_time > SLOW_STORE_SECONDS
+
+    def build_summary(
+        self, stop_reason: StopReason, evaluation: EvaluationResult | None = None
+    ) -> Summary:
+        recovery_count = self.generation.recovery_count if self.generation else 0
+        summary = msgspec.structs.replace(
+            build_summary(self.head, stop_reason, recovery_count),
+            train_loss=self.progress.train_loss if self.progress else None,
+            warm_start_report=list(self.warm_start_report) or msgspec.UNSET,
+        )
+        summary = summary.add_skipped_rows(self.skipped_rows)
+        return summary.add_evaluation(evaluation).add_host_totals(self.totals)

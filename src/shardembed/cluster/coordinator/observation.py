@@ -1,0 +1,142 @@
+"""The inputs of the coordinator's decision."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
+from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.common.settings import AgentSettings, Timeouts
+from shardembed.config.job import Job
+from shardembed.planner.cost.memory import HOSTS_PER_COORDINATOR_HOST
+from shardembed.telemetry.status import Phase
+
+MAX_COORDINATOR_HOST_COUNT = 3
+
+
+@dataclass(frozen=True)
+class AgentView:
+    """An agent that has sent a heartbeat to this coordinator."""
+
+    agent_id: str
+    name: str
+    worker_count: int = 1
+    # None while the agent is starting.
+    fingerprint: str | None = ""
+    heartbeat_age_seconds: float = 0.0
+    # Since the first heartbeat.
+    age_seconds: float = 0.0
+    is_registered: bool = True
+    is_leaving: bool = False
+    has_trained: bool = False
+    # Whether its disk is that of a member of the latest commit.
+    is_commit_member: bool = False
+    is_backing_off: bool = False
+    has_failed_disk: bool = False
+    waiting_for: str = ""
+
+
+@dataclass(frozen=True)
+class GenerationView:
+    agent_ids: tuple[str, ...]
+    phase: Phase = "training"
+    # With the ID of the agent that reported it, or None if the coordinator found it.
+    failures: tuple[tuple[str | None, Failure], ...] = ()
+    stalled_seconds: float = 0.0
+    is_stopping: bool = False
+    is_deadline_due: bool = False
+    # Whether the commit that restores redundancy after a change of members is running.
+    is_repairing: bool = False
+    # Whether a review of the running plan has found a better one.
+    has_proposal: bool = False
+    age_seconds: float = 0.0
+
+
+@dataclass(frozen=True)
+class ProbeResult:
+    agent_ids: frozenset[str]
+    # The agents that did not answer the coordinator.
+    failed_ids: frozenset[str] = frozenset()
+    broken_pairs: frozenset[tuple[str, str]] = frozenset()
+
+
+@dataclass(frozen=True)
+class RetryState:
+    """Why the last generation could not run on the agents that were connected."""
+
+    message: str
+    # None if the cause may be temporary.
+    exit_status: int | None
+    agent_ids: frozenset[str]
+    attempt_count: int
+    is_retry_due: bool
+
+
+@dataclass(frozen=True)
+class Policy:
+    min_host_count: int = 1
+    max_host_count: int | None = None
+    # The hosts that the redundancy of commits needs.
+    required_host_count: int = 1
+    # The hosts that get no shards: the coordinator and its standbys.
+    coordinator_host_count: int = 0
+    # Set if no other agents than this many exist.
+    fixed_agent_count: int | None = None
+    timeouts: Timeouts = field(default_factory=Timeouts)
+
+
+@dataclass(frozen=True)
+class Observation:
+    coordinator_id: str
+    # In the order of their host indices.
+    agents: tuple[AgentView, ...]
+    # Agents that hold a lease but have sent no heartbeat to this coordinator.
+    unconnected_agent_count: int = 0
+    generation: GenerationView | None = None
+    has_head: bool = False
+    previous_host_count: int = 0
+    probe: ProbeResult | None = None
+    retry_state: RetryState | None = None
+    is_stop_requested: bool = False
+    # Since the election.
+    term_seconds: float = 0.0
+    # Since the first agent was ready to train.
+    ready_seconds: float = 0.0
+    # Since the election or the last step, whichever is later.
+    idle_seconds: float = 0.0
+    # The number of consecutive generations that stalled, which doubles the progress timeout.
+    stall_count: int = 0
+    # The number of consecutive host faults at the same step.
+    repeated_fault_count: int = 0
+
+
+def build_policy(job: Job, settings: AgentSettings, observation: Observation) -> Policy:
+    registered_count = sum(agent.is_registered for agent in observation.agents)
+    agent_count = max(registered_count, settings.min_host_count)
+    # Hosts on one machine share its disks, and commit.url has its own redundancy.
+    is_redundant = (
+        settings.min_host_count >= REDUNDANT_HOST_COUNT
+        and not settings.local_agent_count
+        and not job.commit.url
+    )
+    return Policy(
+        min_host_count=settings.min_host_count,
+        max_host_count=settings.max_host_count,
+        required_host_count=REDUNDANT_HOST_COUNT if is_redundant else 1,
+        coordinator_host_count=settings.coordinator_host_count
+        or min(agent_count // HOSTS_PER_COORDINATOR_HOST, MAX_COORDINATOR_HOST_COUNT),
+        fixed_agent_count=settings.local_agent_count,
+        timeouts=settings.timeouts.scale(max(len(observation.agents), agent_count)),
+    )
+
+
+def select_connected(observation: Observation, policy: Policy) -> list[AgentView]:
+    """Return the agents to build on. Ending a generation takes twice as long a silence."""
+    return [a for a in observation.agents if a.heartbeat_age_seconds < policy.timeouts.host / 2]
+
+
+def select_ready(agents: Iterable[AgentView]) -> list[AgentView]:
+    return [a for a in agents if a.worker_count and a.fingerprint is not None and not a.is_leaving]
+
+
+def select_starting(agents: Iterable[AgentView]) -> list[AgentView]:
+    return [a for a in agents if a.worker_count and a.fingerprint is None and not a.is_leaving]

@@ -1,0 +1,68 @@
+"""Runs a function of the planner in the background. See journal/coordination.md."""
+
+import os
+import pickle
+import subprocess
+import sys
+from collections.abc import Callable
+from concurrent.futures import Future
+
+from shardembed.cluster.common.rpc import start_task
+from shardembed.errors import RecoverableError, ShardembedError
+from shardembed.faults import reach_fault_point
+from shardembed.planner.search import PlanResult
+from shardembed.system.linux import exit_with_parent
+
+# For fewer hosts, a search takes less time than the imports of a new process.
+MIN_PROCESS_HOST_COUNT = 64
+PROCESS_NICENESS = 5
+
+
+class PlanSearch:
+    """In its own process, a search holds no GIL of the agent, and its exit frees its memory."""
+
+    def __init__(self, search: Callable[[], PlanResult], uses_process: bool) -> None:
+        """`search` must be picklable."""
+        self._canceled: Future[None] = Future()
+        run = self._run_process if uses_process else run_search
+        self.task = start_task("plan search", run, search)
+
+    def cancel(self) -> None:
+        self._canceled.cancel()
+
+    def _run_process(self, search: Callable[[], PlanResult]) -> PlanResult:
+        command = [sys.executable, "-P", "-m", __name__, str(os.getpid())]
+        pipe = subprocess.PIPE
+        # In its own process group, it does not receive the Ctrl-C of the agent.
+        with subprocess.Popen(command, stdin=pipe, stdout=pipe, process_group=0) as process:
+            self._canceled.add_done_callback(lambda _: process.kill())
+            output, _ = process.communicate(pickle.dumps(search))
+        if process.returncode:
+            raise RecoverableError(f"the planner process exited with status {process.returncode}")
+        if isinstance(result := pickle.loads(output), ShardembedError):
+            raise result
+        return result
+
+
+def needs_process(host_count: int) -> bool:
+    return host_count >= MIN_PROCESS_HOST_COUNT
+
+
+def run_search(search: Callable[[], PlanResult]) -> PlanResult:
+    reach_fault_point("cluster.plan_search")
+    return search()
+
+
+def main() -> None:
+    exit_with_parent(int(sys.argv[1]))
+    os.nice(PROCESS_NICENESS)
+    result: PlanResult | ShardembedError
+    try:
+        result = run_search(pickle.load(sys.stdin.buffer))
+    except ShardembedError as error:
+        result = error
+    pickle.dump(result, sys.stdout.buffer)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,51 @@
+"""The immutable record from which server threads answer heartbeats."""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from shardembed.cluster.common.messages import Heartbeat, HeartbeatResponse, RecipientState
+
+# In a smaller cluster, each agent sends its heartbeats to the coordinator.
+MIN_TREE_AGENT_COUNT = 64
+
+
+@dataclass(frozen=True)
+class ResponseTable:
+    shared: HeartbeatResponse
+    # None if unknown.
+    registered_ids: frozenset[str] | None = None
+    # The agents that may not leave yet. None means all.
+    required_ids: frozenset[str] | None = None
+    # The next two are indexed by agent ID.
+    conflicting_addresses: Mapping[str, str] = field(default_factory=dict)
+    relay_addresses: Mapping[str, str] = field(default_factory=dict)
+
+    def build_response(self, agent_id: str) -> HeartbeatResponse:
+        is_registered = self.registered_ids is None or agent_id in self.registered_ids
+        recipient = RecipientState(
+            is_registered=is_registered,
+            conflicting_address=self.conflicting_addresses.get(agent_id),
+            may_leave=self.required_ids is not None and agent_id not in self.required_ids,
+            relay_address=self.relay_addresses.get(agent_id) if is_registered else None,
+        )
+        return msgspec.structs.replace(self.shared, recipient=recipient)
+
+
+def assign_relays(connected: Sequence[Heartbeat], coordinator_id: str) -> dict[str, str]:
+    """Return the address of each agent's relay: the first of a group of about sqrt(N) agents."""
+    members = [
+        beat.member
+        for beat in connected
+        if beat.generation and not beat.is_leaving and beat.member.agent_id != coordinator_id
+    ]
+    if len(members) < MIN_TREE_AGENT_COUNT:
+        return {}
+    group_size = math.isqrt(len(members))
+    return {
+        member.agent_id: members[index - index % group_size].address
+        for index, member in enumerate(members)
+        if index % group_size
+    }

@@ -1,0 +1,168 @@
+"""The state of a coordinator. Only its control loop accesses it; other threads send events."""
+
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from shardembed.cluster.common.messages import AgedHeartbeat, ResultHeader
+from shardembed.cluster.coordinator.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.failure_history import FailureHistory
+from shardembed.cluster.coordinator.generation_driver import GenerationDriver
+from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
+from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.observation import (
+    AgentView,
+    Observation,
+    ProbeResult,
+    select_ready,
+    select_starting,
+)
+from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
+from shardembed.telemetry.outcome import Outcome
+
+
+class HeartbeatsReceived(NamedTuple):
+    heartbeats: list[AgedHeartbeat]
+    time: float
+
+
+class ResultReceived(NamedTuple):
+    header: ResultHeader
+    encoded_result: bytes
+
+
+class ProbeFinished(NamedTuple):
+    task: Future[ProbeResult]
+
+
+class GenerationChanged(NamedTuple):
+    driver: GenerationDriver
+    state: GenerationState
+
+
+class GenerationEnded(NamedTuple):
+    driver: GenerationDriver
+    task: Future[Outcome | None]
+
+
+class OutcomeDelivered(NamedTuple):
+    agent_id: str
+
+
+ControlEvent = (
+    HeartbeatsReceived
+    | ResultReceived
+    | StoreSnapshot
+    | ProbeFinished
+    | GenerationChanged
+    | GenerationEnded
+    | OutcomeDelivered
+    | None  # Only requests a pass.
+)
+
+
+@dataclass
+class CoordinatorState:
+    registry: AgentRegistry
+    # Times are those of the host's ProcessClock.
+    election_time: float
+    training_time: float
+    ready_time: float | None = None
+    history: FailureHistory = field(default_factory=FailureHistory)
+    snapshot: StoreSnapshot | None = None
+    # The running generation, and the latest one, running or not.
+    monitor: GenerationMonitor | None = None
+    last_monitor: GenerationMonitor | None = None
+    probe: Future[ProbeResult] | None = None
+    probe_result: ProbeResult | None = None
+    # By agent ID, the address of a host whose job differs.
+    refusals: dict[str, str] = field(default_factory=dict)
+    # The agents that were connected when the latest generation started.
+    available_ids: frozenset[str] = frozenset()
+    committed_step: int = -1
+    committed_disk_ids: frozenset[str] = frozenset()
+    listing_counters: dict[str, int] = field(default_factory=dict)
+    waiting_for: str = ""
+    logged_wait_reason: str = ""
+    pause_reason: str = "the coordinator was replaced"
+    outcome: Outcome | None = None
+    unacknowledged_ids: set[str] = field(default_factory=set)
+
+    def apply_event(self, event: ControlEvent, now: float) -> bool:
+        """Return whether `event` can change the next decision before a timeout does."""
+        monitor, last_monitor = self.monitor, self.last_monitor
+        match event:
+            case HeartbeatsReceived(heartbeats, time):
+                record = self.registry.record_heartbeat
+                return sum(record(beat, time - age_seconds) for beat, age_seconds in heartbeats) > 0
+            case ResultReceived(header, encoded_result):
+                if monitor:
+                    monitor.put_result(header, encoded_result)
+                return False
+            case StoreSnapshot():
+                self.snapshot = event
+            case ProbeFinished(probe) if probe is self.probe:
+                self.probe = None
+                self.probe_result = probe.result()
+            case GenerationChanged(driver, state) if last_monitor and driver is last_monitor.driver:
+                last_monitor.state = state
+                self._record_commit(last_monitor)
+            case GenerationEnded(driver, task) if monitor and driver is monitor.driver:
+                if isinstance(error := task.exception(), Exception):
+                    monitor.error = error
+                else:
+                    self.monitor, self.training_time = None, now
+                    self.outcome = self.outcome or task.result()
+            case OutcomeDelivered(agent_id):
+                self.unacknowledged_ids.discard(agent_id)
+        return True
+
+    def observe_cluster(self, coordinator_id: str, now: float) -> Observation:
+        snapshot = self.snapshot
+        assert snapshot
+        disk_ids = self.committed_disk_ids or self.registry.list_latest_member_disk_ids()
+        agents = self.registry.build_views(snapshot.registered_ids, disk_ids, now)
+        self._record_progress(agents, now)
+        previous = snapshot.state.generation
+        return Observation(
+            coordinator_id=coordinator_id,
+            agents=agents,
+            unconnected_agent_count=len(
+                snapshot.registered_ids - {agent.agent_id for agent in agents}
+            ),
+            generation=self.monitor.build_view() if self.monitor else None,
+            has_head=snapshot.state.head is not None or self.registry.has_any_head(),
+            previous_host_count=previous.host_count if previous else 0,
+            probe=self.probe_result,
+            retry_state=self.history.get_retry_state(now),
+            is_stop_requested=snapshot.state.is_stop_requested,
+            term_seconds=now - self.election_time,
+            ready_seconds=now - (now if self.ready_time is None else self.ready_time),
+            idle_seconds=now - self.training_time,
+            stall_count=self.history.stall_count,
+            repeated_fault_count=self.history.repeated_fault_count,
+        )
+
+    def _record_commit(self, monitor: GenerationMonitor) -> None:
+        state = monitor.state
+        self.committed_disk_ids = state.committed_disk_ids or self.committed_disk_ids
+        if monitor is self.monitor and state.confirmed_head and state.commit_count:
+            if state.confirmed_head.step > self.committed_step >= 0:
+                self.history.record_commit()
+                self.registry.decrement_failure_counts(monitor.driver.agent_ids)
+            self.committed_step = state.confirmed_head.step
+
+    def _record_progress(self, agents: tuple[AgentView, ...], now: float) -> None:
+        if self.ready_time is None and select_ready(agents):
+            self.ready_time = now
+        if self.monitor and (self.monitor.get_step() or 0) > self.monitor.state.start_step:
+            self.history.record_training()
+            if not self.history.is_storage_blocked:
+                self.training_time, self.logged_wait_reason = now, ""
+        # A listing may take longer than the wait timeout, as long as it advances.
+        for agent in select_starting(agents):
+            counter = self.registry.get_heartbeat(agent.agent_id).activity_counter
+            # A first value is no progress, or restarting agents would extend any wait.
+            if counter > self.listing_counters.get(agent.agent_id, 0) > 0:
+                self.training_time = now
+            self.listing_counters[agent.agent_id] = counter
