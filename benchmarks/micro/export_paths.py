@@ -20,6 +20,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import psutil
+import pyarrow.parquet as pq
 
 from shardembed.config.job import WarmStartConfig
 from shardembed.config.loader import load_job
@@ -91,12 +92,34 @@ def prepare_command(*arguments):
     return lambda: subprocess.run(command, check=True, capture_output=True)
 
 
+def prepare_serving(directory, name, *options):
+    shutil.rmtree(directory / name, ignore_errors=True)
+    return prepare_command(
+        "export-serving", directory / "model", "--output", directory / name, *options
+    )
+
+
+def prepare_single_rows(directory):
+    """Predict 1,000 rows one at a time, so the seconds are the milliseconds per row."""
+    model = load_model(directory / "model")
+    table = pq.read_table(next((directory / "data" / "train").iterdir()))
+    rows = [table.take([index]) for index in range(100)]
+    model.predict(rows[0])
+    return lambda: [model.predict(row) for row in 10 * rows]
+
+
 PATHS = {
     "disk": prepare_disk,
     "write": prepare_write,
     "verify": lambda directory: lambda: verify_export(directory / "model"),
     "load_model": lambda directory: lambda: load_model(directory / "model"),
     "warm_start": prepare_warm_start,
+    "predict_1000_rows": prepare_single_rows,
+    "serving_float32": lambda directory: prepare_serving(directory, "serving"),
+    "serving_int8": lambda directory: prepare_serving(directory, "serving", "--dtype=int8"),
+    "serving_update": lambda directory: prepare_serving(
+        directory, "update", "--dtype=int8", "--base", directory / "serving"
+    ),
     "validate": lambda directory: prepare_command("validate", directory / "data" / "job.toml"),
     "evaluate": lambda directory: prepare_command(
         "evaluate", directory / "model", directory / "data" / "train"

@@ -52,7 +52,7 @@ def measure_errors(directory, sparse="rowwise_adagrad", dense="adam", **options)
     model = {"name": "deepfm", "hidden_sizes": [40, 20]} | options.pop("model", {})
     path = write_job(directory, training=training, model=model, **defaults | options)
     job = load_job(path)
-    trainer = ReferenceTrainer(job)
+    trainer = ReferenceTrainer(job, step_count=10)
     initial = read_model(trainer)
     for batch in iterate_batches(job, list_dataset(job, "train"), "train"):
         trainer.run_step(batch)
@@ -121,3 +121,27 @@ def test_labels_weights_warmup_and_table_settings_agree(tmp_path, name):
         data={"label": ["click", "purchase"], "sample_weight": "weight"},
         training={"warmup_steps": 4},
     )
+
+
+@pytest.mark.parametrize(
+    ("dense", "training"),
+    [
+        ({"name": "adamw", "lr": 0.001}, {}),
+        (
+            {"name": "adamw", "lr": 0.003, "weight_decay": 0.5},
+            {"lr_schedule": "cosine", "warmup_steps": 3},
+        ),
+        (
+            {"name": "adam", "lr": 0.003, "weight_decay": 0.1},
+            {"lr_schedule": "linear", "warmup_steps": 3},
+        ),
+        ({"name": "adagrad", "lr": 0.003, "weight_decay": 0.1}, {"lr_schedule": "cosine"}),
+        (
+            {"name": "sgd", "lr": 1.0, "weight_decay": 0.1},
+            {"lr_schedule": "linear", "max_gradient_norm": 0.05},
+        ),
+    ],
+)
+def test_weight_decay_and_schedules_agree(tmp_path, dense, training):
+    optimizer = {"sparse": {"name": "rowwise_adagrad", "lr": 0.003}, "dense": dense}
+    check_agreement(tmp_path, optimizer=optimizer, training=training)

@@ -26,14 +26,30 @@ class RowwiseAdagrad(torch.optim.Optimizer):
 
 
 def create_optimizer(groups, settings, is_sparse):
+    options = {key: settings[key] for key in ("lr", "weight_decay") if key in settings}
     if settings["name"] == "sgd":
-        return torch.optim.SGD(groups, lr=settings["lr"])
+        return torch.optim.SGD(groups, **options)
     optimizer_type = {
         "adagrad": torch.optim.Adagrad,
         "rowwise_adagrad": RowwiseAdagrad,
         "adam": torch.optim.SparseAdam if is_sparse else torch.optim.Adam,
+        "adamw": torch.optim.AdamW,
     }[settings["name"]]
-    return optimizer_type(groups, lr=settings["lr"], eps=settings.get("eps", 1e-8))
+    return optimizer_type(groups, eps=settings.get("eps", 1e-8), **options)
+
+
+def create_scheduler(optimizer, training, step_count):
+    schedulers, warmup_steps = torch.optim.lr_scheduler, training.get("warmup_steps", 0)
+    warmup = schedulers.LambdaLR(optimizer, lambda step: min(1, (step + 1) / max(1, warmup_steps)))
+    if "lr_schedule" not in training:
+        return warmup
+    if training["lr_schedule"] == "linear":
+        decay = schedulers.LinearLR(optimizer, 1.0, 0.0, step_count - warmup_steps)
+    else:
+        decay = schedulers.CosineAnnealingLR(optimizer, step_count - warmup_steps)
+    if not warmup_steps:
+        return decay
+    return schedulers.SequentialLR(optimizer, [warmup, decay], [warmup_steps])
 
 
 def apply_perceptron(parameters, prefix, inputs):
@@ -119,13 +135,10 @@ def train_plain_pytorch(job_path, initial_tables, initial_parameters, dtype):
         create_optimizer(groups, sparse, is_sparse=True),
         create_optimizer(list(parameters.values()), dense, is_sparse=False),
     ]
-    warmup_steps = job["training"].get("warmup_steps", 1)
-    schedulers = [
-        torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min(1, (step + 1) / warmup_steps))
-        for optimizer in optimizers
-    ]
     samples = pq.read_table(sorted(job_path.parent.glob("train/*.parquet")))
     batch_size = job["training"]["batch_size"]
+    step_count = -(-len(samples) // batch_size)
+    schedulers = [create_scheduler(each, job["training"], step_count) for each in optimizers]
     for start in range(0, len(samples), batch_size):
         batch = samples.slice(start, batch_size)
         compute_mean_loss(job, tables, parameters, batch, dtype).backward()

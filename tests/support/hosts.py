@@ -15,6 +15,7 @@ from shardembed.config.tables import (
 )
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
+from shardembed.data.schedule import StepSchedule
 from shardembed.exchange.routing import list_routes
 from shardembed.exchange.sums import ROW_MASK
 from shardembed.numerics.digest import format_digest, hash_rows
@@ -151,8 +152,9 @@ def list_reference_digests(job):
 
 def train_reference(job):
     """Return what `ThreadCluster.train` must return for every plan."""
-    trainer = ReferenceTrainer(job)
-    for batch in iterate_batches(job, list_dataset(job, "train"), "train"):
+    listing = list_dataset(job, "train")
+    trainer = ReferenceTrainer(job, StepSchedule(job, listing, "train").step_count)
+    for batch in iterate_batches(job, listing, "train"):
         trainer.run_step(batch)
     evaluation = trainer.evaluate(iterate_batches(job, list_dataset(job, "eval"), "eval"))
     return trainer.get_digest(), trainer.progress, evaluation

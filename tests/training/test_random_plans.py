@@ -11,6 +11,7 @@ from tests.support.jobs import create_job
 
 OPTIMIZERS = ["rowwise_adagrad", "adam", "rowwise_adagrad", "adagrad", "sgd"]
 EXCHANGE_BITS = [None] * len(OPTIMIZERS) + [16, 12, 8, 5, 21]
+DENSE_OPTIMIZERS = ["adam", "adamw", "sgd", "adagrad", "adam"]
 PLANS_PER_JOB = 12
 
 
@@ -43,9 +44,13 @@ def test_random_plans_equal_the_reference(tmp_path, seed, exchange_bits):
             "micro_batch_size": int(rng.integers(1, 10)),
             "epochs": 2,
             "warmup_steps": seed,
+            "lr_schedule": ["constant", "cosine", "linear"][seed % 3],
             "exchange_bits": exchange_bits,
         },
-        optimizer={"sparse": {"name": OPTIMIZERS[seed % len(OPTIMIZERS)], "lr": 0.05}},
+        optimizer={
+            "sparse": {"name": OPTIMIZERS[seed % len(OPTIMIZERS)], "lr": 0.05},
+            "dense": {"name": DENSE_OPTIMIZERS[seed], "lr": 0.01, "weight_decay": seed / 10},
+        },
     )
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     with ThreadCluster(job, worker_counts=[1, 3, 2, 1]) as cluster:

@@ -57,6 +57,9 @@ def describe_arithmetic(job: Job) -> dict[str, str]:
     """Return the settings that change the arithmetic or the data, as JSON text by dotted key."""
     settings = dict(iterate_settings(job, ""))
     settings["data.label"] = format_value(job.data.label_names)
+    if job.training.lr_schedule != "constant":  # The schedule ends at the last step.
+        settings["training.epochs"] = format_value(job.training.epochs)
+        settings["training.max_steps"] = format_value(job.training.max_steps)
     settings["tables"] = format_value([table.name for table in job.tables])
     for table in job.tables:
         values = msgspec.structs.asdict(table)

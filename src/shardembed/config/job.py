@@ -70,6 +70,7 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     epochs: PositiveInt = 1
     max_steps: NonNegativeInt | None = None
     warmup_steps: NonNegativeInt = 0
+    lr_schedule: Literal["constant", "linear", "cosine"] = "constant"
     max_gradient_norm: PositiveFloat | None = None
     portable_arithmetic: bool = False
     # Rounds rows as read, pooled vectors and their gradients to this many bits per value. 16 sends
@@ -95,10 +96,16 @@ class ModelConfig(Section, frozen=True, kw_only=True):
 
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):
-    name: Literal["sgd", "adagrad", "rowwise_adagrad", "adam"]
+    name: Literal["sgd", "adagrad", "rowwise_adagrad", "adam", "adamw"]
     lr: NonNegativeFloat = 0.001
     eps: PositiveFloat = 1e-8
     betas: tuple[float, float] = (0.9, 0.999)
+    # None is the default of `torch.optim`: 0.01 for AdamW, otherwise 0.
+    weight_decay: NonNegativeFloat | None = None
+
+    @property
+    def is_adam(self) -> bool:
+        return self.name in ("adam", "adamw")
 
 
 class OptimizersConfig(Section, frozen=True, kw_only=True):

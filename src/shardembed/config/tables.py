@@ -53,7 +53,7 @@ class TableLayout(Struct, frozen=True):
         shard stores the same row-wise Adagrad value.
         """
         widths = {"sgd": 0, "rowwise_adagrad": 1, "adagrad": column_count, "adam": 2 * column_count}
-        return widths[self.optimizer.name]
+        return widths["adam" if self.optimizer.is_adam else self.optimizer.name]
 
 
 def get_relocation_class(layout: TableLayout) -> tuple[int, float, float] | None:

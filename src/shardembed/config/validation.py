@@ -219,7 +219,12 @@ def validate_training(job: Job) -> None:
         )
     require(
         job.optimizer.dense.name != "rowwise_adagrad",
-        "optimizer.dense.name must be sgd, adagrad or adam.",
+        "optimizer.dense.name must be sgd, adagrad, adam or adamw.",
+    )
+    require(
+        job.optimizer.sparse.name != "adamw" and not job.optimizer.sparse.weight_decay,
+        "adamw and weight_decay apply only to optimizer.dense: as in torch.optim, weight decay is "
+        "not defined for sparse gradients.",
     )
     for key in ("sparse", "dense"):
         betas = getattr(job.optimizer, key).betas

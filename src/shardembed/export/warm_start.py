@@ -136,7 +136,7 @@ class WarmStart:
             for layout, offset in zip(stored_layouts, stored_offsets, strict=True)
         }
         return tuple(
-            step_counts[layout.name] if has_state and layout.optimizer.name == "adam" else 0
+            step_counts[layout.name] if has_state and layout.optimizer.is_adam else 0
             for layout, has_state in zip(self._layouts, self._has_state, strict=True)
         )
 
@@ -206,7 +206,7 @@ class WarmStart:
         name, stored_name = self._layouts[-1].optimizer.name, self._index.tables[-1].optimizer.name
         if name != stored_name:
             detail = f"the optimizer is {name} but {stored_name} in the export"
-        elif name == "adam" and new_parameters:
+        elif self._layouts[-1].optimizer.is_adam and new_parameters:
             # Zero moments without their bias correction would make updates up to 6.5 times larger.
             detail = f"Adam has one step count for all parameters, and {new_parameters[0]!r} is new"
         else:

@@ -21,7 +21,14 @@ from shardembed.numerics.codec import (
 )
 
 SGD, ADAGRAD, ROWWISE_ADAGRAD, ADAM, BUFFER_MEAN = range(5)
-OPTIMIZER_CODES = {"sgd": SGD, "adagrad": ADAGRAD, "rowwise_adagrad": ROWWISE_ADAGRAD, "adam": ADAM}
+OPTIMIZER_CODES = {
+    "sgd": SGD,
+    "adagrad": ADAGRAD,
+    "rowwise_adagrad": ROWWISE_ADAGRAD,
+    "adam": ADAM,
+    "adamw": ADAM,
+}
+DEFAULT_ADAMW_WEIGHT_DECAY = 0.01
 FLOAT32_INFINITY_BITS = 0x7F800000
 ROW_PREFETCH_DISTANCE = 6
 
@@ -43,8 +50,11 @@ UPDATE_RULE = np.dtype(
         ("beta2", np.float64),
         ("grid", np.float32),
         ("weight_limit", np.float32),
-        ("step_size", np.float32),  # This field and the next are set for each step.
+        ("weight_decay", np.float64),
+        ("decouples_decay", np.int32),
+        ("step_size", np.float32),  # This field and the later ones are set for each step.
         ("step_epsilon", np.float32),
+        ("step_decay", np.float32),
     ]
 )
 
@@ -59,11 +69,15 @@ def build_update_rule(
 ) -> tuple[float, ...]:
     """Return one UPDATE_RULE record."""
     optimizer = layout.optimizer
+    is_adamw, weight_decay = optimizer.name == "adamw", optimizer.weight_decay
+    if weight_decay is None:
+        weight_decay = DEFAULT_ADAMW_WEIGHT_DECAY * is_adamw
     return (
         *(weights, state, column_count, layout.get_state_width(column_count), layout.width),
         *(OPTIMIZER_CODES[optimizer.name], buffer_row_start, layout.name == DENSE_TABLE_NAME),
         *(adam_step_offset, layout.learning_rate, optimizer.eps, *optimizer.betas),
-        *(layout.weight_quantization_step, layout.weight_limit, 0.0, 0.0),
+        *(layout.weight_quantization_step, layout.weight_limit, weight_decay, is_adamw),
+        *(0.0, 0.0, 0.0),
     )
 
 
@@ -78,11 +92,12 @@ def raise_to_power(base: float, exponent: int) -> float:
 
 
 @short_kernel
-def set_step_sizes(rules: NDArray[Any], step: int, warmup_steps: int) -> None:
-    """Apply the warm-up, and the bias corrections of `torch.optim.Adam` or `SparseAdam`."""
+def set_step_sizes(rules: NDArray[Any], step: int, rate_factor: float) -> None:
+    """Apply the schedule's `rate_factor`, and the bias corrections of `Adam` or `SparseAdam`."""
     for index in range(len(rules)):
         rule = rules[index]
-        step_size = rule.learning_rate * min(1.0, (step + 1) / max(warmup_steps, 1))
+        step_size = rule.learning_rate * rate_factor
+        rule.step_decay = rule.weight_decay * (step_size if rule.decouples_decay else 1.0)
         epsilon = rule.epsilon
         if rule.optimizer == ADAM:
             adam_step = rule.adam_step_offset + step + 1
@@ -99,6 +114,22 @@ def scale_gradient(lanes: simd.Vector, scratch: int, column_count: int, scale: f
     for column in range(0, column_count, simd.count_lanes(lanes)):
         gradient = simd.convert(load_scratch(lanes, scratch, column) * scale, np.float32)
         simd.store_groups(scratch + 4 * column, gradient, 4 * LANE_COUNT, np.float32)
+
+
+@inline_kernel
+def apply_weight_decay(
+    lanes: simd.Vector, rule: Any, weights: int, gradient: int, column_count: int
+) -> None:
+    """Shrink the weights as AdamW does, or add the gradient of an L2 penalty."""
+    lane_count = simd.count_lanes(lanes)
+    for column in range(0, column_count, lane_count):
+        values, count = load_floats(lanes, weights, column, column_count), column_count - column
+        decay = values * rule.step_decay
+        if rule.decouples_decay:
+            simd.store_prefix(weights + 4 * column, values - decay, count)
+        else:
+            total = simd.load_block(lanes, gradient + 4 * column, np.float32, lane_count) + decay
+            simd.store_prefix(gradient + 4 * column, total, count)
 
 
 @inline_kernel
@@ -146,6 +177,8 @@ def update_row(
     weights = base + rule.weights + 4 * row * column_count
     state = base + rule.state + 4 * row * rule.state_width
     optimizer = BUFFER_MEAN if row >= rule.buffer_row_start else rule.optimizer
+    if rule.step_decay and optimizer != BUFFER_MEAN:
+        apply_weight_decay(lanes, rule, weights, scratch, column_count)
     step_size = np.float32(-1) if optimizer == BUFFER_MEAN else rule.step_size
     epsilon, grid = rule.step_epsilon, rule.grid
     largest_state, largest_weight = np.int32(0), lanes
@@ -224,7 +257,7 @@ def apply_row_gradients(
     layout: TableLayout,
     step: int,
     divisor: float,
-    warmup_steps: int,
+    rate_factor: float,
     weights: NDArray[np.float32],
     state: NDArray[np.float32],
     rows: NDArray[np.int64],
@@ -243,7 +276,7 @@ def apply_row_gradients(
         adam_step_offset,
     )
     rules = np.array([rule], UPDATE_RULE)
-    set_step_sizes(rules, step, warmup_steps)
+    set_step_sizes(rules, step, rate_factor)
     scratch = allocate_scratch(layout.width)
     if not update_summed_rows(rules, rows, gradient_sums, 1 / divisor, scratch):
         raise build_range_error(layout, step)

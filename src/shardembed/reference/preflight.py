@@ -104,7 +104,7 @@ def run_checks(
         check_writable(job.commit.url, "commit.url")
         yield Check("commit.url", f"{job.commit.url} is writable")
 
-    trainer = ReferenceTrainer(msgspec.structs.replace(job, warm_start=None))
+    trainer = ReferenceTrainer(msgspec.structs.replace(job, warm_start=None), step_count)
     layouts, dense_layout = trainer.layouts, trainer.runner.layout
     table_mebibytes = sum(map(count_table_bytes, layouts)) / 2**20
     yield Check(

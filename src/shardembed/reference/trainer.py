@@ -26,6 +26,7 @@ from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches, iterate_loader
 from shardembed.data.sample_loader import SampleLoader
+from shardembed.data.schedule import StepSchedule
 from shardembed.errors import QualityGateError
 from shardembed.export.model import isolate_torch_state
 from shardembed.export.quality_gate import describe_regression
@@ -45,6 +46,7 @@ from shardembed.numerics.gradient_exponents import (
     round_loss,
 )
 from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
+from shardembed.numerics.learning_rate import compute_rate_factor
 from shardembed.numerics.optimizers import apply_row_gradients
 from shardembed.numerics.pooling import pool_rows
 from shardembed.reference.kernels import sum_gradients_by_slot
@@ -74,11 +76,12 @@ class Lookups(NamedTuple):
 
 
 class ReferenceTrainer:
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, step_count: int | None = None) -> None:
+        """`step_count`, of the whole job, is required only by `training.lr_schedule`."""
         apply_arithmetic_environment(job)
         from shardembed.models.runner import DenseRunner  # Imports torch, which reads the above.
 
-        self.job = job
+        self.job, self._step_count = job, step_count
         self.runner = DenseRunner(job)
         description = self.runner.describe_model()
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
@@ -284,7 +287,7 @@ class ReferenceTrainer:
             self.layouts[table_index],
             self.progress.step,
             divisor,
-            self.job.training.warmup_steps,
+            compute_rate_factor(self.job.training, self.progress.step, self._step_count),
             weights,
             state,
             rows,
@@ -310,7 +313,7 @@ def run_reference(
         check_output(os.fspath(output))
     apply_arithmetic_environment(job)
     with isolate_torch_state():
-        trainer = ReferenceTrainer(job)
+        trainer = ReferenceTrainer(job, StepSchedule(job, train_listing, "train").step_count)
         baseline = None
         if job.warm_start and eval_listing.sample_count:
             baseline = trainer.evaluate(iterate_batches(job, eval_listing, "eval"), groups)
@@ -325,7 +328,7 @@ def run_reference(
         eval_loader = SampleLoader(
             job, eval_listing, "eval", host_index=0, host_count=1, start_step=0
         )
-        evaluation = trainer.evaluate(iterate_loader(eval_loader))
+        evaluation = trainer.evaluate(iterate_loader(eval_loader), groups)
     skipped = skipped.add_samples(eval_samples := eval_loader.skipped_samples.take_samples(), job)
     progress = trainer.progress
     is_complete = progress.sample_count == train_listing.sample_count * job.training.epochs

@@ -99,7 +99,7 @@ def load_worker_kernels() -> None:
     sums.update_rows(*no_work, NO_RULES, np.ones(2), NO_FLOATS)
     sums.write_block_squares(*no_work, 1.0, NO_FLOATS, NO_INTEGERS)
     sum_owned_squares(*no_work, NO_RULES, NO_INTEGERS)
-    optimizers.set_step_sizes(NO_RULES, 0, 0)
+    optimizers.set_step_sizes(NO_RULES, 0, 1.0)
     clipping.compute_clipped_divisor(np.zeros(clipping.LIMB_COUNT, np.int64), 1, 1.0)
     batch = slice_batch(create_empty_batch(MINIMAL_JOB), 0, 0)
     round_vector_gradients(

@@ -11,6 +11,7 @@ from shardembed.engine.engine import Engine, Request
 from shardembed.engine.kernels.messages import NO_MESSAGE
 from shardembed.engine.task import Ranges
 from shardembed.errors import AbortedError
+from shardembed.numerics.learning_rate import compute_rate_factor
 
 
 class StepInput(NamedTuple):
@@ -18,6 +19,7 @@ class StepInput(NamedTuple):
     sample_count: int  # Of the global batch.
     # The steps until the next scheduled snapshot, this one included.
     snapshot_distance: int
+    rate_factor: float  # Of the learning rates.
     share: HostShare
     source_count: int  # The hosts that have samples for this one.
     decoded: Ranges  # The samples that this host has for each host.
@@ -64,6 +66,7 @@ class SampleForwarder:
             step=step,
             sample_count=loader.schedule.get_sample_count(step),
             snapshot_distance=min(distance, interval - step % interval) if interval else distance,
+            rate_factor=compute_rate_factor(loader.job.training, step, self._steps.stop),
             share=loader.get_share(step),
             source_count=len(loader.get_source_hosts(step)),
             decoded=ranges,

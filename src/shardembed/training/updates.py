@@ -97,7 +97,7 @@ class UpdateNodes:
 
     def _set_step_sizes(self, task: Task) -> None:
         step_input, training = task.get_result(self._input), self._training
-        optimizers.set_step_sizes(self._state.rules, step_input.step, training.warmup_steps)
+        optimizers.set_step_sizes(self._state.rules, step_input.step, step_input.rate_factor)
         micro_batch_count = -(-step_input.sample_count // training.micro_batch_size)
         self._state.scales[:] = 1 / step_input.sample_count, 1 / micro_batch_count
 
