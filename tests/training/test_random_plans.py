@@ -49,7 +49,11 @@ def test_random_plans_equal_the_reference(tmp_path, seed, exchange_bits):
         },
         optimizer={
             "sparse": {"name": OPTIMIZERS[seed % len(OPTIMIZERS)], "lr": 0.05},
-            "dense": {"name": DENSE_OPTIMIZERS[seed], "lr": 0.01, "weight_decay": seed / 10},
+            "dense": {
+                "name": DENSE_OPTIMIZERS[seed % len(DENSE_OPTIMIZERS)],
+                "lr": 0.01,
+                "weight_decay": seed / 10,
+            },
         },
     )
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
