@@ -8,6 +8,7 @@ import torch
 
 from shardembed.errors import InvalidJobError
 from shardembed.models import runner as runner_module
+from shardembed.models.kernels.pairwise_sum import sum_pairwise
 from shardembed.models.loss import compute_default_loss
 from tests.support.models import compute_gradients, create_runner, draw_micro_batch
 
@@ -37,7 +38,7 @@ def test_kernels_equal_autograd_on_random_shapes(tmp_path, monkeypatch, seed):
         "data": {"label": ["a", "b", "c"][: rng.integers(1, 4)]},
     }
     compiled = create_runner(tmp_path, **options)
-    monkeypatch.setattr(runner_module, "build_compiled_model", lambda job, module: None)
+    monkeypatch.setattr(runner_module, "has_compiled_model", lambda job: False)
     plain = runner_module.DenseRunner(compiled.job)
     for sample_count in (1, 7, 64, 75):
         inputs = draw_micro_batch(compiled, sample_count, seed)
@@ -47,6 +48,33 @@ def test_kernels_equal_autograd_on_random_shapes(tmp_path, monkeypatch, seed):
         ]
         for actual, expected in zip(*results, strict=True):
             assert np.linalg.norm(actual - expected) <= 1e-5 * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize(
+    ("name", "widths", "sample_count", "expected"),
+    [
+        ("deepfm", [128] * 9, 64, "c0da14675112684a"),
+        ("deepfm", [20] * 9, 200, "b79a662589bf2d2d"),
+        ("mlp", [4, 8, 130, 3, 64, 64], 200, "91f44334634b3c52"),
+    ],
+)
+def test_kernels_give_the_bits_of_release_0_2(tmp_path, name, widths, sample_count, expected):
+    runner = create_runner(
+        tmp_path,
+        tables=[
+            {"name": f"t{index}", "num_embeddings": 5, "embedding_dim": width}
+            for index, width in enumerate(widths)
+        ],
+        model={"name": name, "hidden_sizes": [130, 9], "group_count": 4},
+        training={"batch_size": sample_count, "micro_batch_size": sample_count},
+    )
+    assert runner.describe_model().fingerprint.startswith(expected)
+
+
+@pytest.mark.parametrize("count", [1, 7, 8, 75, 128, 129, 300, 5001])
+def test_pairwise_sum_equals_numpy(count):
+    for values in np.random.default_rng(count).standard_normal((20, count), np.float32):
+        assert sum_pairwise(values) == values.sum()
 
 
 def test_kernels_give_the_same_bits_without_vector_instructions(tmp_path):

@@ -5,18 +5,18 @@ cost nothing, and a weight gradient goes from registers directly to the exact su
 See journal/dense_model_speed.md.
 """
 
-import functools
+import sys
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.models.kernels.deepfm import compute_vector_gradients, sum_feature_groups
-from shardembed.models.kernels.layers import (
-    add_layer_outputs,
-    add_rounded_weight_gradients,
-    compute_input_gradients,
-)
+from shardembed.config.job import Job
+from shardembed.models.kernels.deepfm import VISIT, add_group_vectors, start_group_sums
+from shardembed.models.kernels.network import MASK_BITS, MicroBatch, set_inputs
+from shardembed.models.kernels.passes import backpropagate_logits, compute_logits
+from shardembed.models.kernels.weight_gradients import add_weight_gradients
+from shardembed.models.network import Network
 from shardembed.models.vectors import PooledVectors, ReusableBuffer
 
 Floats = NDArray[np.float32]
@@ -25,46 +25,24 @@ Floats = NDArray[np.float32]
 LOSSLESS_EXPONENT = -1000
 
 
-class InputBlocks(NamedTuple):
-    """Some columns of a layer's input, as `models.kernels.layers` describes them."""
-
-    values: Floats
-    vector_starts: NDArray[np.int64]
-    sample_indices: NDArray[np.int32]
-    widths: NDArray[np.int64]
-    column_start: int
-
-
-@functools.lru_cache(maxsize=256)
-def index_full_blocks(block_count: int, sample_count: int, width: int) -> tuple[NDArray, ...]:
-    samples = np.tile(np.arange(sample_count, dtype=np.int32), block_count)
-    return np.arange(block_count + 1) * sample_count, samples, np.full(block_count, width)
-
-
-def build_full_blocks(values: Floats, column_start: int = 0) -> InputBlocks:
-    """Describe `values` [block, sample, width], in which every sample has every block."""
-    vector_starts, sample_indices, widths = index_full_blocks(*values.shape)
-    return InputBlocks(values.reshape(-1), vector_starts, sample_indices, widths, column_start)
-
-
 class WeightGradient(NamedTuple):
-    """The product `output_gradients.T @ inputs`, which has not been computed yet."""
+    """The product `output_gradients.T @ inputs` of a layer, which has not been computed yet."""
 
-    inputs: list[InputBlocks]
-    output_gradients: Floats
-    shape: tuple[int, ...]
+    batch: MicroBatch
+    layer_index: int
+    value_count: int
 
     def add_rounded(self, exponent: int, sums: NDArray[np.float64]) -> float:
         """Do as `add_rounded_values`."""
-        matrix = sums[: self.shape[0] * self.shape[1]].reshape(self.shape)
-        buffer = np.empty_like(self.output_gradients)
-        return max(
-            add_rounded_weight_gradients(*blocks, self.output_gradients, buffer, exponent, matrix)
-            for blocks in self.inputs
+        assert len(sums) >= self.value_count
+        tile_count = -(-self.batch.sample_count // MASK_BITS)
+        rows = (self.layer_index, 0, sys.maxsize)
+        return add_weight_gradients(
+            self.batch, tile_count, *rows, exponent, sums.ctypes.data, False
         )
 
     def compute_values(self) -> Floats:
-        sums = np.zeros(self.shape[0] * self.shape[1])
+        sums = np.zeros(self.value_count)
         self.add_rounded(LOSSLESS_EXPONENT, sums)
         return sums.astype(np.float32)
 
@@ -76,102 +54,48 @@ def compute_gradient_values(gradient: DenseGradient) -> Floats:
     return gradient.compute_values() if isinstance(gradient, WeightGradient) else gradient
 
 
-class CompiledPerceptron:
-    """`mlp`. Each backward pass uses the activations of the preceding forward pass."""
+class CompiledModel:
+    """Each backward pass uses the activations of the preceding forward pass."""
 
-    # Whether the vectors are needed after the backward pass has written their gradients.
-    retains_vectors = True
-
-    def __init__(self) -> None:
-        self._inputs: list[list[InputBlocks]] = []
-
-    def run_forward(self, parameters: list[Floats], vectors: PooledVectors) -> Floats:
-        """Return the logits. `parameters` has the weight and then the bias of each layer."""
-        index, columns = vectors.index, vectors.spec.columns
-        blocks = InputBlocks(
-            vectors.values, index.vector_starts, index.sample_indices, columns.widths, 0
-        )
-        return self._run_layers(parameters, blocks, vectors.batch.dense)
-
-    def run_backward(
-        self, parameters: list[Floats], vectors: PooledVectors, logit_gradients: Floats
-    ) -> list[DenseGradient]:
-        """Write the gradients of `vectors`, and return those of `parameters`."""
-        return self._backpropagate(parameters, logit_gradients, vectors.get_unset_gradients())
-
-    def _run_layers(self, parameters: list[Floats], blocks: InputBlocks, dense: Floats) -> Floats:
-        dense_start = parameters[0].shape[1] - dense.shape[1]
-        self._inputs = [[blocks, build_full_blocks(dense[None], dense_start)]]
-        for index in range(0, len(parameters), 2):
-            weight, bias = parameters[index : index + 2]
-            outputs, buffer = np.empty((2, len(dense), len(bias)), np.float32)
-            outputs[:] = bias
-            for inputs in self._inputs[-1]:
-                add_layer_outputs(*inputs, weight, outputs, buffer)
-            if index + 2 < len(parameters):
-                np.maximum(outputs, 0, out=outputs)
-                self._inputs.append([build_full_blocks(outputs[None])])
-        return outputs
-
-    def _backpropagate(
-        self, parameters: list[Floats], gradients: Floats, first_input_gradients: Floats
-    ) -> list[DenseGradient]:
-        results: list[DenseGradient] = []
-        for layer in reversed(range(len(self._inputs))):
-            weight, inputs = parameters[2 * layer], self._inputs[layer]
-            results[:0] = WeightGradient(inputs, gradients, weight.shape), gradients.sum(axis=0)
-            values = inputs[0].values
-            target = np.empty_like(values) if layer else first_input_gradients
-            buffer = np.empty_like(gradients)
-            compute_input_gradients(target, *inputs[0][1:], weight, gradients, buffer)
-            if layer:
-                gradients = np.multiply(target, values > 0, out=target).reshape(len(gradients), -1)
-        return results
-
-
-class CompiledDeepFM(CompiledPerceptron):
-    retains_vectors = False
-
-    def __init__(self, group_count: int, width: int) -> None:
-        super().__init__()
-        self._group_count, self._width = group_count, width
-        self._buffer = ReusableBuffer()
+    def __init__(self, job: Job) -> None:
+        self._network, self._buffer = Network(job), ReusableBuffer()
+        self.retains_vectors = self._network.retains_vectors
+        self._visits = np.empty(0, VISIT)
 
     def run_forward(self, parameters: list[Floats], vectors: PooledVectors) -> Floats:
-        index, dense = vectors.index, vectors.batch.dense
-        group_sums, _, totals = self._get_arrays(len(dense))
-        interactions = np.empty(len(dense), np.float32)
-        sum_feature_groups(
-            vectors.values,
-            index.vector_starts,
-            index.sample_indices,
-            group_sums,
-            totals,
-            interactions,
+        """Return the logits. `parameters` are consecutive views of one dense table."""
+        network, sample_count = self._network, vectors.batch.sample_count
+        activation_bytes = network.count_activation_bytes(sample_count)
+        byte_count = activation_bytes + network.count_gradient_bytes(sample_count)
+        self._memory = self._buffer.get_array(byte_count // 4)
+        records, dense_table, activations, values, gradients = (
+            array.ctypes.data
+            for array in (
+                *(network.records, parameters[0], self._memory),
+                *(vectors.values, vectors.get_unset_gradients()),
+            )
         )
-        logits = self._run_layers(parameters, build_full_blocks(group_sums), dense)
-        return logits + interactions[:, None]
-
-    def run_backward(
-        self, parameters: list[Floats], vectors: PooledVectors, logit_gradients: Floats
-    ) -> list[DenseGradient]:
-        _, group_gradients, totals = self._get_arrays(len(logit_gradients))
-        results = self._backpropagate(parameters, logit_gradients, group_gradients.reshape(-1))
-        vectors.magnitudes = compute_vector_gradients(
-            vectors.values,
-            vectors.index.vector_starts,
-            vectors.index.sample_indices,
-            group_gradients,
-            totals,
-            logit_gradients.sum(axis=1),
-            vectors.get_unset_gradients(),
-            vectors.rounding,
+        self._batch = batch = MicroBatch(
+            records, dense_table, activations, activations + activation_bytes, sample_count
         )
-        return results
+        self._vector_addresses = values, gradients
+        index = vectors.index.vector_starts, vectors.index.sample_indices
+        set_inputs(batch, vectors.batch.dense.ctypes.data, values, gradients, *index)
+        if network.group_count:
+            self._visits = start_group_sums(batch, *index)
+            add_group_vectors(batch, values, self._visits)
+        logits = np.empty((sample_count, vectors.spec.label_count), np.float32)
+        compute_logits(batch, logits)
+        return logits
 
-    def _get_arrays(self, sample_count: int) -> tuple[Floats, Floats, Floats]:
-        """Return the group sums, their gradients, and the sum of all groups."""
-        count = self._group_count
-        memory = self._buffer.get_array((2 * count + 1) * sample_count * self._width)
-        arrays = memory.reshape(-1, sample_count, self._width)
-        return arrays[:count], arrays[count:-1], arrays[-1]
+    def run_backward(self, vectors: PooledVectors, logit_gradients: Floats) -> list[DenseGradient]:
+        """Write the gradients of `vectors`, and return those of each layer's weight and bias."""
+        vectors.magnitudes = backpropagate_logits(
+            self._batch, logit_gradients, *self._vector_addresses, self._visits, vectors.rounding
+        )
+        gradients: list[DenseGradient] = []
+        fields = self._network.layers[["input_width", "output_width", "bias_gradient"]]
+        for index, (input_width, output_width, offset) in enumerate(fields.tolist()):
+            gradients.append(WeightGradient(self._batch, index, input_width * output_width))
+            gradients.append(self._memory[offset // 4 :][:output_width])
+        return gradients

@@ -8,8 +8,7 @@ from torch.nn.modules.batchnorm import _BatchNorm
 
 from shardembed.config.job import Job
 from shardembed.errors import InvalidJobError
-from shardembed.models.builtin import BUILTIN_MODELS, DeepFM, MultilayerPerceptron
-from shardembed.models.compiled import CompiledDeepFM, CompiledPerceptron
+from shardembed.models.builtin import BUILTIN_MODELS
 from shardembed.models.size_limit import limit_parameter_count
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, prepend_search_path, report_model_errors
@@ -39,15 +38,6 @@ def build_module(job: Job, spec: ModelSpec) -> nn.Module:
         if isinstance(layer, _BatchNorm):
             layer.forward = functools.partial(run_batch_normalization, layer)  # type: ignore[method-assign]
     return module
-
-
-def build_compiled_model(job: Job, module: nn.Module) -> CompiledPerceptron | None:
-    """Return the kernel implementation of `module`, if it has one."""
-    if job.model.factory is None and isinstance(module, DeepFM):
-        return CompiledDeepFM(module.group_count, job.features[0].embedding_dim)
-    if job.model.factory is None and isinstance(module, MultilayerPerceptron):
-        return CompiledPerceptron()
-    return None
 
 
 def run_batch_normalization(layer: _BatchNorm, inputs: Tensor) -> Tensor:

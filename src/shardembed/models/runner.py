@@ -12,14 +12,15 @@ from torch import Tensor
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.models.code_description import build_stored_layout
-from shardembed.models.compiled import CompiledPerceptron, DenseGradient, WeightGradient
+from shardembed.models.compiled import CompiledModel, DenseGradient, WeightGradient
 from shardembed.models.embedding_batch import EmbeddingBatch
-from shardembed.models.factory import build_compiled_model, build_module
+from shardembed.models.factory import build_module
 from shardembed.models.kernels.gradients import add_rounded_values
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.module_state import ModuleState, allocate_dense_values
+from shardembed.models.network import has_compiled_model
 from shardembed.models.probe import build_parameter_write_error, probe_model
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, report_model_errors
@@ -47,7 +48,7 @@ class DenseRunner:
         self.job = job
         self.spec = ModelSpec(job)
         self.module = build_module(job, self.spec)
-        self._compiled = build_compiled_model(job, self.module)
+        self._compiled = CompiledModel(job) if has_compiled_model(job) else None
         self.loss_function = None
         if job.model.loss is not None:
             self.loss_function = import_function("model.loss", job.model.loss, job.base_directory)
@@ -178,7 +179,7 @@ class DenseRunner:
         return loss_sum, [take_gradient(parameter) for parameter in parameters]
 
     def _train_compiled_model(
-        self, model: CompiledPerceptron, pooled: PooledVectors
+        self, model: CompiledModel, pooled: PooledVectors
     ) -> tuple[float, list[DenseGradient]]:
         parameters, batch = self._state.parameter_arrays, pooled.batch
         with np.errstate(all="ignore"):  # NaN and infinity are reported through the magnitudes.
@@ -192,7 +193,7 @@ class DenseRunner:
                     names = self.spec.label_names
                     loss_sum = backpropagate_loss(leaf, batch, names, self.loss_function)
                 logit_gradients = leaf.grad.numpy()
-            return loss_sum, model.run_backward(parameters, pooled, logit_gradients)
+            return loss_sum, model.run_backward(pooled, logit_gradients)
 
     def _prepare_module(self, is_training: bool, random_stream: str) -> None:
         if self.module.training != is_training:

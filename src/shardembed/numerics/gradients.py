@@ -24,6 +24,8 @@ MAX_GRID_EXPONENT = 126
 
 NO_MAGNITUDES = np.empty(0, np.float32)
 
+get_four_lanes, get_eight_lanes = simd.define_lanes(4), simd.define_lanes(8)
+
 
 class FeatureArrays(NamedTuple):
     """Each array has one element per feature of `job.features`."""
@@ -50,7 +52,6 @@ def round_vector(
     lanes: simd.Vector, address: int, width: int, exponent: int, bit_count: int
 ) -> float:
     """Round one vector in place and return its largest magnitude before rounding."""
-    prefetch_range(address + STREAM_PREFETCH_BYTES, 4 * width)
     largest_bits = find_largest_bits(lanes, address, width)
     top_exponent = (largest_bits >> 23) - 126
     exponent = max(exponent, top_exponent + 1 - bit_count, MIN_GRID_EXPONENT)
@@ -61,6 +62,19 @@ def round_vector(
         rounded = simd.round_to_even(values * reciprocal) * grid + 0.0
         simd.store_prefix(address + 4 * column, rounded, width - column)
     return simd.reinterpret(largest_bits, np.float32)
+
+
+@inline_kernel
+def round_any_vector(address: int, width: int, exponent: int, bit_count: int) -> float:
+    """A masked store would delay the load of the next vector, so short vectors have exact sizes."""
+    prefetch_range(address + STREAM_PREFETCH_BYTES, 4 * width)
+    if width == WIDE_LANE_COUNT:
+        return round_vector(simd.get_wide_lanes(), address, WIDE_LANE_COUNT, exponent, bit_count)
+    if width == 4:
+        return round_vector(get_four_lanes(), address, 4, exponent, bit_count)
+    if width == 8:
+        return round_vector(get_eight_lanes(), address, 8, exponent, bit_count)
+    return round_vector(simd.get_narrow_lanes(), address, width, exponent, bit_count)
 
 
 @kernel
@@ -93,16 +107,8 @@ def round_vector_gradients(
             for _ in range(length if is_per_id else 1):
                 if len(magnitudes):
                     magnitude, vector_index = np.float64(magnitudes[vector_index]), vector_index + 1
-                elif width == WIDE_LANE_COUNT:
-                    magnitude = np.float64(
-                        round_vector(
-                            simd.get_wide_lanes(), address, WIDE_LANE_COUNT, exponent, bit_count
-                        )
-                    )
                 else:
-                    magnitude = np.float64(
-                        round_vector(simd.get_narrow_lanes(), address, width, exponent, bit_count)
-                    )
+                    magnitude = np.float64(round_any_vector(address, width, exponent, bit_count))
                 table_bound += magnitude if is_per_id else magnitude * length
                 address += 4 * width
         bound = max(bound, table_bound)

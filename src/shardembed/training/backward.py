@@ -18,6 +18,7 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer, gat
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.gradient_exponents import adapt_exponents
 from shardembed.training import priorities
+from shardembed.training.compiled_nodes import CompiledModelNodes
 from shardembed.training.forward import ModelNodes
 from shardembed.training.indexing import IndexNodes
 from shardembed.training.micro_batches import GradientSums, compute_gradients
@@ -35,6 +36,7 @@ class GradientState(NamedTuple):
     vector_buffer: int  # The model's inputs, and then their gradients.
     exponents: NDArray[np.int64]  # For the next attempt.
     sums: GradientSums
+    compiled_model: CompiledModelNodes | None
     redo_flag: int
     snapshot_flag: int
 
@@ -55,17 +57,13 @@ class AttemptNodes:
     ) -> None:
         self._state, index = state, state.indexing
         self._is_redo = started is not index.indexed
-        model = ModelNodes(
-            graph, "train_micro_batch", self._train_micro_batch, index, state.vector_buffer, inputs
-        )
-        self.model_finished = model.rounds[-1]
+        model_rounds, summed = self._add_model(graph, inputs)
+        self.model_finished = model_rounds[-1]
         self.rounds: list[Transfer] = []
-        for round_index, finished in enumerate(model.rounds):
+        for round_index, finished in enumerate(model_rounds):
             lists = ("gradients", index.gradients, round_index, priorities.GRADIENTS)
             self.rounds.append(graph.add_round(*lists, started, [finished], self.rounds))
-        summarized = graph.add_node(
-            "send_summary", [self.model_finished, state.marked], self._send_summary
-        )
+        summarized = graph.add_node("send_summary", [summed, state.marked], self._send_summary)
         # The summary shares a system call with the first frame of the dense gradients.
         messages = graph.expect_all_hosts(priorities.SUMMARY.frame, is_deferred=True)
         self.decided = graph.add_node(
@@ -80,8 +78,26 @@ class AttemptNodes:
             dependencies,
             self._clear_dense_sums,
             priority=priorities.CLEAR_DENSE_SUMS,
-            task_count=graph.worker_count,
+            task_count=0 if self._state.compiled_model else graph.worker_count,
         )
+
+    def _add_model(
+        self, graph: ExchangeGraph, inputs: list[Dependencies]
+    ) -> tuple[list[Node], Node]:
+        """Return the end of each round, and the node after which the dense sums are complete."""
+        state = self._state
+        if state.compiled_model:
+            rounds = state.compiled_model.add_micro_batches(graph, inputs)
+            return rounds, state.compiled_model.add_dense_sums(graph, rounds[-1])
+        rounds = ModelNodes(
+            graph,
+            "train_micro_batch",
+            self._train_micro_batch,
+            state.indexing,
+            state.vector_buffer,
+            inputs,
+        ).rounds
+        return rounds, rounds[-1]
 
     def _train_micro_batch(
         self, task: Task, index: int, batch: SampleBatch, vectors: NDArray[np.float32]

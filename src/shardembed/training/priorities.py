@@ -17,6 +17,7 @@ GRADIENTS = Priorities(task=300, frame=300)
 BLOCK_SUMS = Priorities(task=350, frame=350)
 EARLY_MOVES = Priorities(task=advance_priority(400, 1), frame=15)
 MODEL = 500
+DENSE_SUMS = 520
 EARLY_REPLIES = Priorities(task=advance_priority(550, 1), frame=30)
 DENSE_UPDATE = 250
 ROW_UPDATE = 700

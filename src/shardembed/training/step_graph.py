@@ -12,6 +12,7 @@ from shardembed.models.layout import DenseLayout
 from shardembed.numerics.gradient_exponents import get_initial_exponents
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training.backward import AttemptNodes, GradientState
+from shardembed.training.compiled_nodes import CompiledModelNodes, has_compiled_tasks
 from shardembed.training.early_replies import EarlyReplyNodes
 from shardembed.training.forward import add_replies
 from shardembed.training.indexing import IndexNodes
@@ -34,8 +35,13 @@ class StepGraph:
         vectors: GrowingBuffer,
     ) -> None:
         self.graph, scope, worker_count = graph, graph.scope, graph.worker_count
-        exponents = progress.gradient_exponents or get_initial_exponents(len(dense_layout.tensors))
-        dense_shape = (worker_count, dense_layout.constant_row_start, DENSE_ROW_WIDTH)
+        initial = progress.gradient_exponents or get_initial_exponents(len(dense_layout.tensors))
+        exponents, is_compiled = scope.copy_array(np.array(initial)), has_compiled_tasks(job)
+        dense_shape = (
+            1 if is_compiled else worker_count,
+            dense_layout.constant_row_start,
+            DENSE_ROW_WIDTH,
+        )
         sums = GradientSums(
             scope.create_zeros(np.float64, *dense_shape),
             scope.create_zeros(np.float64, worker_count, len(exponents)),
@@ -58,13 +64,17 @@ class StepGraph:
             "mark_rows", [index.indexed, self.finished.get_earlier()], STEP_QUEUE
         )
         index.limit_lookahead(self._ended)
+        compiled_model = None
+        if is_compiled:
+            compiled_model = CompiledModelNodes(graph, job, index, vectors.offset, exponents, sums)
         state = GradientState(
             indexing=index,
             marked=self.marked,
             dense_layout=dense_layout,
             micro_batch_size=job.training.micro_batch_size,
             vector_buffer=vectors.offset,
-            exponents=scope.copy_array(np.array(exponents)),
+            exponents=exponents,
+            compiled_model=compiled_model,
             sums=sums,
             redo_flag=graph.create_flag(),
             snapshot_flag=graph.create_flag(),

@@ -17,6 +17,7 @@ from shardembed.errors import ShardembedError
 from shardembed.jit.compilation import load_kernel
 from shardembed.models.runner import DenseRunner
 from shardembed.system.arena import Arena
+from shardembed.training.compiled_nodes import load_compiled_tasks
 from shardembed.training.kernel_loading import (
     MINIMAL_JOB,
     TASK_KERNELS,
@@ -52,19 +53,23 @@ def fork_worker(context: WorkerContext, index: int, descriptor: int, control: Co
 
 
 def load_template_kernels(job: Job) -> None:
-    if load_cached_kernels(load_worker_kernels):
+    def load_kernels() -> None:
+        load_worker_kernels()
+        load_compiled_tasks(job)
+
+    if load_cached_kernels(load_kernels):
         return
     from shardembed.data.kernel_loading import load_arrow_kernels
 
     # The longest sequences of dependent calls come first.
-    loaders: list[Loader] = [load_index_kernels]
+    loaders: list[Loader] = [functools.partial(load_compiled_tasks, job), load_index_kernels]
     if job.model.factory is None:
         # Neither the user's code nor a large model may run in every process.
         small_job = replace(MINIMAL_JOB, model=ModelConfig(name=job.model.name))
         loaders.append(lambda: DenseRunner(small_job).describe_model())
     loaders += [functools.partial(load_kernel, function, 0) for function in TASK_KERNELS]
     compile_in_parallel([*loaders, load_engine_kernels, load_arrow_kernels, load_worker_kernels])
-    load_worker_kernels()
+    load_kernels()
 
 
 def run_template(control: Connection, arena: Arena) -> None:

@@ -1,73 +1,125 @@
 """The group sums and the factorization machine term of DeepFM, over the non-empty bags.
 
-Features are visited group by group, so that the sums of one group stay in the L1 cache.
+Vectors are visited group by group, so that the sums of one group stay in the L1 cache. The backward
+pass visits them in reverse, and so begins with those that are still cached.
 """
+
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.jit import simd
+from shardembed.jit.addresses import view_memory
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT, WIDE_LANE_COUNT
-from shardembed.numerics.codec import STREAM_PREFETCH_BYTES, load_floats, prefetch_range
+from shardembed.models.kernels.network import (
+    MASK_BITS,
+    MicroBatch,
+    count_tiles,
+    get_block,
+    get_network,
+    get_row_offset,
+)
+from shardembed.numerics.codec import load_floats, prefetch_range
 from shardembed.numerics.gradients import round_vector
+
+# One vector, in the order of the visits.
+VISIT = np.dtype([("vector", np.uint32), ("sample", np.uint32), ("group", np.uint32)])
+VECTOR_PREFETCH_DISTANCE = 8
+SQUARE_BYTES = 4 * LANE_COUNT
 
 
 @kernel
-def sum_feature_groups(
-    values: NDArray[np.float32],
-    vector_starts: NDArray[np.int64],
-    sample_indices: NDArray[np.int32],
-    group_sums: NDArray[np.float32],
-    totals: NDArray[np.float32],
-    interactions: NDArray[np.float32],
-) -> None:
-    """Write `group_sums` [group, sample, width], their sum `totals`, and each sample's term."""
-    group_count, sample_count, width = group_sums.shape
-    row_bytes, feature_count = 4 * width, len(vector_starts) - 1
-    squares = np.zeros((sample_count, LANE_COUNT), np.float32)
-    totals.fill(0)
-    for group in range(group_count):
-        group_sums[group].fill(0)
-        group_address = simd.get_address(group_sums) + group * sample_count * row_bytes
-        for feature in range(group, feature_count, group_count):
-            for index in range(vector_starts[feature], vector_starts[feature + 1]):
-                source = simd.get_address(values) + index * row_bytes
-                prefetch_range(source + STREAM_PREFETCH_BYTES, row_bytes)
-                target = group_address + sample_indices[index] * row_bytes
-                square_address = simd.get_address(squares) + sample_indices[index] * 4 * LANE_COUNT
-                square = simd.load(square_address, np.float32)
-                for column in range(0, width, LANE_COUNT):
-                    count = width - column
-                    vector = simd.load_prefix(source + 4 * column, np.float32, count)
-                    total = simd.load_prefix(target + 4 * column, np.float32, count)
-                    simd.store_prefix(target + 4 * column, total + vector, count)
-                    square += vector * vector
-                simd.store(square_address, square)
-        sums, flat_totals = group_sums[group].reshape(-1), totals.reshape(-1)
-        for index in range(len(sums)):
-            flat_totals[index] += sums[index]
-    for sample in range(sample_count):
-        square = simd.load(simd.get_address(squares) + sample * 4 * LANE_COUNT, np.float32)
+def start_group_sums(
+    batch: MicroBatch, vector_starts: NDArray[np.int64], sample_indices: NDArray[np.int32]
+) -> NDArray[Any]:
+    """Clear the sums, and return one VISIT for each vector."""
+    network, visits, count = get_network(batch), np.empty(len(sample_indices), VISIT), 0
+    for group in range(network.group_count):
+        for feature in range(group, len(vector_starts) - 1, network.group_count):
+            for vector in range(vector_starts[feature], vector_starts[feature + 1]):
+                visit, sample = visits[np.uint64(count)], sample_indices[np.uint64(vector)]
+                visit.vector, visit.sample, visit.group = vector, sample, group
+                count += 1
+    block = get_block(batch, 0)
+    for tile in range(count_tiles(batch.sample_count)):
+        offset, float_count = tile * network.tile_bytes, network.group_count * block.width
+        sums = batch.activations + offset + block.values
+        view_memory(sums, MASK_BITS * float_count, np.float32).fill(0)
+        squares = batch.gradients + offset + network.squares
+        view_memory(squares, MASK_BITS * LANE_COUNT, np.float32).fill(0)
+    return visits
+
+
+@inline_kernel
+def add_group_vector(width: int, source: int, target: int, square_address: int) -> None:
+    square = simd.load(square_address, np.float32)
+    for column in range(0, width, LANE_COUNT):
+        vector = simd.load_prefix(source + 4 * column, np.float32, width - column)
+        total = simd.load_prefix(target + 4 * column, np.float32, width - column)
+        simd.store_prefix(target + 4 * column, total + vector, width - column)
+        square += vector * vector
+    simd.store(square_address, square)
+
+
+@kernel
+def add_group_vectors(batch: MicroBatch, values: int, visits: NDArray[Any]) -> None:
+    """Add the next vectors to the sums of their groups, and their squares to their samples'."""
+    network, block = get_network(batch), get_block(batch, 0)
+    width, row_bytes, tile_bytes = block.width, block.row_bytes, network.tile_bytes
+    sums, squares = batch.activations + block.values, batch.gradients + network.squares
+    for index in range(len(visits)):
+        visit = visits[index]
+        sample, group = np.int64(visit.sample), sums + visit.group * MASK_BITS * row_bytes
+        addresses = (
+            values + visit.vector * row_bytes,
+            group + get_row_offset(tile_bytes, row_bytes, sample),
+            squares + get_row_offset(tile_bytes, SQUARE_BYTES, sample),
+        )
+        if width == WIDE_LANE_COUNT:
+            upcoming = visits[np.uint64(min(index + VECTOR_PREFETCH_DISTANCE, len(visits) - 1))]
+            prefetch_range(values + upcoming.vector * row_bytes, 4 * WIDE_LANE_COUNT)
+            add_group_vector(WIDE_LANE_COUNT, *addresses)
+        else:
+            add_group_vector(width, *addresses)
+
+
+@kernel
+def add_interactions(batch: MicroBatch, logits: NDArray[np.float32]) -> None:
+    """Write the sum of all groups, and add the factorization machine term to `logits`."""
+    network, block = get_network(batch), get_block(batch, 0)
+    width, group_bytes = block.width, MASK_BITS * block.row_bytes
+    for sample in range(batch.sample_count):
+        offset = network.squares + get_row_offset(network.tile_bytes, SQUARE_BYTES, sample)
+        square = simd.load(batch.gradients + offset, np.float32)
         difference = simd.convert(square, np.float64) * -1.0
+        offset = get_row_offset(network.tile_bytes, block.row_bytes, sample)
+        sums = batch.activations + block.values + offset
         for column in range(0, width, LANE_COUNT):
-            address = simd.get_address(totals) + sample * row_bytes + 4 * column
-            wide = simd.convert(simd.load_prefix(address, np.float32, width - column), np.float64)
+            total = simd.broadcast(0, np.float32)
+            for group in range(network.group_count):
+                address = sums + group * group_bytes + 4 * column
+                total += simd.load_prefix(address, np.float32, width - column)
+            target = batch.gradients + network.totals + offset + 4 * column
+            simd.store_prefix(target, total, width - column)
+            wide = simd.convert(total, np.float64)
             difference += wide * wide
-        interactions[sample] = 0.5 * simd.reduce_sum(difference)
+        for label in range(logits.shape[1]):
+            logits[sample, label] += np.float32(0.5 * simd.reduce_sum(difference))
 
 
 @inline_kernel
 def write_vector_gradient(
     lanes: simd.Vector,
     width: int,
-    addresses: tuple[int, int, int, int],
+    addresses: tuple[int, int, int, int, int],
     factor: np.float32,
     rounding: tuple[int, int],
 ) -> np.float32:
     """Return the result of `round_vector`, or 0 without rounding."""
-    source, shared, total, target = addresses
-    prefetch_range(source + STREAM_PREFETCH_BYTES, 4 * width)
+    source, shared, total, target, upcoming = addresses
+    prefetch_range(upcoming, 4 * width)
     for column in range(0, width, simd.count_lanes(lanes)):
         others = load_floats(lanes, total, column, width) - load_floats(
             lanes, source, column, width
@@ -79,37 +131,38 @@ def write_vector_gradient(
 
 @kernel
 def compute_vector_gradients(
-    values: NDArray[np.float32],
-    vector_starts: NDArray[np.int64],
-    sample_indices: NDArray[np.int32],
-    group_gradients: NDArray[np.float32],
-    totals: NDArray[np.float32],
+    batch: MicroBatch,
+    values: int,
+    visits: NDArray[Any],
     interaction_gradients: NDArray[np.float32],
-    gradients: NDArray[np.float32],
+    gradients: int,
     rounding: tuple[int, int],
 ) -> NDArray[np.float32]:
-    """Write the gradient of each vector to `gradients`, which may be `values` itself.
+    """Write the gradient of each vector to the address `gradients`, which may be `values`.
 
     `rounding` has the exponent and the bit count for `round_vector`, which saves a pass over memory
     here. Return its results, or none if the bit count is 0.
     """
-    group_count, sample_count, width = group_gradients.shape
-    row_bytes, magnitudes = 4 * width, np.empty(len(sample_indices), np.float32)
-    for feature in range(len(vector_starts) - 1):
-        group_offset = feature % group_count * sample_count * row_bytes
-        for index in range(vector_starts[feature], vector_starts[feature + 1]):
-            sample = sample_indices[index]
-            addresses = (
-                simd.get_address(values) + index * row_bytes,
-                simd.get_address(group_gradients) + group_offset + sample * row_bytes,
-                simd.get_address(totals) + sample * row_bytes,
-                simd.get_address(gradients) + index * row_bytes,
-            )
-            rest = (addresses, interaction_gradients[sample], rounding)
-            if width == WIDE_LANE_COUNT:
-                magnitudes[index] = write_vector_gradient(
-                    simd.get_wide_lanes(), WIDE_LANE_COUNT, *rest
-                )
-            else:
-                magnitudes[index] = write_vector_gradient(simd.get_narrow_lanes(), width, *rest)
+    network, block = get_network(batch), get_block(batch, 0)
+    width, row_bytes, tile_bytes = block.width, block.row_bytes, network.tile_bytes
+    shared, totals = batch.gradients + block.values, batch.gradients + network.totals
+    magnitudes = np.empty(len(visits), np.float32)
+    for index in range(len(visits) - 1, -1, -1):
+        visit = visits[np.uint64(index)]
+        offset = get_row_offset(tile_bytes, row_bytes, np.int64(visit.sample))
+        addresses = (
+            values + visit.vector * row_bytes,
+            shared + visit.group * MASK_BITS * row_bytes + offset,
+            totals + offset,
+            gradients + visit.vector * row_bytes,
+            values + visits[np.uint64(max(index - VECTOR_PREFETCH_DISTANCE, 0))].vector * row_bytes,
+        )
+        rest = (addresses, interaction_gradients[visit.sample], rounding)
+        if width == WIDE_LANE_COUNT:
+            magnitude = write_vector_gradient(simd.get_wide_lanes(), WIDE_LANE_COUNT, *rest)
+        elif width == LANE_COUNT:
+            magnitude = write_vector_gradient(simd.get_narrow_lanes(), LANE_COUNT, *rest)
+        else:
+            magnitude = write_vector_gradient(simd.get_narrow_lanes(), width, *rest)
+        magnitudes[visit.vector] = magnitude
     return magnitudes if rounding[1] else magnitudes[:0]

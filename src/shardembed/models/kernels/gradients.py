@@ -23,10 +23,17 @@ def get_shift(exponent: int) -> float:
 
 
 @inline_kernel
-def add_rounded_vector(values: simd.Vector, shift: float, sums: int, count: int) -> simd.Vector:
-    """Add `count` lanes to the float64 values at `sums`, and return the bits of the magnitudes."""
+def add_rounded_vector(
+    values: simd.Vector, shift: float, sums: int, target: int, count: int
+) -> simd.Vector:
+    """Add `count` lanes to the float64 values at `sums`, or to zeros if that address is 0.
+
+    Write the results to `target`, and return the bits of the magnitudes of `values`.
+    """
     rounded = (simd.convert(values, np.float64) + shift) - shift
-    simd.store_prefix(sums, simd.load_prefix(sums, np.float64, count) + rounded, count)
+    if sums:
+        rounded += simd.load_prefix(sums, np.float64, count)
+    simd.store_prefix(target, rounded, count)
     return simd.reinterpret(simd.absolute(values), np.int32)
 
 
@@ -49,7 +56,8 @@ def add_rounded_values(
     for start in range(0, len(values), LANE_COUNT):
         count = len(values) - start
         vector = simd.load_prefix(simd.get_address(values) + 4 * start, np.float32, count)
-        bits = add_rounded_vector(vector, shift, simd.get_address(sums) + 8 * start, count)
+        address = simd.get_address(sums) + 8 * start
+        bits = add_rounded_vector(vector, shift, address, address, count)
         largest = simd.maximum(largest, bits)
     return decode_magnitude(simd.reduce_maximum(largest))
 

@@ -1,0 +1,166 @@
+"""The exact sum of the rounded weight gradients of consecutive micro-batches.
+
+The unit of work is a panel row: one output's weights in one panel. A range of them stays in the
+L2 cache while all micro-batches are added, and no micro-batch's gradient is ever stored.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from shardembed.jit import simd
+from shardembed.jit.addresses import view_memory
+from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.records import Record
+from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
+from shardembed.models.kernels.gradients import add_rounded_vector, decode_magnitude, get_shift
+from shardembed.models.kernels.network import (
+    MASK_BITS,
+    PANEL_WIDTH,
+    MicroBatch,
+    count_tiles,
+    get_block,
+    get_block_rows,
+    get_layer,
+    get_network,
+    get_panel,
+    locate_scratch,
+)
+from shardembed.models.kernels.panels import (
+    PANEL_BYTES,
+    PANEL_ROW_BYTES,
+    copy_blocks,
+    find_panel_samples,
+    multiply_row,
+)
+from shardembed.models.kernels.prefetching import PendingRows, plan_prefetch, prefetch_rows
+from shardembed.models.kernels.tiles import (
+    TILE_ROW_BYTES,
+    count_set_bits,
+    find_nonzero_values,
+    get_accumulator_lanes,
+    prefetch_to_l2,
+)
+from shardembed.numerics.codec import prefetch_range
+
+SUM_PREFETCH_DISTANCE = 4
+
+
+class PanelRows(NamedTuple):
+    """The outputs `[start, stop)` of a panel, and the address of the sum of the layer's weight."""
+
+    start: int
+    stop: int
+    sums: int
+    shift: float
+
+
+@inline_kernel
+def count_panel_rows(layer: Record) -> int:
+    return (layer.panel_stop - layer.panel_start) * layer.output_width
+
+
+@inline_kernel
+def plan_input_prefetch(batch: MicroBatch, tile: int, panel: Record, calls: int) -> PendingRows:
+    """The rows of several narrow blocks are usually consecutive."""
+    rows = get_block_rows(batch, tile, panel.block_start)
+    block = get_block(batch, panel.block_start)
+    address = rows.values + 4 * (panel.column_start - block.column_start)
+    row_count = count_set_bits(find_panel_samples(batch, tile, panel))
+    return plan_prefetch(address, max(block.row_bytes, PANEL_ROW_BYTES), row_count, calls)
+
+
+@inline_kernel
+def add_rounded_row(width: int, row: int, shift: float, sums: int, target: int) -> simd.Vector:
+    largest = simd.get_narrow_lanes()
+    for column in range(0, width, LANE_COUNT):
+        values = simd.load(row + 4 * column, np.float32)
+        rest = (sums + 8 * column if sums else 0, target + 8 * column, width - column)
+        largest = simd.maximum(largest, add_rounded_vector(values, shift, *rest))
+    return largest
+
+
+@inline_kernel
+def add_panel_rows(
+    batch: MicroBatch,
+    tile_count: int,
+    layer: Record,
+    panel: Record,
+    rows: PanelRows,
+    overwrites: bool,
+) -> int:
+    """Return the bits of the largest magnitude.
+
+    Between the first and the last micro-batch, the sums are in aligned scratch memory.
+    """
+    packed, tile_bytes, width = locate_scratch(batch), get_network(batch).tile_bytes, panel.width
+    tiles_per_batch, stride = count_tiles(batch.sample_count), 8 * layer.input_width
+    largest, first_sums = simd.get_narrow_lanes(), rows.sums + 8 * panel.column_start
+    products, product_stride = packed + PANEL_BYTES, PANEL_ROW_BYTES * (tiles_per_batch > 1)
+    scratch_sums = products + layer.output_width * PANEL_ROW_BYTES
+    for tile in range(tile_count):
+        if tile == 0 or panel.block_stop > panel.block_start + 1:
+            view_memory(packed, PANEL_BYTES, np.uint8).fill(0)
+        copy_blocks(batch, tile, panel, packed, False)
+        samples, next_tile = find_panel_samples(batch, tile, panel), min(tile + 1, tile_count - 1)
+        pending = plan_input_prefetch(batch, next_tile, panel, rows.stop - rows.start)
+        is_first_tile, is_first_batch = tile % tiles_per_batch == 0, tile < tiles_per_batch
+        is_final = next_tile == tile
+        is_last_tile = is_final or next_tile % tiles_per_batch == 0
+        reads_sums = is_first_batch and not overwrites
+        skips_zeros = tiles_per_batch == 1 and not (is_first_batch or is_final)
+        gradients = batch.activations + tile * tile_bytes + layer.transposed_gradients
+        for output in range(rows.start, rows.stop):
+            factors, sums = gradients + output * TILE_ROW_BYTES, first_sums + output * stride
+            pending = prefetch_rows(pending)
+            for offset in range(0, 4 * MASK_BITS, CACHE_LINE_BYTES):
+                prefetch_to_l2(factors + (next_tile - tile) * tile_bytes + offset)
+            if is_final:
+                prefetch_range(sums + SUM_PREFETCH_DISTANCE * stride, 8 * width + CACHE_LINE_BYTES)
+            mask = find_nonzero_values(factors) & samples
+            if skips_zeros and not mask:
+                continue
+            product = products + output * product_stride
+            operands = (mask, factors, packed, product, is_first_tile)
+            if width <= LANE_COUNT:
+                multiply_row(simd.get_narrow_lanes(), *operands)
+            else:
+                multiply_row(get_accumulator_lanes(), *operands)
+            if not is_last_tile:
+                continue
+            partial = scratch_sums + 8 * PANEL_WIDTH * (output - rows.start)
+            source = sums * reads_sums if is_first_batch else partial
+            rest = (product, rows.shift, source, sums if is_final else partial)
+            if width == PANEL_WIDTH:
+                largest = simd.maximum(largest, add_rounded_row(PANEL_WIDTH, *rest))
+            else:
+                largest = simd.maximum(largest, add_rounded_row(width, *rest))
+    return simd.reduce_maximum(largest)
+
+
+@kernel
+def add_weight_gradients(
+    batch: MicroBatch,
+    tile_count: int,
+    layer_index: int,
+    start: int,
+    stop: int,
+    exponent: int,
+    sums: int,
+    overwrites: bool,
+) -> float:
+    """Do as `add_rounded_values` for the panel rows `[start, stop)` of a layer's weight gradient.
+
+    The activations have `tile_count` tiles: those of `batch`, and of later micro-batches. Only the
+    last of these may be smaller. `sums` is the address of the first float64 sum of the weight.
+    """
+    layer, largest = get_layer(batch, layer_index), 0
+    start, stop = max(start, 0), min(stop, count_panel_rows(layer))
+    while start < stop:
+        index, output = divmod(start, layer.output_width)
+        count = min(layer.output_width - output, stop - start)
+        rows = PanelRows(output, output + count, sums, get_shift(exponent))
+        panel = get_panel(batch, layer.panel_start + index)
+        largest = max(largest, add_panel_rows(batch, tile_count, layer, panel, rows, overwrites))
+        start += count
+    return decode_magnitude(largest)

@@ -1,0 +1,165 @@
+"""The nodes that train `mlp` and `deepfm` without the interpreter.
+
+Micro-batches keep their activations. After the last one, each task sums one range of the dense
+gradients over all of them, so a host has one accumulator and never clears it.
+See journal/dense_model_speed.md.
+"""
+
+import functools
+from typing import Any
+
+import numpy as np
+
+from shardembed.config.job import Job
+from shardembed.engine.graph import Node, TaskKernel
+from shardembed.engine.task import Task, create_record
+from shardembed.errors import WorkerError
+from shardembed.exchange.graph import Dependencies, ExchangeGraph
+from shardembed.exchange.requester import RequesterIndex
+from shardembed.faults import has_fault_handlers, reach_fault_point
+from shardembed.jit.compilation import load_kernel
+from shardembed.models.network import Network, has_compiled_model
+from shardembed.models.specification import ModelSpec
+from shardembed.system.arena import GrowingBuffer
+from shardembed.training import compiled_tasks, priorities
+from shardembed.training.compiled_tasks import MICRO_BATCH_INPUT, MODEL_SETTINGS, STEP_SAMPLES
+from shardembed.training.indexing import IndexNodes
+from shardembed.training.micro_batches import GradientSums
+
+MICRO_BATCH_KERNELS = (compiled_tasks.train_micro_batch, compiled_tasks.count_micro_batches)
+DENSE_KERNELS = (compiled_tasks.sum_dense_gradients, compiled_tasks.count_dense_gradient_tasks)
+# Each task of the dense gradients copies its panels, which fewer panel rows would not repay.
+PANEL_ROWS_PER_TASK = 192
+MIN_TASKS_PER_WORKER, MAX_TASKS_PER_WORKER = 2, 32
+
+
+def has_compiled_tasks(job: Job) -> bool:
+    return has_compiled_model(job) and job.model.loss is None
+
+
+def load_compiled_tasks(job: Job) -> None:
+    for function in MICRO_BATCH_KERNELS + DENSE_KERNELS if has_compiled_tasks(job) else ():
+        load_kernel(function, 0)
+
+
+def build_task_error(iteration: int, detail: int) -> Exception:
+    return WorkerError(f"a task of the dense model failed with code {detail}")
+
+
+class CompiledModelNodes:
+    """The buffers and the sample description that all attempts at a step share."""
+
+    def __init__(
+        self,
+        graph: ExchangeGraph,
+        job: Job,
+        index: IndexNodes,
+        vector_buffer: int,
+        exponents: np.ndarray,
+        sums: GradientSums,
+    ) -> None:
+        scope, spec = graph.scope, ModelSpec(job)
+        self._index, self._vector_buffer = index, vector_buffer
+        self._network, self._argument = Network(job), graph.create_argument()
+        self._activations = GrowingBuffer(scope)
+        self._retained_vectors = GrowingBuffer(scope)
+        size = min(job.training.micro_batch_size, job.training.batch_size)
+        self._micro_batch_bytes = self._network.count_activation_bytes(size)
+        gradient_bytes = self._network.count_gradient_bytes(size)
+        task_count = self._network.panel_row_count // (PANEL_ROWS_PER_TASK * graph.worker_count)
+        task_count = min(max(task_count, MIN_TASKS_PER_WORKER), MAX_TASKS_PER_WORKER)
+        constants: dict[str, Any] = graph.routing.features._asdict() | {
+            "network": self._network.records,
+            "is_weighted": spec.columns.is_weighted,
+            "is_mean": spec.columns.is_mean,
+            "is_sequence": spec.columns.is_sequence,
+        }
+        self._settings = create_record(
+            scope,
+            MODEL_SETTINGS,
+            argument=self._argument,
+            weight_task_count=task_count * graph.worker_count,
+            micro_batch_size=size,
+            parameters=graph.routing.replica_offset,
+            vectors=vector_buffer,
+            retained_vectors=self._retained_vectors.offset,
+            activations=self._activations.offset,
+            gradients=scope.create_zeros(np.uint8, graph.worker_count, gradient_bytes),
+            gradient_bytes=gradient_bytes,
+            exponents=exponents,
+            feature_count=len(job.features),
+            has_pooling_weights=spec.has_pooling_weights,
+            **sums._asdict(),
+            **{
+                name: scope.copy_array(value) if isinstance(value, np.ndarray) else value
+                for name, value in constants.items()
+            },
+        )
+        self._described = graph.add_node(
+            "describe_samples",
+            [index.requester],
+            self._describe_samples,
+            priority=priorities.REQUESTS.task,
+        )
+
+    def add_micro_batches(self, graph: ExchangeGraph, inputs: list[Dependencies]) -> list[Node]:
+        """Return the equivalent of `ModelNodes.rounds`."""
+        rounds: list[Node] = []
+        for round_index, dependencies in enumerate(inputs):
+            settings = graph.scope.copy_array(self._settings)
+            settings["round_index"] = round_index
+            node = graph.add_node(
+                "train_micro_batch",
+                [self._described, *dependencies],
+                TaskKernel(*MICRO_BATCH_KERNELS, settings, build_task_error),
+                priority=priorities.MODEL + round_index,
+            )
+            if has_fault_handlers():  # A kernel cannot call them.
+                action = functools.partial(self._reach_fault_point, round_index)
+                node = graph.add_node("reach_fault_point", [node], action, task_count=0)
+                self._index.model_nodes.append((round_index, node))
+            rounds.append(graph.add_node("round_finished", [node, *rounds[-1:]]))
+        return rounds
+
+    def add_dense_sums(self, graph: ExchangeGraph, model_finished: Node) -> Node:
+        action = TaskKernel(*DENSE_KERNELS, self._settings, build_task_error)
+        return graph.add_node(
+            "sum_dense_gradients", [model_finished], action, priority=priorities.DENSE_SUMS
+        )
+
+    def _describe_samples(self, task: Task) -> None:
+        requester: RequesterIndex = task.get_result(self._index.requester)
+        batch, parts, scope = (
+            task.get_result(self._index.batch),
+            requester.micro_batches,
+            task.scope,
+        )
+        self._activations.grow(len(parts) * self._micro_batch_bytes)
+        if parts and self._network.retains_vectors:
+            self._retained_vectors.grow(4 * parts[-1].float_stop)
+        inputs = [
+            (each.input_slice_start, each.input_slice_stop, each.float_start) for each in parts
+        ]
+        record = create_record(
+            scope,
+            STEP_SAMPLES,
+            sample_count=batch.sample_count,
+            labels=batch.labels,
+            sample_weights=batch.sample_weights,
+            dense=batch.dense,
+            offsets=batch.offsets,
+            id_weights=batch.id_weights,
+            id_weight_count=len(batch.id_weights),
+            round_starts=scope.copy_array(np.array(requester.round_starts)),
+            micro_batches=scope.copy_array(np.array(inputs, MICRO_BATCH_INPUT)),
+            references=requester.replies.references,
+            **requester.input_slices._asdict(),
+        )
+        task.set_argument(self._argument, record)
+
+    def _reach_fault_point(self, round_index: int, task: Task) -> None:
+        requester: RequesterIndex = task.get_result(self._index.requester)
+        part = requester.micro_batches[requester.round_starts[round_index] + task.index]
+        vectors = task.arena.get_array(self._vector_buffer, np.float32, part.float_stop)
+        step = task.get_result(self._index.input).step
+        reach_fault_point("worker.gradients", step=step, gradients=vectors[part.float_start :])

@@ -1,0 +1,49 @@
+"""The task kernels of `mlp` and `deepfm` give the reference's bits on large micro-batches."""
+
+import gc
+
+import numpy as np
+import pytest
+
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH
+from tests.support.hosts import ThreadCluster, draw_plan, train_reference
+from tests.support.jobs import create_job
+
+
+@pytest.mark.parametrize(
+    ("name", "widths", "pooling", "micro_batch_size"),
+    [
+        ("deepfm", [128, 128], "sum", 150),  # Large enough to be pooled in group order.
+        ("deepfm", [20, 20], "mean", 64),
+        ("mlp", [4, 8, 200], "sum", 100),
+    ],
+)
+def test_compiled_tasks_equal_the_reference(tmp_path, name, widths, pooling, micro_batch_size):
+    tables = [
+        {
+            "name": f"table_{index}",
+            "num_embeddings": 300,
+            "embedding_dim": width,
+            "feature_names": [f"feature_{index}_{feature}" for feature in range(7)],
+            "pooling": pooling,
+        }
+        for index, width in enumerate(widths)
+    ]
+    job = create_job(
+        tmp_path,
+        tables=tables,
+        sample_counts=[1190],
+        data={"label": ["click", "purchase"]},
+        training={"batch_size": 520, "micro_batch_size": micro_batch_size},
+        model={"name": name, "hidden_sizes": [130, 9], "group_count": 3},
+    )
+    rng = np.random.default_rng(0)
+    gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
+    with ThreadCluster(job, worker_counts=[3, 1]) as cluster:
+        expected = train_reference(job)
+        plans = [draw_plan(rng, cluster.layouts, host_count=1 + index % 2) for index in range(8)]
+        block_counts = {max(table.column_block_count for table in plan.tables) for plan in plans}
+        assert min(block_counts) == 1
+        assert max(block_counts) > 1 or max(widths) <= COLUMN_BLOCK_WIDTH
+        for plan in plans:
+            assert cluster.train(plan) == expected, plan
