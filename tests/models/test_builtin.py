@@ -38,7 +38,7 @@ def test_kernels_equal_autograd_on_random_shapes(tmp_path, monkeypatch, seed):
         "data": {"label": ["a", "b", "c"][: rng.integers(1, 4)]},
     }
     compiled = create_runner(tmp_path, **options)
-    monkeypatch.setattr(runner_module, "has_compiled_model", lambda job: False)
+    monkeypatch.setattr(runner_module, "CompiledModel", lambda job: None)
     plain = runner_module.DenseRunner(compiled.job)
     for sample_count in (1, 7, 64, 75):
         inputs = draw_micro_batch(compiled, sample_count, seed)

@@ -94,6 +94,11 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     cross_layer_count: PositiveInt = 3
     cross_rank: PositiveInt = 64
 
+    @property
+    def is_compiled(self) -> bool:
+        """Whether the model runs in kernels on the CPU, and not in PyTorch."""
+        return self.factory is None and self.name in (None, "deepfm", "mlp")
+
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):
     name: Literal["sgd", "adagrad", "rowwise_adagrad", "adam", "adamw"]

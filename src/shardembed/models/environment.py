@@ -15,6 +15,8 @@ SINGLE_THREAD_VARIABLES = {
 
 # glibc would return each large tensor to the kernel, and every micro-batch would fault it in again.
 ALLOCATOR_VARIABLES = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(2**30)}
+# With small pages, each row of a large weight gradient misses the TLB.
+HUGE_PAGE_TUNABLE = "glibc.malloc.hugetlb=1"
 
 # Models run on the CPU. A CUDA or ROCm runtime that model code initializes does not survive a fork.
 DEVICE_VARIABLES = {"CUDA_VISIBLE_DEVICES": ""}
@@ -34,6 +36,8 @@ def get_arithmetic_environment(job: Job) -> dict[str, str]:
 def get_worker_environment(job: Job) -> dict[str, str]:
     """Return the variables to add to the environment of a worker process before it starts."""
     variables = SINGLE_THREAD_VARIABLES | ALLOCATOR_VARIABLES | DEVICE_VARIABLES
+    if not job.model.is_compiled:  # A later setting of the user overrides ours.
+        variables["GLIBC_TUNABLES"] = f"{HUGE_PAGE_TUNABLE}:{os.environ.get('GLIBC_TUNABLES', '')}"
     return variables | get_arithmetic_environment(job)
 
 

@@ -23,10 +23,6 @@ from shardembed.models.layout import count_rows
 from shardembed.system.arena import round_up
 
 
-def has_compiled_model(job: Job) -> bool:
-    return job.model.factory is None and job.model.name in (None, "deepfm", "mlp")
-
-
 def iterate_panels(widths: list[int], first_block: int) -> Iterator[tuple[int, int, int, int]]:
     """Yield the PANEL records of a layer. Only a block that is wider than a panel is split."""
     bounds, start = np.array([0, *accumulate(widths)]), 0

@@ -20,7 +20,6 @@ from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.module_state import ModuleState, allocate_dense_values
-from shardembed.models.network import has_compiled_model
 from shardembed.models.probe import build_parameter_write_error, probe_model
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, report_model_errors
@@ -48,7 +47,7 @@ class DenseRunner:
         self.job = job
         self.spec = ModelSpec(job)
         self.module = build_module(job, self.spec)
-        self._compiled = CompiledModel(job) if has_compiled_model(job) else None
+        self._compiled = CompiledModel(job) if job.model.is_compiled else None
         self.loss_function = None
         if job.model.loss is not None:
             self.loss_function = import_function("model.loss", job.model.loss, job.base_directory)

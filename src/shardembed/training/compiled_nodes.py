@@ -18,7 +18,7 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.requester import RequesterIndex
 from shardembed.faults import has_fault_handlers, reach_fault_point
 from shardembed.jit.compilation import load_kernel
-from shardembed.models.network import Network, has_compiled_model
+from shardembed.models.network import Network
 from shardembed.models.specification import ModelSpec
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training import compiled_tasks, priorities
@@ -34,7 +34,7 @@ MIN_TASKS_PER_WORKER, MAX_TASKS_PER_WORKER = 2, 32
 
 
 def has_compiled_tasks(job: Job) -> bool:
-    return has_compiled_model(job) and job.model.loss is None
+    return job.model.is_compiled and job.model.loss is None
 
 
 def load_compiled_tasks(job: Job) -> None:

@@ -15,6 +15,7 @@ from shardembed.config.job import Job, ModelConfig
 from shardembed.engine.worker import load_engine_kernels
 from shardembed.errors import ShardembedError
 from shardembed.jit.compilation import load_kernel
+from shardembed.models.fast_products import install_fast_products
 from shardembed.models.runner import DenseRunner
 from shardembed.system.arena import Arena
 from shardembed.training.compiled_nodes import load_compiled_tasks
@@ -82,6 +83,8 @@ def run_template(control: Connection, arena: Arena) -> None:
     except ShardembedError as error:
         control.send(error)
         return
+    if not job.model.is_compiled:
+        install_fast_products()
     control.send((description, runner.get_initial_values(), arena.address))
     context = WorkerContext(arena, runner)
     gc.freeze()

@@ -46,7 +46,7 @@ def emit_pointer(builder: Any, address: Any, offset: Any, value_type: Any = FLOA
 def emit_tile_pass(
     context: Any, builder: Any, arguments: Any, targets: list[Any], columns: range
 ) -> None:
-    left, row_stride, panel, depth = arguments[:4]
+    left, row_stride, depth_stride, panel, depth = arguments[:5]
     rows = range(len(targets))
     row_addresses = [builder.add(left, builder.mul(INT64(row), row_stride)) for row in rows]
     accumulators = {
@@ -60,7 +60,7 @@ def emit_tile_pass(
             builder.load(emit_pointer(builder, panel_row, column * VECTOR_BYTES), align=1)
             for column in columns
         ]
-        offset = builder.mul(loop.index, INT64(4))
+        offset = builder.mul(loop.index, depth_stride)
         for row, address in enumerate(row_addresses):
             scalar = builder.load(emit_pointer(builder, address, offset, ir.FloatType()), align=1)
             factor = emit_broadcast(
@@ -82,6 +82,7 @@ def add_tile_product(
     typing_context: Any,
     left: Any,
     row_stride: Any,
+    depth_stride: Any,
     panel: Any,
     depth: Any,
     outputs: Any,
@@ -95,7 +96,7 @@ def add_tile_product(
     """
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        outputs, output_stride, mask = arguments[4:]
+        outputs, output_stride, mask = arguments[5:]
         result, end_block = cgutils.alloca_once(builder, INT64), builder.append_basic_block()
         targets = []
         for row_count in range(1, TILE_ROW_COUNT + 1):
@@ -113,7 +114,7 @@ def add_tile_product(
         builder.position_at_end(end_block)
         return builder.load(result)
 
-    return types.int64(*[types.int64] * 7), generate
+    return types.int64(*[types.int64] * 8), generate
 
 
 @intrinsic

@@ -1,0 +1,142 @@
+"""Runs the large float32 products of a PyTorch model in our kernel, with PyTorch's own bits.
+
+On AMD processors, the MKL of PyTorch does not use AVX-512. Its summation order depends on shapes,
+strides and alignment, but not on values. A recurring layout is therefore compared once on random
+values, and moves to our kernel only if all bits are equal. See journal/pytorch-products.md.
+"""
+
+import functools
+import warnings
+from collections import Counter
+from typing import Any, NamedTuple
+
+import llvmlite.binding
+import torch
+from torch import Tensor
+
+from shardembed.jit.compilation import load_kernel
+from shardembed.models.kernels.matrix_product import (
+    MAX_CHAIN_LENGTH,
+    SCRATCH_BYTES,
+    multiply_matrices,
+)
+from shardembed.models.kernels.tiles import HAS_AVX512
+from shardembed.models.vectors import ALIGNMENT_BYTES
+
+MIN_DIMENSION = 48
+MIN_MULTIPLICATION_COUNT = 2**20
+# A comparison takes as long as several products, and some models have varying shapes.
+USES_BEFORE_COMPARISON = 4
+MAX_LAYOUT_COUNT = 4096
+TRIAL_COUNT = 2
+
+
+class ProductLayout(NamedTuple):
+    shape: tuple[int, int, int]  # Rows, depth and columns.
+    strides: tuple[int, ...]
+    has_bias: bool
+
+
+def is_supported(tensor: Tensor, shape: tuple[int, ...]) -> bool:
+    return (
+        tensor.shape == shape
+        and tensor.dtype == torch.float32
+        and tensor.stride() in ((1,), (shape[-1], 1), (1, shape[0]))
+        and tensor.data_ptr() % ALIGNMENT_BYTES == 0
+    )
+
+
+def get_layout(bias: Tensor | None, left: Tensor, right: Tensor) -> ProductLayout | None:
+    """Return None for a product that the kernel cannot compute, or that is too small for it."""
+    if left.dim() != 2 or right.dim() != 2:
+        return None
+    row_count, depth, column_count = shape = (*left.shape, right.shape[1])
+    if (
+        min(shape) >= MIN_DIMENSION
+        and row_count * depth * column_count >= MIN_MULTIPLICATION_COUNT
+        and is_supported(left, shape[:2])
+        and is_supported(right, shape[1:])
+        and (bias is None or is_supported(bias, shape[2:]))
+    ):
+        strides = left.stride() + right.stride()
+        return ProductLayout((row_count, depth, column_count), strides, bias is not None)
+    return None
+
+
+def multiply_in_pytorch(bias: Tensor | None, left: Tensor, right: Tensor, **scales: Any) -> Tensor:
+    """The operators with an `out` argument keep PyTorch's kernels."""
+    if bias is None:
+        return torch.mm(left, right, out=left.new_empty(0))
+    return torch.addmm(bias, left, right, out=left.new_empty(0), **scales)
+
+
+def multiply_in_kernel(
+    layout: ProductLayout, chain_length: int, bias: Tensor | None, left: Tensor, right: Tensor
+) -> Tensor:
+    output, scratch = left.new_empty(layout.shape[::2]), left.new_empty(SCRATCH_BYTES // 4)
+    inputs = (0 if bias is None else bias.data_ptr(), left.data_ptr(), right.data_ptr())
+    addresses = (*inputs, output.data_ptr(), scratch.data_ptr())
+    multiply_matrices(addresses, layout.shape, layout.strides, chain_length)
+    return output
+
+
+def draw_operands(layout: ProductLayout, seed: int) -> tuple[Tensor | None, Tensor, Tensor]:
+    generator = torch.Generator().manual_seed(seed)
+
+    def draw_tensor(shape: tuple[int, ...], strides: tuple[int, ...]) -> Tensor:
+        tensor = torch.empty_strided(shape, strides, dtype=torch.float32)
+        return tensor.uniform_(-1, 1, generator=generator)
+
+    return (
+        draw_tensor(layout.shape[2:], (1,)) if layout.has_bias else None,
+        draw_tensor(layout.shape[:2], layout.strides[:2]),
+        draw_tensor(layout.shape[1:], layout.strides[2:]),
+    )
+
+
+@functools.cache
+def find_chain_length(layout: ProductLayout) -> int | None:
+    """Return the `chain_length` with which `multiply_matrices` gives PyTorch's bits, if any."""
+    lengths = {MAX_CHAIN_LENGTH, min(-(-layout.shape[1] // 2), MAX_CHAIN_LENGTH)}
+    for seed in range(TRIAL_COUNT):
+        operands = draw_operands(layout, seed)
+        expected = multiply_in_pytorch(*operands).view(torch.int32)
+        lengths = {
+            length
+            for length in lengths
+            if multiply_in_kernel(layout, length, *operands).view(torch.int32).equal(expected)
+        }
+    return max(lengths, default=None)
+
+
+class FastProducts:
+    """Replaces the CPU kernels of `mm` and `addmm` in this process while it is referenced."""
+
+    def __init__(self) -> None:
+        load_kernel(multiply_matrices, (0,) * 5, (0,) * 3, (0,) * 4, 0)
+        use_counts = Counter[ProductLayout]()
+
+        def multiply(bias: Tensor | None, left: Tensor, right: Tensor, **scales: Any) -> Tensor:
+            layout = None if scales else get_layout(bias, left, right)
+            if layout and (layout in use_counts or len(use_counts) < MAX_LAYOUT_COUNT):
+                use_counts[layout] += 1
+                is_recurring = use_counts[layout] > USES_BEFORE_COMPARISON
+                if is_recurring and (chain_length := find_chain_length(layout)):
+                    return multiply_in_kernel(layout, chain_length, bias, left, right)
+            return multiply_in_pytorch(bias, left, right, **scales)
+
+        self._library = torch.library.Library("aten", "IMPL")
+        with warnings.catch_warnings(action="ignore"):  # PyTorch warns of any replaced kernel.
+            self._library.impl("mm", functools.partial(multiply, None), "CPU")
+            self._library.impl("addmm", multiply, "CPU")
+
+
+def is_kernel_faster() -> bool:
+    is_amd = llvmlite.binding.get_host_cpu_name().startswith("znver")
+    return is_amd and HAS_AVX512 and torch.backends.mkl.is_available()
+
+
+@functools.cache
+def install_fast_products() -> FastProducts | None:
+    """Replace the kernels until this process ends. The reference never calls this."""
+    return FastProducts() if is_kernel_faster() else None

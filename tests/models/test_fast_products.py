@@ -1,0 +1,83 @@
+import numpy as np
+import pytest
+import torch
+
+from shardembed.models import fast_products
+from shardembed.models.fast_products import (
+    USES_BEFORE_COMPARISON,
+    FastProducts,
+    ProductLayout,
+    draw_operands,
+    find_chain_length,
+    is_kernel_faster,
+    multiply_in_kernel,
+    multiply_in_pytorch,
+)
+from tests.support.models import compute_gradients, create_runner, draw_micro_batch
+
+
+@pytest.fixture
+def replace_products():
+    find_chain_length.cache_clear()
+    replacements = []
+    yield lambda: replacements.append(FastProducts())
+    replacements.clear()
+    find_chain_length.cache_clear()
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_kernel_equals_a_float64_product(seed):
+    rng = np.random.default_rng(seed)
+    rows, depth, columns = rng.choice([48, 61, 64, 130, 193, 385, 600], 3).tolist()
+    strides = ((depth, 1), (1, rows))[seed & 1] + ((columns, 1), (1, depth))[seed >> 1 & 1]
+    layout = ProductLayout((rows, depth, columns), strides, bool(seed & 4))
+    bias, left, right = draw_operands(layout, seed)
+    expected = left.double() @ right.double() + (0 if bias is None else bias)
+    assert (multiply_in_kernel(layout, 192, bias, left, right) - expected).abs().max() < 1e-4
+
+
+def test_model_keeps_the_bits_of_pytorch(tmp_path, replace_products):
+    tables = [{"name": name, "num_embeddings": 5, "embedding_dim": 201} for name in "ab"]
+    model = {"name": "dcn_v2", "cross_rank": 70, "hidden_sizes": [256, 333]}
+    runner = create_runner(tmp_path, tables=tables, model=model)
+    inputs = draw_micro_batch(runner, 64)
+    expected = [np.asarray(each).tobytes() for each in compute_gradients(runner, *inputs)]
+    replace_products()
+    for _ in range(USES_BEFORE_COMPARISON + 1):
+        actual = compute_gradients(runner, *inputs)
+        assert [np.asarray(each).tobytes() for each in actual] == expected
+    assert find_chain_length.cache_info().currsize >= 9
+
+
+@pytest.mark.skipif(not is_kernel_faster(), reason="The order is that of MKL on AMD processors.")
+@pytest.mark.parametrize("depth", [64, 256, 3341])
+def test_kernel_has_the_order_of_mkl(depth):
+    torch.set_num_threads(1)
+    assert find_chain_length(ProductLayout((64, depth, 512), (depth, 1, 1, depth), True))
+
+
+def test_one_different_output_keeps_pytorch(monkeypatch, replace_products):
+    def multiply_with_other_corner(*operands):
+        output = multiply_in_kernel(layout, 192, *operands)
+        output[-1, -1] = torch.nextafter(output[-1, -1], torch.tensor(torch.inf))
+        return output
+
+    layout = ProductLayout((64, 400, 64), (400, 1, 64, 1), False)
+    monkeypatch.setattr(fast_products, "multiply_in_pytorch", multiply_with_other_corner)
+    replace_products()
+    operands, generator_state = draw_operands(layout, 9), torch.get_rng_state()
+    for _ in range(USES_BEFORE_COMPARISON + 2):
+        assert torch.mm(*operands[1:]).equal(multiply_with_other_corner(*operands))
+    assert torch.get_rng_state().equal(generator_state)
+
+
+def test_other_products_and_errors_are_those_of_pytorch(replace_products):
+    replace_products()
+    bias, left, right = draw_operands(ProductLayout((128, 128, 128), (128, 1, 128, 1), True), 0)
+    for _ in range(USES_BEFORE_COMPARISON + 2):
+        for addend, scales in ((bias, {"alpha": 2}), (bias, {"beta": 0}), (left, {})):
+            expected = multiply_in_pytorch(addend, left, right, **scales)
+            assert torch.addmm(addend, left, right, **scales).equal(expected)
+        assert (left.double() @ right.double()).dtype == torch.float64
+        with pytest.raises(RuntimeError, match="cannot be multiplied"):
+            torch.mm(left, right[1:])
