@@ -2,8 +2,9 @@ import pytest
 
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.workloads import SyntheticTable
-from shardembed.planner.drift import TrafficCounters, has_traffic_drifted, propose_plan
+from shardembed.planner.drift import TrafficCounters, has_traffic_drifted
 from shardembed.planner.migration import compute_moved_bytes
+from shardembed.planner.review import review_plan
 from tests.support.planning import (
     DENSE_ROW_COUNT,
     build_access_profile,
@@ -13,6 +14,7 @@ from tests.support.planning import (
     create_checked_plan,
     draw_statistics,
     draw_workload,
+    simulate_measurement,
 )
 
 
@@ -71,7 +73,9 @@ def propose(tables, remaining_step_count):
     plan = create_checked_plan(job, draw_statistics(EARLY_TABLES), cluster).plan
     layouts = build_table_layouts(job, DENSE_ROW_COUNT)
     statistics = draw_statistics(tables, seed=1)
-    proposal = propose_plan(job, layouts, statistics, cluster, plan, remaining_step_count)
+    profile = build_access_profile(job, statistics, cluster)
+    measurements = [simulate_measurement(profile, plan)]
+    proposal = review_plan(profile, measurements, remaining_step_count, 0, True).result
     check_plan(proposal.plan, layouts, 4)
     return plan, proposal
 

@@ -1,29 +1,15 @@
-"""The decision to change the plan of a running job because its traffic has changed."""
+"""Compares the accesses that the hosts of a running job count with their prediction."""
 
 from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
 
-from shardembed.config.job import Job
-from shardembed.config.tables import TableLayout
-from shardembed.planner.cluster import ClusterDescription
-from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.cost.estimate import COUNTER_NAMES, Estimate, compute_imbalance
-from shardembed.planner.exchange_settings import PlanResult, estimate_plan
-from shardembed.planner.feasibility import InfeasiblePlanError
-from shardembed.planner.migration import compute_moved_bytes
-from shardembed.planner.search import list_incremental_plans, search_best_plan
-from shardembed.planner.statistics import SAMPLE_COUNT, Statistics
-from shardembed.storage.plan import Plan
+from shardembed.planner.statistics import SAMPLE_COUNT
 
 # The deviation of a host's counter from its prediction, relative to the mean over hosts.
 DRIFT_THRESHOLD = 0.15
-# Smaller predicted gains are within the error of the cost model.
-MIN_RELATIVE_GAIN = 0.05
-GENERATION_CHANGE_SECONDS = 2.0
-# The traffic may change again, so the time saved must be this multiple of the time spent.
-MIN_PAYOFF_FACTOR = 2.0
 
 
 class TrafficCounters(Struct):
@@ -79,37 +65,3 @@ def has_traffic_drifted(estimate: Estimate, host_counters: Sequence[TrafficCount
         predicted, measured = (each[:, columns].sum(0)[None] for each in (predicted, measured))
     scales = np.maximum(predicted.mean(axis=0), 1)
     return bool((np.abs(measured - predicted) > DRIFT_THRESHOLD * scales).any())
-
-
-def propose_plan(
-    job: Job,
-    layouts: Sequence[TableLayout],
-    statistics: Statistics,
-    cluster: ClusterDescription,
-    plan: Plan,
-    remaining_step_count: int,
-) -> PlanResult:
-    """Return the plan that finishes first under new `statistics`, counting the time to move.
-
-    That is `plan` itself, with a new estimate, unless a change pays for itself.
-    """
-    profile = AccessProfile(job, tuple(layouts), statistics, cluster)
-    host_indices = range(plan.host_count)
-    current = PlanResult(plan, estimate_plan(profile, plan))
-    try:
-        candidates = [
-            *list_incremental_plans(profile, plan, host_indices),
-            search_best_plan(profile),
-        ]
-    except InfeasiblePlanError:
-        return current
-
-    def compute_total_seconds(result: PlanResult) -> float:
-        seconds = result.estimate.step_seconds * remaining_step_count
-        if result is current:
-            return seconds * (1 - MIN_RELATIVE_GAIN)
-        moved_bytes = max(compute_moved_bytes(profile, result.plan, plan, host_indices))
-        move_seconds = GENERATION_CHANGE_SECONDS + moved_bytes / cluster.link.bytes_per_second
-        return seconds + MIN_PAYOFF_FACTOR * move_seconds
-
-    return min([current, *candidates], key=compute_total_seconds)

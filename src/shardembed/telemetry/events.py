@@ -70,6 +70,17 @@ class LoadMeasuredEvent(Event, frozen=True):
     has_drifted: bool
 
 
+class PlanReviewedEvent(Event, frozen=True):
+    """The factors are the measured times relative to those of the calibration."""
+
+    step: int
+    step_seconds: float
+    is_changed: bool
+    cpu_factor: float
+    byte_factor: float
+    message_factor: float
+
+
 class ShardsRestoredEvent(Event, frozen=True):
     connect_seconds: float
     load_seconds: float

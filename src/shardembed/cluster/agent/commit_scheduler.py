@@ -17,7 +17,7 @@ from shardembed.cluster.common.commit_interval import (
     estimate_commit_cost,
     estimate_seconds_between_faults,
 )
-from shardembed.cluster.common.messages import CommitPart
+from shardembed.cluster.common.messages import CommitPart, StepTiming
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.faults import reach_fault_point
@@ -106,7 +106,9 @@ class CommitScheduler:
             RATE_LIMITED_INTERVAL_FRACTION * interval_seconds if is_rate_limited else 0.0
         )
         future: Future[HostCommit] = self._checkpointer.take_snapshot(progress, duration_seconds)
-        traffic = self._traffic
+        traffic, start_time = self._traffic, time.monotonic()
+        medians = np.median(self._step_times or [(0, 0)], axis=0).tolist()
+        timing = StepTiming(len(self._step_times), *medians)
         if self._is_rate_limited and self._host_index == 0:
             self._log_cost(self._estimate_cost())
         self._previous_interval_seconds = elapsed_seconds
@@ -116,7 +118,10 @@ class CommitScheduler:
         self._request_time = None
         self._is_rate_limited = is_rate_limited
         self._reset_measurements()
-        self._submit_commit(self.commit_count, lambda: CommitPart(future.result(), traffic))
+        self._submit_commit(
+            self.commit_count,
+            lambda: CommitPart(future.result(), traffic, timing, time.monotonic() - start_time),
+        )
         self.commit_count += 1
 
     def report_step(self, report: StepReport) -> None:
@@ -126,6 +131,9 @@ class CommitScheduler:
         durations = self._busy if is_busy else self._idle
         durations.add(report.step_seconds)
         self._blocked_seconds += report.commit_wait_seconds * is_busy
+        wait_seconds = report.read_wait_seconds + report.commit_wait_seconds
+        step_seconds = max(report.step_seconds - wait_seconds, report.compute_seconds)
+        self._step_times.append((step_seconds, report.compute_seconds))
         self._traffic.add(
             report.sample_count,
             report.lookup_count,
@@ -179,6 +187,7 @@ class CommitScheduler:
 
     def _reset_measurements(self) -> None:
         self._traffic = TrafficCounters()
+        self._step_times: list[tuple[float, float]] = []
         self._busy = DurationStatistics()
         self._idle = DurationStatistics()
         self._blocked_seconds = 0.0

@@ -263,7 +263,7 @@ def decide_during_generation(
     if not member_ids.issubset(agent.agent_id for agent in connected):
         return Plan(agent_ids) if agent_ids else Continue()  # A member's timeout is running.
     if generation.has_proposal:
-        return Stop("the traffic calls for a new plan")
+        return Stop("another plan may be faster")
     joining_ids = set(agent_ids) - member_ids
     if len(agent_ids) <= len(member_ids):
         return Continue()

@@ -34,11 +34,11 @@ from shardembed.cluster.common.messages import (
 from shardembed.cluster.common.resume import check_commit
 from shardembed.cluster.common.rpc import map_concurrently
 from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.plan_search import release_heap_memory
 from shardembed.cluster.coordinator.planning import (
     ClusterState,
     Planning,
     decode_cluster_state,
-    release_heap_memory,
 )
 from shardembed.cluster.coordinator.result_collector import ResultCollector
 from shardembed.config.progress import TrainingProgress
@@ -159,6 +159,7 @@ class GenerationDriver:
             disk_ids=disk_ids,
             warm_start_report=(attachment or results[0]).warm_start_report,
             kernel_times=hardware.kernel_times,
+            correction=placement.hardware.correction,
             warm_start_id=(attachment or results[0]).warm_start_id,
         )
         self._update_state(warm_start_report=attachment.warm_start_report)
@@ -293,7 +294,7 @@ class GenerationDriver:
             committed_disk_ids=frozenset(attachment.disk_ids),
             commit_count=self._state.commit_count + 1,
         )
-        self._planning.review_traffic([part.traffic for part in parts], head.step)
+        self._planning.review_commit(parts, head.step)
 
     def _add_skipped_samples(self, parts: Sequence[CommitPart | EvaluationPart]) -> SkippedRows:
         """Log the rows that `parts` skipped, and return the job's totals including them."""

@@ -6,31 +6,36 @@ import subprocess
 import sys
 from collections.abc import Callable
 from concurrent.futures import Future
+from typing import Generic, TypeVar
+
+import pyarrow
 
 from shardembed.cluster.common.rpc import start_task
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.faults import reach_fault_point
-from shardembed.planner.search import PlanResult
+from shardembed.system.arena import libc
 from shardembed.system.linux import exit_with_parent
 
 # For fewer hosts, a search takes less time than the imports of a new process.
 MIN_PROCESS_HOST_COUNT = 64
 PROCESS_NICENESS = 5
 
+Result = TypeVar("Result")
 
-class PlanSearch:
+
+class PlanSearch(Generic[Result]):
     """In its own process, a search holds no GIL of the agent, and its exit frees its memory."""
 
-    def __init__(self, search: Callable[[], PlanResult], uses_process: bool) -> None:
+    def __init__(self, search: Callable[[], Result], uses_process: bool) -> None:
         """`search` must be picklable."""
         self._canceled: Future[None] = Future()
         run = self._run_process if uses_process else run_search
-        self.task = start_task("plan search", run, search)
+        self.task: Future[Result] = start_task("plan search", run, search)
 
     def cancel(self) -> None:
         self._canceled.cancel()
 
-    def _run_process(self, search: Callable[[], PlanResult]) -> PlanResult:
+    def _run_process(self, search: Callable[[], Result]) -> Result:
         command = [sys.executable, "-P", "-m", __name__, str(os.getpid())]
         pipe = subprocess.PIPE
         # In its own process group, it does not receive the Ctrl-C of the agent.
@@ -48,7 +53,14 @@ def needs_process(host_count: int) -> bool:
     return host_count >= MIN_PROCESS_HOST_COUNT
 
 
-def run_search(search: Callable[[], PlanResult]) -> PlanResult:
+def release_heap_memory() -> None:
+    """Sampling and planning leave up to 500 MB in the allocators, which no plan accounts for."""
+    pyarrow.default_memory_pool().release_unused()
+    if malloc_trim := getattr(libc, "malloc_trim", None):  # Only glibc has it.
+        malloc_trim(0)
+
+
+def run_search(search: Callable[[], Result]) -> Result:
     reach_fault_point("cluster.plan_search")
     return search()
 
@@ -56,7 +68,7 @@ def run_search(search: Callable[[], PlanResult]) -> PlanResult:
 def main() -> None:
     exit_with_parent(int(sys.argv[1]))
     os.nice(PROCESS_NICENESS)
-    result: PlanResult | ShardembedError
+    result: object
     try:
         result = run_search(pickle.load(sys.stdin.buffer))
     except ShardembedError as error:

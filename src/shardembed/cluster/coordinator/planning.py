@@ -1,4 +1,4 @@
-"""Chooses the plan of each generation, and proposes a new one when the traffic has changed."""
+"""Chooses the plan of each generation, and proposes a new one after a review."""
 
 import dataclasses
 import functools
@@ -9,7 +9,6 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import msgspec
-import pyarrow
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -17,28 +16,27 @@ from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.format.records import Manifest, decode_record
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import JobIdentity, describe_plan_settings
-from shardembed.cluster.common.messages import Command, Heartbeat, MeasureKernels, MeasureLink
+from shardembed.cluster.common.messages import (
+    Command,
+    CommitPart,
+    Heartbeat,
+    MeasureKernels,
+    MeasureLink,
+)
 from shardembed.cluster.common.rpc import start_task
+from shardembed.cluster.coordinator.plan_reviewer import PlanReviewer
 from shardembed.cluster.coordinator.plan_search import PlanSearch, needs_process
 from shardembed.config.identity import describe_arithmetic
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.planner.cluster import ClusterDescription, KernelTimes, LinkDescription
-from shardembed.planner.drift import (
-    TrafficCounters,
-    describe_imbalance,
-    has_traffic_drifted,
-    propose_plan,
-)
+from shardembed.planner.correction import Correction, Measurement, correct_cluster
 from shardembed.planner.search import PlanResult, create_plan, retain_plan
 from shardembed.planner.statistics import (
-    SAMPLE_COUNT,
     Statistics,
     collect_statistics,
     list_vector_rates,
 )
 from shardembed.storage.plan import Plan
-from shardembed.system.arena import libc
-from shardembed.telemetry.events import LoadMeasuredEvent
 
 # The hosts of a larger cluster do not all connect to each other only for the measurement.
 LINK_MEASUREMENT_HOST_COUNT = 64
@@ -60,6 +58,7 @@ class ClusterState(Struct, frozen=True):
     kernel_times: dict[str, KernelTimes] = {}  # By disk ID.
     warm_start_id: str | None = None  # The `export_id` of the export that step 0 loaded.
     skipped_rows: SkippedRows = SkippedRows()
+    correction: Correction = Correction()
 
 
 def decode_cluster_state(manifest: Manifest) -> ClusterState:
@@ -72,6 +71,7 @@ def decode_cluster_state(manifest: Manifest) -> ClusterState:
 class Hardware(NamedTuple):
     link: LinkDescription | None
     kernel_times: dict[str, KernelTimes]  # By disk ID. Hosts that joined later have none.
+    correction: Correction
 
 
 class MemberKey(NamedTuple):
@@ -103,6 +103,7 @@ class Placement:
     hardware: Hardware
     statistics: Statistics
     result: PlanResult
+    measurements: tuple[Measurement, ...] = ()  # Of the plans that these members have run.
 
     def describe_prediction(self) -> dict[str, object]:
         plan, estimate = self.result
@@ -120,27 +121,18 @@ class Placement:
         }
 
 
-def release_heap_memory() -> None:
-    """Sampling and planning leave up to 500 MB in the allocators, which no plan accounts for."""
-    pyarrow.default_memory_pool().release_unused()
-    if malloc_trim := getattr(libc, "malloc_trim", None):  # Only glibc has it.
-        malloc_trim(0)
-
-
 class Planning:
     """A cache for one coordinator. Everything in it can be computed again from the manifest."""
 
     def __init__(self, host: Host) -> None:
         self._host = host
         self._initial_statistics: Future[Statistics] | None = None
-        self._review: Future[Placement] | None = None
+        self._reviewer: PlanReviewer | None = None
         self._placement: Placement | None = None
         self._pending: PendingSearch | None = None
         self._has_proposal = False
         # The control loop and the scripts of generations share the cache.
         self._lock = threading.Lock()
-        # By host, since the last review.
-        self._traffic: list[TrafficCounters] = []
 
     def start_statistics(self) -> None:
         """Begin to sample the input, which overlaps with the start of the workers."""
@@ -160,9 +152,10 @@ class Planning:
     ) -> Hardware:
         """Measure the hosts at a start or restart. A recovery uses the earlier results."""
         job, prepared = self._host.job, self._host.get_prepared_job()
-        link, kernel_times = None, {}
+        link, kernel_times, correction = None, {}, Correction()
         if attachment and not is_restart:
             link, kernel_times = attachment.link, attachment.kernel_times
+            correction = attachment.correction
         # This also waits for the sampling, which would disturb the measurements.
         statistics = self._get_statistics(attachment)
         lookup_count = sum(table.lookup_rate for table in statistics.tables)
@@ -178,7 +171,7 @@ class Planning:
             link = run_command(command, LinkDescription | None)[0]
         if link and (bytes_per_second := self._host.settings.link_bytes_per_second):
             link = replace(link, bytes_per_second=bytes_per_second)
-        return Hardware(link, kernel_times)
+        return Hardware(link, kernel_times, correction)
 
     def start_search(self, members: Sequence[Heartbeat]) -> Future[PlanResult] | None:
         """Begin to derive a plan for `members` from the latest one, if they differ from its."""
@@ -205,9 +198,10 @@ class Planning:
         keys, statistics = list_member_keys(members), self._get_statistics(attachment)
         with self._lock:
             cancellation.check()
-            self._review, self._traffic, self._has_proposal = None, [], False
+            self._reviewer, self._has_proposal = None, False
             if self._placement and self._placement.member_keys == keys:
                 self._cancel_search()
+                self._set_placement(self._placement)
                 return self._placement
             if self._pending is None or self._pending.member_keys != keys:
                 previous_plan, disk_ids = None, attachment.disk_ids if attachment else ()
@@ -227,35 +221,34 @@ class Planning:
         placement = Placement(keys, pending.cluster, hardware, statistics, result)
         with self._lock:
             cancellation.check()
-            self._placement = placement
+            self._set_placement(placement)
         return placement
 
-    def review_traffic(self, traffic: Sequence[TrafficCounters], step: int) -> None:
-        """Search for a better plan in the background if `traffic` differs from the estimate."""
-        totals = self._traffic or [TrafficCounters() for _ in traffic]
-        for total, counters in zip(totals, traffic, strict=False):
-            total.add(*msgspec.structs.astuple(counters))
-        # Frequent commits each have too few samples for a comparison.
-        self._traffic = totals if totals[0].sample_count < SAMPLE_COUNT else []
-        placement = self._placement
-        if self._traffic or placement is None:
-            return
-        has_drifted = has_traffic_drifted(placement.result.estimate, totals)
-        imbalances = describe_imbalance(totals)
-        self._host.events.append(LoadMeasuredEvent(step=step, has_drifted=has_drifted), imbalances)
-        if has_drifted and not self._review and step < self._host.get_prepared_job().step_count:
-            self._review = start_task("plan review", self._propose_placement, placement, step)
+    def review_commit(self, parts: Sequence[CommitPart], step: int) -> None:
+        if (reviewer := self._reviewer) and not self._has_proposal:
+            reviewer.add_commit(parts, step)
 
     def has_proposal(self) -> bool:
         """Return whether a finished review has changed the plan of the next generation."""
         with self._lock:
-            review, placement = self._review, self._placement
-            if review and placement and review.done():
-                self._review = None
-                if not review.exception():  # The steps report invalid input when they reach it.
-                    self._placement = review.result()
-                    self._has_proposal |= self._placement.result.plan != placement.result.plan
+            task, placement = self._reviewer and self._reviewer.proposal, self._placement
+            if task and placement and task.done():
+                if not task.exception():  # The steps report invalid input when they reach it.
+                    statistics, measurements, (result, correction) = task.result()
+                    self._has_proposal |= result.plan != placement.result.plan
+                    placement = dataclasses.replace(
+                        placement,
+                        hardware=placement.hardware._replace(correction=correction),
+                        statistics=statistics,
+                        result=result,
+                        measurements=measurements,
+                    )
+                self._set_placement(placement)
             return self._has_proposal
+
+    def _set_placement(self, placement: Placement) -> None:
+        inputs = (placement.cluster, placement.statistics, placement.result, placement.measurements)
+        self._placement, self._reviewer = placement, PlanReviewer(self._host, *inputs)
 
     def _cancel_search(self) -> None:
         if self._pending:
@@ -278,7 +271,8 @@ class Planning:
         cluster = ClusterDescription(descriptions, hardware.link or LinkDescription())
         indices = {disk_id: index for index, disk_id in enumerate(previous_disk_ids)}
         previous_indices = [indices.get(heartbeat.member.disk_id) for heartbeat in members]
-        inputs = (self._host.job, self._host.get_prepared_job().layouts, statistics, cluster)
+        corrected = correct_cluster(cluster, hardware.correction)
+        inputs = (self._host.job, self._host.get_prepared_job().layouts, statistics, corrected)
         search = functools.partial(create_plan, *inputs, previous_plan, previous_indices)
         # Only the coordinator has changed. A restarted agent may have other resources.
         has_same_members = previous_indices == list(indices.values())
@@ -298,19 +292,3 @@ class Planning:
         self.start_statistics()
         assert self._initial_statistics
         return self._initial_statistics.result()
-
-    def _propose_placement(self, placement: Placement, step: int) -> Placement:
-        job, prepared = self._host.job, self._host.get_prepared_job()
-        statistics = collect_statistics(job, prepared.listing, start_step=step)
-        search = functools.partial(
-            propose_plan,
-            job,
-            prepared.layouts,
-            statistics,
-            placement.cluster,
-            placement.result.plan,
-            prepared.step_count - step,
-        )
-        result = PlanSearch(search, needs_process(len(placement.member_keys))).task.result()
-        release_heap_memory()
-        return dataclasses.replace(placement, statistics=statistics, result=result)

@@ -1,0 +1,108 @@
+"""The decision to change the plan of a running job. See journal/plan-correction.md."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardembed.planner.correction import (
+    CorrectedModel,
+    Correction,
+    Measurement,
+    correct_profile,
+)
+from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
+from shardembed.planner.exchange_settings import (
+    PlanResult,
+    estimate_plan,
+    get_message_limit,
+    iterate_cost_models,
+    list_round_counts,
+)
+from shardembed.planner.feasibility import InfeasiblePlanError
+from shardembed.planner.migration import compute_moved_bytes
+from shardembed.planner.search import list_incremental_plans, search_best_plan
+from shardembed.storage.plan import Plan
+
+# Smaller gains are within the errors of the cost model and of a measurement.
+MIN_RELATIVE_GAIN = 0.05
+GENERATION_CHANGE_SECONDS = 2.0
+# The conditions may change again, so the time saved must be this multiple of the time spent.
+MIN_PAYOFF_FACTOR = 2.0
+# About the time until a new plan has been measured, and is replaced if it is slower.
+TRIAL_SECONDS = 30.0
+# Shards are placed anew only if the calibration mispredicts the running plan by this factor.
+MIN_SEARCH_ERROR_FACTOR = 1.3
+
+
+class Review(NamedTuple):
+    result: PlanResult  # Its estimate is corrected.
+    correction: Correction
+
+
+def iterate_exchange_variants(
+    model: CorrectedModel, plan: Plan
+) -> Iterator[tuple[Plan, FloatArray]]:
+    """Yield `plan` with each route, round count and encoding, and its step times."""
+    profile = model.profile
+    memory_limits = [host.memory_bytes for host in profile.cluster.hosts]
+    for variant in iterate_cost_models(profile, plan.tables[:-1], plan.relocation_pool_row_count):
+        if (sum(variant.estimate_memory().values()) > np.array(memory_limits) + 1).any():
+            continue
+        for round_count in list_round_counts(profile):
+            costs = variant.compute_step_costs(round_count)
+            if costs.message_count <= get_message_limit(profile):
+                yield replace(variant.plan, round_count=round_count), model.predict_step(costs)
+
+
+def search_placements(profile: AccessProfile, plan: Plan) -> list[Plan]:
+    results = list_incremental_plans(profile, plan, range(plan.host_count))
+    with contextlib.suppress(InfeasiblePlanError):
+        results.append(search_best_plan(profile))
+    return [result.plan for result in results]
+
+
+def review_plan(
+    profile: AccessProfile,
+    measurements: Sequence[Measurement],
+    remaining_step_count: int,
+    commit_seconds: float,
+    has_new_statistics: bool = False,
+) -> Review:
+    """Return the plan with the earliest expected end, counting the pause for a change.
+
+    The last of `measurements` has the running plan. `commit_seconds` is the duration of the latest
+    commit: a change waits for another one. A plan that was never measured is tried if its possible
+    gain pays for a possible return.
+    """
+    running, model = measurements[-1], CorrectedModel(profile, measurements)
+    corrected_profile = correct_profile(profile, model.correction)
+    predictions = dict(iterate_exchange_variants(model, running.plan))
+    error = np.log(estimate_plan(profile, running.plan).step_seconds / running.step_seconds)
+    if has_new_statistics or abs(error) > np.log(MIN_SEARCH_ERROR_FACTOR):
+        for plan in search_placements(corrected_profile, running.plan):
+            predictions[plan] = model.predict_plan(plan)
+    measured_seconds = {each.plan: each.step_seconds for each in measurements}
+    best_seconds = min(measured_seconds.values())
+
+    def compute_total_seconds(plan: Plan) -> float:
+        if plan == running.plan:
+            return running.step_seconds * remaining_step_count
+        moved_bytes = compute_moved_bytes(profile, plan, running.plan, range(plan.host_count))
+        move_seconds = max(moved_bytes) / corrected_profile.cluster.link.bytes_per_second
+        pause = MIN_PAYOFF_FACTOR * (GENERATION_CHANGE_SECONDS + commit_seconds + move_seconds)
+        if plan in measured_seconds:
+            seconds = measured_seconds[plan] * remaining_step_count
+        else:
+            trial_loss = TRIAL_SECONDS * np.maximum(1 - best_seconds / predictions[plan], 0)
+            returned = best_seconds * remaining_step_count + trial_loss + pause
+            seconds = model.weights @ np.minimum(predictions[plan] * remaining_step_count, returned)
+            # A trial must also gain enough over the best measured plan, if that is another one.
+            seconds /= 1 - MIN_RELATIVE_GAIN * (best_seconds < running.step_seconds)
+        return seconds / (1 - MIN_RELATIVE_GAIN) + pause
+
+    promising = [plan for plan, seconds in predictions.items() if seconds.min() < best_seconds]
+    plan = min([running.plan, *measured_seconds, *promising], key=compute_total_seconds)
+    return Review(PlanResult(plan, estimate_plan(corrected_profile, plan)), model.correction)
