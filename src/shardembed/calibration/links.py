@@ -21,9 +21,11 @@ from shardembed.workers.pool import WorkerPool
 LATENCY_REPEAT_COUNT = 16
 # The bytes that each host sends in one all-to-all of the bandwidth measurement, at least per peer.
 EXCHANGE_BYTES = 2**21
-MIN_MESSAGE_BYTES = 2**15
+MIN_MESSAGE_BYTES = 2**17
 # Like the rounds of a step, several are in flight, so that one late host leaves no link idle.
 CONCURRENT_EXCHANGE_COUNT = 4
+# With fewer, the start and the end of the series lower the measured rate.
+MIN_EXCHANGE_COUNT = 8
 MIN_MESSAGE_SECONDS = 5e-6
 STOP_TIMEOUT_SECONDS = 20
 
@@ -118,8 +120,10 @@ class LinkProbe:
         message_bytes = max(EXCHANGE_BYTES // peer_count, MIN_MESSAGE_BYTES)
         # The first series opens TCP windows, maps pages and empties a traffic shaper's bucket.
         seconds, _ = self.time_stream(message_bytes, CONCURRENT_EXCHANGE_COUNT)
-        exchange_count = math.ceil(stream_seconds / seconds)
-        seconds, cpu_seconds = self.time_stream(message_bytes, max(exchange_count, 1))
+        exchange_count = max(math.ceil(stream_seconds / seconds), MIN_EXCHANGE_COUNT)
+        seconds, cpu_seconds = self.time_stream(
+            message_bytes, exchange_count if stream_seconds else 1
+        )
         byte_count = message_bytes * peer_count
         return LinkDescription(
             # The cost of messages overlaps the transfer on a slow link, so it is not subtracted.
