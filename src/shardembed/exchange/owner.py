@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.errors import PeerError
+from shardembed.errors import InvalidJobError, PeerError
 from shardembed.exchange import owner_kernels
 from shardembed.exchange.early_replies import split_replies
 from shardembed.exchange.request_messages import Incoming, Outgoing
@@ -54,6 +54,11 @@ def build_owner_index(
     base, shards, round_count = scope.arena.address, routing.owned_shards, routing.round_count
     invalid_channel, request_count, row_count = owner_kernels.count_requests(base, offsets, lengths)
     check_message(invalid_channel, routing.host_count, "requests")
+    if row_count > owner_kernels.MAX_SERVED_ROW_COUNT:
+        raise InvalidJobError(
+            f"One step reads {row_count} rows on one host, and the limit is "
+            f"{owner_kernels.MAX_SERVED_ROW_COUNT}. Add hosts, or lower training.batch_size."
+        )
     replies = create_outgoing(scope, round_count * routing.channel_count, request_count, row_count)
     gradients = create_incoming(scope, (round_count + 1) * routing.channel_count, request_count)
     updates = create_outgoing(scope, round_count + 2, row_count, row_count)
@@ -69,16 +74,15 @@ def build_owner_index(
         scratch = temporary.create_array(np.int64, int(shard_starts.max()))
         entries = owner_kernels.RowGradients(
             temporary.create_array(np.int64, row_count),
-            temporary.create_array(np.int8, row_count),
             temporary.create_array(np.int64, row_count),
             shard_starts,
         )
         owner_kernels.arrange_requests(
             *messages, local_gradients, reply_cursors, replies, gradients, entries
         )
-        row_groups = temporary.create_array(np.uint8, row_count)
+        entry_groups = temporary.create_array(np.uint8, row_count)
         owner_kernels.arrange_updates(
-            shards, entries, scratch, row_groups, updates, shard_row_counts
+            shards, entries, scratch, entry_groups, updates, shard_row_counts
         )
     return OwnerIndex(replies, gradients, updates, shard_row_counts, row_count)
 

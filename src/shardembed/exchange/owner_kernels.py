@@ -15,15 +15,20 @@ from shardembed.exchange.request_messages import (
     get_message_size,
     start_groups,
 )
-from shardembed.exchange.requester_kernels import NO_ROUND
+from shardembed.exchange.requester_kernels import NO_ROUND, view_sum_list
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
-from shardembed.jit.indexing import convert_counts_to_starts, sort_by_bits
+from shardembed.jit.indexing import convert_counts_to_starts, select_value, sort_by_bits
+from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.numerics.codec import FLOAT32_HEADER
 
 ENTRY_BITS = 32
 ENTRY_MASK = 2**ENTRY_BITS - 1
+ENTRY_PREFETCH_DISTANCE = 24
+ROUND_BITS = 4
+ROUND_MASK = 2**ROUND_BITS - 1
+MAX_SERVED_ROW_COUNT = 2 ** (ENTRY_BITS - ROUND_BITS)
 
 OWNED_SHARD = np.dtype(
     [
@@ -45,8 +50,7 @@ OWNED_SHARD = np.dtype(
 class RowGradients(NamedTuple):
     """One entry per row of each request that has a gradient, grouped by shard."""
 
-    keys: NDArray[np.int64]  # `row << ENTRY_BITS | entry`
-    rounds: NDArray[np.int8]
+    keys: NDArray[np.int64]  # `row << ENTRY_BITS | entry << ROUND_BITS | round`
     sources: NDArray[np.int64]
     shard_starts: NDArray[np.int64]
 
@@ -153,9 +157,9 @@ def arrange_requests(
     entries: RowGradients,
 ) -> None:
     """Fill in the last three arguments, whose starts hold the counts of `validate_requests`."""
-    starts, sources, widths, targets = replies.sums
-    entry_keys, entry_rounds, entry_sources, shard_starts = entries
-    gradient_widths = gradients.widths
+    starts, sources, widths, targets = view_sum_list(replies.sums)
+    entry_keys, entry_sources = view_unsigned(entries.keys), view_unsigned(entries.sources)
+    gradient_widths, shard_starts = view_unsigned(gradients.widths), entries.shard_starts
     start_groups(reply_cursors, replies)
     convert_counts_to_starts(gradients.group_starts)
     convert_counts_to_starts(shard_starts)
@@ -166,6 +170,7 @@ def arrange_requests(
         for run in range(runs, rows, 8):
             shard = shards[read_word(run)]
             width, entry = shard.column_count, shard_cursors[read_word(run)]
+            weights = shard.weights
             for _ in range(read_word(run + 4)):
                 packed_rounds = np.int64(simd.load_scalar(rounds, np.uint8))
                 reply_round, gradient_round = packed_rounds & 15, packed_rounds >> 4
@@ -187,13 +192,10 @@ def arrange_requests(
                     word = read_word(rows)
                     row = word & ~LAST_ROW_FLAG
                     if reply_round != NO_ROUND:
-                        address = shard.weights + 4 * row * width
+                        address = weights + 4 * row * width
                         sources[source + row_count] = address << HEADER_BITS | FLOAT32_HEADER
                     if gradient_round != NO_ROUND:
-                        entry_keys[entry], entry_rounds[entry] = (
-                            row << ENTRY_BITS | entry,
-                            gradient_round,
-                        )
+                        entry_keys[entry] = row << ENTRY_BITS | entry << ROUND_BITS | gradient_round
                         entry_sources[entry] = gradient
                         entry += 1
                     rows += 4
@@ -208,49 +210,65 @@ def arrange_updates(
     shards: NDArray[Any],
     entries: RowGradients,
     scratch: NDArray[np.int64],
-    row_groups: NDArray[np.uint8],
+    entry_groups: NDArray[np.uint8],
     updates: Outgoing,
     shard_row_counts: NDArray[np.int64],
 ) -> None:
     """List each distinct row once, with all its gradients, in the group of its last round.
 
     Each group is sorted by shard and row. Shards that need block sums have the last group.
-    `scratch` and `row_groups` have room for all entries. No loop branches on whether a row repeats,
-    which is unpredictable.
+    `scratch` and `entry_groups` have room for all entries. No loop branches on whether a row
+    repeats, which is unpredictable.
     """
-    entry_keys, entry_rounds, entry_sources, shard_starts = entries
-    starts, sources, widths, keys = updates.sums
-    cursors = np.zeros((3, len(updates.group_starts)), np.int64)
-    sum_cursors, source_cursors = cursors[0], cursors[1]
-    row_index = -1
+    entry_keys, shard_starts = view_unsigned(entries.keys), entries.shard_starts
+    entry_sources, groups = view_unsigned(entries.sources), view_unsigned(entry_groups)
+    starts, sources, widths, keys = view_sum_list(updates.sums)
+    group_count = len(updates.group_starts) - 1
     for shard_index in range(len(shards)):
-        shard = shards[shard_index]
-        shard_keys = entry_keys[shard_starts[shard_index] : shard_starts[shard_index + 1]]
-        sort_by_bits(shard_keys, ENTRY_BITS, shard.row_count, scratch)
-        first_group = len(updates.group_starts) - 2 if shard.needs_block_sums else 0
-        first_index, previous_row, group, count = row_index + 1, -1, 0, 0
-        for key in shard_keys:
-            is_new, previous_row = int(key >> ENTRY_BITS != previous_row), key >> ENTRY_BITS
-            row_index += is_new
-            entry_round = max(first_group, entry_rounds[np.uint64(key & ENTRY_MASK)])
-            group, count = max(group & (is_new - 1), entry_round), (count & (is_new - 1)) + 1
-            row_groups[np.uint64(row_index)] = group
-            scratch[np.uint64(row_index - first_index)] = count
-        shard_row_counts[shard_index] = row_index + 1 - first_index
-        for index in range(shard_row_counts[shard_index]):
-            sum_cursors[row_groups[first_index + index]] += 1
-            source_cursors[row_groups[first_index + index]] += scratch[index]
+        shard, start, stop = (
+            shards[shard_index],
+            shard_starts[shard_index],
+            shard_starts[shard_index + 1],
+        )
+        sort_by_bits(entries.keys[start:stop], ENTRY_BITS, shard.row_count, scratch)
+        first_group, previous_row, group = (group_count - 1) * shard.needs_block_sums, -1, 0
+        row_count = 0
+        for index in range(stop - 1, start - 1, -1):  # A row's first entry gets the row's group.
+            key = entry_keys[index]
+            is_new, previous_row = key >> ENTRY_BITS != previous_row, key >> ENTRY_BITS
+            group = max(select_value(is_new, first_group, group), key & ROUND_MASK)
+            groups[index], row_count = group, row_count + is_new
+        shard_row_counts[shard_index], previous_row = row_count, -1
+        for index in range(start, stop):
+            row = entry_keys[index] >> ENTRY_BITS
+            group = select_value(row != previous_row, groups[index], group)
+            groups[index], previous_row = 2 * group + (row != previous_row), row
+    cursors = np.zeros((3, group_count + 1), np.int64)
+    for group in range(group_count):
+        sum_count = source_count = np.int32(0)
+        for index in range(shard_starts[-1]):
+            sum_count = np.int32(sum_count + (groups[index] == np.uint8(2 * group + 1)))
+            source_count = np.int32(source_count + (groups[index] == np.uint8(2 * group)))
+        cursors[0, group], cursors[1, group] = sum_count, sum_count + source_count
     start_groups(cursors, updates)
-    starts[0], row_index = 0, -1
+    # The index of each group's latest sum, above that of its next source.
+    group_cursors = view_unsigned(cursors[1])
+    for group in range(group_count):
+        group_cursors[group] += cursors[0, group] - 1 << 32
+    starts[0], last_index, source_address = (
+        0,
+        shard_starts[-1] - 1,
+        simd.get_address(entries.sources),
+    )
     for shard_index in range(len(shards)):
-        width, previous_row = shards[shard_index].column_count, -1
-        for key in entry_keys[shard_starts[shard_index] : shard_starts[shard_index + 1]]:
-            is_new, previous_row = int(key >> ENTRY_BITS != previous_row), key >> ENTRY_BITS
-            row_index += is_new
-            row_group = row_groups[np.uint64(row_index)]
-            sum_stop, source = sum_cursors[row_group] + is_new, source_cursors[row_group]
-            sum_cursors[row_group], source_cursors[row_group] = sum_stop, source + 1
-            sources[np.uint64(source)] = entry_sources[np.uint64(key & ENTRY_MASK)]
-            starts[np.uint64(sum_stop)] = source + 1
-            keys[np.uint64(sum_stop - 1)] = shard_index << ROW_KEY_BITS | previous_row
-            widths[np.uint64(sum_stop - 1)] = width
+        width = shards[shard_index].column_count
+        for index in range(shard_starts[shard_index], shard_starts[shard_index + 1]):
+            key, flagged_group = entry_keys[index], np.int64(groups[index])
+            later_key = entry_keys[min(index + ENTRY_PREFETCH_DISTANCE, last_index)]
+            simd.prefetch(source_address + 8 * ((later_key & ENTRY_MASK) >> ROUND_BITS))
+            gradient = entry_sources[(key & ENTRY_MASK) >> ROUND_BITS]
+            cursor = group_cursors[flagged_group >> 1] + ((flagged_group & 1) << 32)
+            group_cursors[flagged_group >> 1] = cursor + 1
+            position, source = cursor >> 32, cursor & ENTRY_MASK
+            sources[source], starts[position + 1], widths[position] = gradient, source + 1, width
+            keys[position] = shard_index << ROW_KEY_BITS | key >> ENTRY_BITS

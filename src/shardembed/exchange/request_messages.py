@@ -17,6 +17,7 @@ from shardembed.exchange.sums import SumList
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import convert_counts_to_starts
+from shardembed.jit.unsigned_views import view_unsigned
 
 MESSAGE_HEADER_BYTES = 12
 LAST_ROW_FLAG = 2**31
@@ -71,7 +72,7 @@ def write_request_messages(
 ) -> None:
     """Write one message per channel from the arena offset `buffer`, and its (start, stop).
 
-    `cursors` is scratch space with one element per request. Row counts are left at zero.
+    `cursors` is scratch space with one element per request.
     """
     requests, rows, _, _, counts = request_list
     channel_count = len(message_ranges)
@@ -104,17 +105,17 @@ def write_request_messages(
             simd.store(addresses[channel, 0], np.uint32(shards[request.shard].local_index))
         sizes[channel, 1] += 1
         simd.store(addresses[channel, 0] + 4, np.uint32(sizes[channel, 1]))
-        cursors[index] = addresses[channel, 1]
         addresses[channel, 1] += 4 * request.row_count
+        cursors[index] = addresses[channel, 1] << 1 | 1
         rounds = request.reply_round | request.gradient_round << 4
         simd.store(addresses[channel, 2], np.uint8(rounds))
         addresses[channel, 2] += 1
-    for entry in range(counts[1]):
-        index = rows[2 * entry]
-        requests[index].row_count -= 1
-        flag = LAST_ROW_FLAG * (requests[index].row_count == 0)
-        simd.store(cursors[index], np.uint32(rows[2 * entry + 1] | flag))
-        cursors[index] += 4
+    row_pairs, row_cursors = view_unsigned(rows), view_unsigned(cursors)
+    for entry in range(counts[1] - 1, -1, -1):  # Bit 0 of a cursor marks a request's last row.
+        index, row = row_pairs[2 * entry], row_pairs[2 * entry + 1]
+        cursor = row_cursors[index] - 8
+        row_cursors[index] = cursor & -2
+        simd.store(cursor >> 1, np.uint32(row | LAST_ROW_FLAG * (cursor & 1)))
 
 
 @kernel

@@ -14,15 +14,22 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import MAX_POOLED_BAG_LENGTH, ROW_KEY_BITS
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK, SumList
+from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.indexing import find_hash_slot, find_interval, get_hash_mask
+from shardembed.jit.indexing import find_hash_slot, find_interval, get_hash_mask, select_value
+from shardembed.jit.records import view_element
+from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.numerics.codec import FLOAT32_HEADER, FLOAT64_HEADER
 from shardembed.numerics.gradients import FeatureArrays
 from shardembed.numerics.rows import multiply_modulo
 
 # Rounds are sent in four bits. This value means that a request has no reply, or no gradient.
 NO_ROUND = 15
-POSITION_BITS = 40
+# The direct route adds the worker to the key of a row, above the index of its shard.
+WORKER_SHIFT = 54
+MAX_SCANNED_BLOCK_COUNT = 16
+# The kinds of lookup. The first of a vector says whether its owner may pool the vector.
+SAME_VECTOR, POOLED_VECTOR, DEDUPLICATED_VECTOR = range(3)
 
 TABLE_DESCRIPTOR = np.dtype(
     [
@@ -94,6 +101,12 @@ class RequestList(NamedTuple):
     counts: NDArray[np.int64]  # Of requests, rows and uses.
 
 
+@inline_kernel
+def view_sum_list(sums: SumList) -> tuple[Any, Any, Any, Any]:
+    starts, sources = view_unsigned(sums.starts), view_unsigned(sums.sources)
+    return starts, sources, view_unsigned(sums.widths), view_unsigned(sums.targets)
+
+
 @kernel
 def count_input_slices(
     routes: Routes,
@@ -163,6 +176,47 @@ def start_request(request: Any, shard: int, reply_round: int, gradient_round: in
 
 
 @kernel
+def locate_lookups(
+    table: Any, positions: NDArray[np.int64], ids: NDArray[np.int64], keys: NDArray[np.int64]
+) -> None:
+    """Write `shard << ROW_KEY_BITS | row` for each of `ids`, as `locate_row` finds them."""
+    multiplier, row_count = table.row_multiplier, table.row_count
+    first_key = table.shard_start << ROW_KEY_BITS
+    for index in range(len(ids)):
+        keys[index] = first_key + multiply_modulo(ids[index], multiplier, row_count)
+    start, block_count = table.boundary_start, table.row_block_count
+    key_stride, boundaries = table.column_block_count << ROW_KEY_BITS, view_unsigned(positions)
+    if block_count <= MAX_SCANNED_BLOCK_COUNT:  # One vectorized pass per boundary.
+        for block in range(block_count - 1):
+            row_count = positions[start + block + 1] - positions[start + block]
+            stop_key = first_key + block * key_stride + row_count
+            for index in range(len(ids)):
+                keys[index] += (key_stride - row_count) * (keys[index] >= stop_key)
+        return
+    for index in range(len(ids)):
+        boundary = find_interval(boundaries, start, start + block_count, keys[index] - first_key)
+        keys[index] += (boundary - start) * key_stride - boundaries[boundary]
+
+
+@kernel
+def classify_lookups(
+    bag_offsets: NDArray[np.int32], is_per_id: bool, is_pooled: bool, kinds: NDArray[np.uint8]
+) -> None:
+    """Write the kind of each lookup of one feature. `kinds` has room for one more."""
+    start, count, output = bag_offsets[0], bag_offsets[-1] - bag_offsets[0], view_unsigned(kinds)
+    longest = np.int32(0)
+    for bag in range(len(bag_offsets) - 1):
+        longest = max(longest, np.int32(bag_offsets[bag + 1] - bag_offsets[bag]))
+    kind = POOLED_VECTOR if is_pooled and not is_per_id else DEDUPLICATED_VECTOR
+    has_single_lookups = is_per_id or longest <= 1
+    for index in range(count):
+        output[index] = kind if has_single_lookups else SAME_VECTOR
+    for bag in range(0 if has_single_lookups else len(bag_offsets) - 1):
+        is_long = bag_offsets[bag + 1] - bag_offsets[bag] > MAX_POOLED_BAG_LENGTH
+        output[bag_offsets[bag] - start] = DEDUPLICATED_VECTOR if is_long else kind
+
+
+@kernel
 def list_embedding_requests(
     routes: Routes,
     features: FeatureArrays,
@@ -188,105 +242,109 @@ def list_embedding_requests(
     `rounds`, `workers` and the cursors have one element per micro-batch. The gradient of each
     vector replaces the vector in `vector_buffer`. In training, a lookup in a relocated table goes
     to the shard and row in `relocated_keys[lookup_queries[lookup]]`.
+
+    Whether a lookup begins a request is unpredictable, so it writes an element to each list, and
+    only the increments are conditional.
     """
-    tables, shards, positions = routes
-    requests, rows, use_requests, use_gradients, counts = output
-    starts, sources, widths, targets = input_slices
-    request_count = row_count = use_count = 0
-    bag_requests = np.full(len(shards), -1)  # Per shard, the request of the latest pooled bag.
+    tables, positions, requests, counts = routes.tables, routes.positions, output[0], output.counts
+    shards, rows = simd.get_address(routes.shards), view_unsigned(output.rows)
+    use_requests = view_unsigned(output.use_requests)
+    use_gradients, slots = view_unsigned(output.use_gradients), view_unsigned(hash_slots)
+    starts, sources, widths, targets = view_sum_list(input_slices)
+    request_count = row_count = use_count = lookup_limit = 0
+    for feature in range(len(features.widths)):
+        lookup_count = offsets[(feature + 1) * sample_count] - offsets[feature * sample_count]
+        lookup_limit = max(lookup_limit, lookup_count + 1)
+    key_array, kind_array = np.empty(lookup_limit, np.int64), np.empty(lookup_limit, np.uint8)
+    keys, kinds = view_unsigned(key_array), view_unsigned(kind_array)
+    # Per shard, the request of the latest pooled bag.
+    bag_requests = view_unsigned(np.full(len(routes.shards), -1))
     for table_index in range(len(tables) - 1):
         table = tables[table_index]
-        has_gradient = is_training and not table.is_frozen
-        is_relocated = is_training and table.is_relocated
+        has_gradient, has_replica = is_training and not table.is_frozen, table.replica >= 0
         first_bag, last_bag = table.feature_start * sample_count, table.feature_stop * sample_count
         hash_mask = get_hash_mask(np.int64(offsets[last_bag] - offsets[first_bag]))
         for column_block in range(table.column_block_count):
-            first_request, first_shard = request_count, table.shard_start + column_block
-            column_start, width = shards[first_shard].column_start, shards[first_shard].column_count
+            first_request, table_width = request_count, table.width
+            first_shard = routes.shards[table.shard_start + column_block]
+            column_start, width = first_shard.column_start, first_shard.column_count
             for feature in range(table.feature_start, table.feature_stop):
+                bag_offsets = offsets[feature * sample_count : (feature + 1) * sample_count + 1]
+                first_lookup, feature_ids = bag_offsets[0], ids[bag_offsets[0] : bag_offsets[-1]]
+                if is_training and table.is_relocated:
+                    queries = lookup_queries[first_lookup : bag_offsets[-1]]
+                    for lookup in range(len(queries)):
+                        keys[lookup] = relocated_keys[np.uint64(queries[lookup])]
+                else:
+                    locate_lookups(table, positions, feature_ids, key_array)
                 is_per_id = features.is_per_id[feature]
-                is_pooled = can_pool = table.is_pooled and not is_per_id
+                classify_lookups(bag_offsets, is_per_id, table.is_pooled != 0, kind_array)
+                stop = 0
                 for micro_batch in range(len(rounds)):
+                    bag_stop = min((micro_batch + 1) * micro_batch_size, sample_count)
+                    start, stop = stop, bag_offsets[bag_stop] - first_lookup
                     round_index = rounds[micro_batch]
                     gradient_round = round_index if has_gradient else NO_ROUND
-                    scope = workers[micro_batch] << POSITION_BITS if table.is_per_worker else 0
-                    input_slice, source = (
-                        input_slice_cursors[micro_batch],
-                        source_cursors[micro_batch],
-                    )
-                    target = float_starts[micro_batch, feature] + column_start - table.width
-                    bag = feature * sample_count + micro_batch * micro_batch_size
-                    bag_stop = min(bag + micro_batch_size, (feature + 1) * sample_count)
-                    bag_end, first_bag_request = offsets[bag], request_count
-                    for lookup in range(offsets[bag], offsets[bag_stop]):
-                        if is_per_id or lookup == bag_end:
-                            while offsets[bag] <= lookup:
-                                bag += 1
-                            bag_end, first_bag_request = offsets[bag], request_count
-                            is_pooled = can_pool and bag_end - lookup <= MAX_POOLED_BAG_LENGTH
-                            target += table.width
-                            starts[input_slice], widths[input_slice], targets[input_slice] = (
-                                source,
-                                width,
-                                target,
-                            )
-                            input_slice += 1
-                        position, shard, row = locate_row(table, positions, ids[lookup])
-                        shard += column_block
-                        if is_relocated:
-                            key = relocated_keys[lookup_queries[lookup]]
-                            shard, row = key >> ROW_KEY_BITS, key & ROW_MASK
-                        weights = shards[shard].weights
-                        replica = -1
-                        if table.replica >= 0:
-                            replica = find_replica_row(table, positions, position)
-                        has_reply = weights < 0 and replica < 0
-                        if not has_reply:
-                            address = replica + 4 * column_start
-                            address = weights + 4 * row * width if weights >= 0 else address
-                            sources[source] = address << HEADER_BITS | FLOAT32_HEADER
-                            source += 1
-                            if not has_gradient:
-                                continue
-                        index, is_shared = request_count, False
-                        if is_pooled and replica < 0:
-                            if bag_requests[shard] >= first_bag_request:
-                                index = bag_requests[shard]
-                            bag_requests[shard] = index
-                        elif weights < 0:
-                            key = position | scope
-                            slot = find_hash_slot(hash_slots, hash_mask, key, first_request)
-                            is_shared = hash_slots[slot + 1] >= first_request
-                            index = hash_slots[slot + 1] if is_shared else index
-                            hash_slots[slot], hash_slots[slot + 1] = key, index
-                        request, is_new = requests[index], index == request_count
-                        if is_new:
-                            reply_round = round_index if has_reply else NO_ROUND
-                            start_request(request, shard, reply_round, gradient_round)
-                            request_count += 1
-                        if is_shared:  # Another feature of the table may have come first.
-                            if has_reply:
-                                request.reply_round = min(request.reply_round, round_index)
-                            request.gradient_round = max(request.gradient_round, gradient_round)
-                        else:
-                            rows[2 * row_count], rows[2 * row_count + 1] = index, row
-                            request.row_count += 1
-                            row_count += 1
-                        if is_new or is_shared:
-                            if has_reply:
-                                sources[source] = ~index
-                                source += 1
-                            if has_gradient:
-                                use_requests[use_count] = index
-                                gradient = (vector_buffer + 4 * target) << HEADER_BITS
-                                use_gradients[use_count] = gradient | FLOAT32_HEADER
-                                request.use_count += 1
-                                use_count += 1
+                    scope = workers[micro_batch] << WORKER_SHIFT if table.is_per_worker else 0
+                    input_slice = input_slice_cursors[micro_batch]
+                    source, first_bag_request, kind = source_cursors[micro_batch], 0, 0
+                    target = float_starts[micro_batch, feature] + column_start - table_width
                     starts[input_slice] = source
-                    input_slice_cursors[micro_batch], source_cursors[micro_batch] = (
-                        input_slice,
-                        source,
-                    )
+                    for lookup in range(start, stop):
+                        is_first = kinds[lookup] != SAME_VECTOR
+                        kind = select_value(is_first, kinds[lookup], kind)
+                        first_bag_request = select_value(is_first, request_count, first_bag_request)
+                        target, input_slice = (
+                            target + table_width * is_first,
+                            input_slice + is_first,
+                        )
+                        key = keys[lookup]
+                        shard, row = (key >> ROW_KEY_BITS) + column_block, key & ROW_MASK
+                        weights = view_element(shards, shard, SHARD_DESCRIPTOR).weights
+                        address, replica = weights + 4 * row * width, -1
+                        if has_replica:
+                            row_id, multiplier = feature_ids[lookup], table.row_multiplier
+                            position = multiply_modulo(row_id, multiplier, table.row_count)
+                            replica = find_replica_row(table, positions, position)
+                            address = select_value(weights < 0, replica + 4 * column_start, address)
+                        widths[input_slice - 1], targets[input_slice - 1] = width, target
+                        reference = address << HEADER_BITS | FLOAT32_HEADER
+                        has_reply = (weights & replica) < 0
+                        if not (has_gradient or has_reply):
+                            sources[source], source = reference, source + 1
+                            starts[input_slice] = source
+                            continue
+                        is_pooled = kind == POOLED_VECTOR and replica < 0
+                        if is_pooled:
+                            is_new = bag_requests[shard] < first_bag_request
+                            index = select_value(is_new, request_count, bag_requests[shard])
+                            bag_requests[shard] = index
+                        else:
+                            slot = find_hash_slot(slots, hash_mask, key | scope, first_request)
+                            # A local row gets one request per use.
+                            is_new = (slots[slot + 1] < first_request) | (weights >= 0)
+                            index = select_value(is_new, request_count, slots[slot + 1])
+                            slots[slot], slots[slot + 1] = key | scope, index
+                        adds_row, adds_use = is_new | is_pooled, is_new | (not is_pooled)
+                        start_request(requests[np.uint64(request_count)], shard, NO_ROUND, 0)
+                        request_count += is_new
+                        # Another feature of the table may have come first.
+                        request = requests[np.uint64(index)]
+                        reply_round = select_value(has_reply, round_index, NO_ROUND)
+                        request.reply_round = min(request.reply_round, reply_round)
+                        request.gradient_round = max(request.gradient_round, gradient_round)
+                        request.row_count += adds_row
+                        request.use_count += adds_use & has_gradient
+                        rows[2 * row_count], rows[2 * row_count + 1] = index, row
+                        row_count += adds_row
+                        sources[source] = select_value(has_reply, ~index, reference)
+                        source += adds_use | (not has_reply)
+                        gradient = (vector_buffer + 4 * target) << HEADER_BITS | FLOAT32_HEADER
+                        use_requests[use_count], use_gradients[use_count] = index, gradient
+                        use_count += adds_use & has_gradient
+                        starts[input_slice] = source
+                    input_slice_cursors[micro_batch] = input_slice
+                    source_cursors[micro_batch] = source
     counts[0], counts[1], counts[2] = request_count, row_count, use_count
 
 

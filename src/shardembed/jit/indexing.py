@@ -3,11 +3,26 @@
 from typing import Any
 
 import numpy as np
+from numba import types
 from numpy.typing import NDArray
 
 from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.simd import Lowering, intrinsic
+from shardembed.jit.unsigned_views import view_unsigned
 
 MAX_DIGIT_BITS = 11
+
+
+@intrinsic
+def select_value(typing_context: Any, condition: Any, if_true: Any, if_false: Any) -> Lowering:
+    """Choose between two integers without a branch."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        result = builder.select(*arguments)
+        result.set_metadata("unpredictable", builder.module.add_metadata([]))
+        return result
+
+    return types.int64(types.boolean, types.int64, types.int64), generate
 
 
 @inline_kernel
@@ -16,7 +31,7 @@ def find_interval(values: NDArray[np.int64], start: int, stop: int, value: int) 
     count = stop - start
     while count > 1:
         half = count >> 1
-        start = start + half if values[start + half] <= value else start
+        start = select_value(values[start + half] <= value, start + half, start)
         count -= half
     return start
 
@@ -30,6 +45,45 @@ def convert_counts_to_starts(counts: NDArray[Any]) -> int:
         counts[index] = total
         total += count
     return total
+
+
+@inline_kernel
+def increment_count(counts: Any, index: int) -> int:
+    count = counts[index]
+    counts[index] = count + 1
+    return count
+
+
+@inline_kernel
+def count_digits(
+    source: NDArray[np.int64],
+    shift: int,
+    mask: int,
+    count_array: NDArray[np.uint32],
+    target: NDArray[np.int64],
+    is_scattering: bool,
+) -> None:
+    """Count each value's digit. If `is_scattering`, write the value at its digit's old count.
+
+    Four values are loaded before any is stored, so that no load waits for the address of a store.
+    """
+    values, counts, output = (
+        view_unsigned(source),
+        view_unsigned(count_array),
+        view_unsigned(target),
+    )
+    for index in range(0, len(source) - 3, 4):
+        group = values[index], values[index + 1], values[index + 2], values[index + 3]
+        first = increment_count(counts, group[0] >> shift & mask)
+        second = increment_count(counts, group[1] >> shift & mask)
+        third = increment_count(counts, group[2] >> shift & mask)
+        fourth = increment_count(counts, group[3] >> shift & mask)
+        if is_scattering:
+            output[first], output[second], output[third], output[fourth] = group
+    for index in range(len(source) & -4, len(source)):
+        position = increment_count(counts, values[index] >> shift & mask)
+        if is_scattering:
+            output[position] = values[index]
 
 
 @kernel
@@ -48,13 +102,9 @@ def sort_by_bits(
     source, target = values, scratch[: len(values)]
     for _ in range(pass_count):
         counts.fill(0)
-        for value in source:
-            counts[np.uint64(value >> shift & mask)] += 1
+        count_digits(source, shift, mask, counts, target, False)
         convert_counts_to_starts(counts)
-        for value in source:
-            digit = np.uint64(value >> shift & mask)
-            position = counts[digit]
-            target[position], counts[digit] = value, position + 1
+        count_digits(source, shift, mask, counts, target, True)
         source, target, shift = target, source, shift + digit_bits
     for index in range(len(values) if pass_count & 1 else 0):
         values[index] = source[index]
@@ -77,6 +127,6 @@ def find_hash_slot(slots: NDArray[np.int64], mask: int, key: int, first_value: i
     many sets of keys without being cleared.
     """
     slot = (key * 0x1E3779B97F4A7C15 >> 32) & mask
-    while slots[2 * slot + 1] >= first_value and slots[2 * slot] != key:
+    while select_value(slots[2 * slot + 1] >= first_value, slots[2 * slot] ^ key, 0):
         slot = (slot + 1) & mask
     return 2 * slot
