@@ -8,26 +8,7 @@ from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.redundancy import writer as distribution
 from shardembed.config.progress import TrainingProgress
 from shardembed.errors import AbortedError
-from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults
-
-
-class SweepGate:
-    """Holds the writers of full copies before their first row."""
-
-    def __init__(self):
-        self.is_open = threading.Event()
-
-    def __call__(self, name, path=None, **context):
-        if name == "commit.create" and path.suffix == ".full":
-            self.is_open.wait()
-
-
-@pytest.fixture
-def gate():
-    gate = SweepGate()
-    with inject_faults(gate):
-        yield gate
-        gate.is_open.set()
+from tests.support.checkpoints import CheckpointCluster, build_job
 
 
 @pytest.fixture

@@ -11,13 +11,14 @@ import pytest
 from shardembed.config.tables import build_table_layouts
 from shardembed.errors import PeerError
 from shardembed.exchange.owner import expect_split_replies
+from shardembed.exchange.relocation.location_kernels import ACCESS, encode_order
+from shardembed.exchange.relocation.move_kernels import decode_order
 from shardembed.exchange.request_messages import Incoming
-from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import locate_vectors
 from shardembed.numerics.codec import ABSENT_HEADER, FLOAT32_HEADER
-from shardembed.storage.plan import get_max_pool_quota
+from shardembed.storage.plan import MAX_POOL_ROW_COUNT, MAX_RELOCATED_ROW_COUNT
 from shardembed.storage.shards import ShardStore
-from shardembed.system.arena import Arena, Scope
+from shardembed.system.arena import Arena
 from tests.support.hosts import build_plan
 from tests.support.jobs import create_job
 from tests.support.parser_fuzzer import MUTATION_COUNT
@@ -78,15 +79,17 @@ def test_split_reply_may_be_absent_from_only_one_message(incoming, is_absent_fir
     assert not is_vector_accepted(incoming, ABSENT_HEADER, 0)
 
 
-@pytest.mark.parametrize("host_count", [2, 3, 4, 5, 100, 128])
-def test_largest_relocated_row_location_fits_in_an_int32(host_count):
-    quota = get_max_pool_quota(host_count)
-    assert 2**30 <= (host_count - 1) << quota.bit_length() | quota - 1 < 2**31
+@pytest.mark.parametrize("host_count", [2, 3, 128, 1000])
+def test_order_for_the_last_slot_fits_in_32_bits(host_count):
+    slot = MAX_RELOCATED_ROW_COUNT + MAX_POOL_ROW_COUNT - 1
+    index, manager = divmod(slot, host_count)
+    order = encode_order(index, host_count, host_count - 1, ACCESS)
+    assert decode_order(order % 2**32, host_count, manager) == (slot, host_count - 1, ACCESS)
 
 
 @pytest.mark.parametrize(
     ("row_count", "relocation_pool_row_count", "message"),
-    [(10, 2**30, "1073741824 guest slots"), (2**33, 10, "4294967296 relocated rows")],
+    [(10, 2**30, "1073741824 spare slots"), (2**33, 10, "4294967296 relocated rows")],
 )
 def test_plan_that_overflows_the_directory_is_refused(
     tmp_path, row_count, relocation_pool_row_count, message
@@ -102,5 +105,5 @@ def test_plan_that_overflows_the_directory_is_refused(
         {"is_relocated": True},
         relocation_pool_row_count=relocation_pool_row_count,
     )
-    with Scope(arena) as scope, pytest.raises(PeerError, match=message):
-        Routing(job, plan, 0, ShardStore(arena, layouts), scope)
+    with pytest.raises(PeerError, match=message):
+        ShardStore(arena, layouts).assign_shards(plan, 0)

@@ -1,12 +1,11 @@
-"""Relocated rows cross fewer links, and are all at the owner in every snapshot."""
+"""Relocated rows cross fewer links, and snapshots and evaluation find them where they are."""
 
 import msgspec
 import pytest
 
 from shardembed.config.job import CommitConfig
-from shardembed.exchange.relocation import location_table
 from shardembed.training.hooks import CommitFlags
-from tests.support.hosts import ThreadCluster, build_plan, list_reference_digests
+from tests.support.hosts import ThreadCluster, build_plan, list_reference_digests, train_reference
 from tests.support.jobs import create_job
 
 HOST_COUNT = 3
@@ -17,7 +16,8 @@ STEP_COUNT = 80
 def cluster(tmp_path_factory):
     tables = [
         {"name": "wide", "num_embeddings": 4000, "embedding_dim": 128},
-        {"name": "narrow", "num_embeddings": 150, "embedding_dim": 128},
+        {"name": "narrow", "num_embeddings": 150, "embedding_dim": 48},
+        {"name": "small", "num_embeddings": 30, "embedding_dim": 128},
     ]
     job = create_job(
         tmp_path_factory.mktemp("job"),
@@ -57,7 +57,7 @@ def get_checked_snapshot_steps(cluster, reference_digests):
 
 def test_relocation_sends_fewer_bytes(cluster, reference_digests):
     sent_bytes = []
-    for relocation_pool_row_count in (0, 200, 4000):
+    for relocation_pool_row_count in (0, 20, 4000):
         assert (
             cluster.train(build_relocating_plan(cluster, relocation_pool_row_count))[0]
             == reference_digests[-1]
@@ -68,16 +68,13 @@ def test_relocation_sends_fewer_bytes(cluster, reference_digests):
 
 
 @pytest.mark.parametrize("relocation_pool_row_count", [20, 4000])
-def test_requested_snapshots_wait_for_relocated_rows(
-    cluster, reference_digests, relocation_pool_row_count
-):
+def test_requested_snapshots_follow_at_once(cluster, reference_digests, relocation_pool_row_count):
     cluster.train(
         build_relocating_plan(cluster, relocation_pool_row_count),
         lambda step, snapshot_step: CommitFlags(requests_commit=step >= snapshot_step + 8),
     )
-    steps = get_checked_snapshot_steps(cluster, reference_digests)
-    assert len(steps) >= 3
-    assert steps[0] > 9
+    expected_steps = [*range(9, STEP_COUNT, 9), STEP_COUNT]
+    assert get_checked_snapshot_steps(cluster, reference_digests) == expected_steps
 
 
 @pytest.mark.parametrize("interval_steps", [1, 2, 17])
@@ -89,30 +86,10 @@ def test_scheduled_snapshots_are_on_time(cluster, reference_digests, interval_st
     assert get_checked_snapshot_steps(cluster, reference_digests) == expected_steps
 
 
-def test_stop_with_early_replies_in_flight(cluster, reference_digests):
-    plan = build_relocating_plan(cluster, 0)
-    _, progress, evaluation = cluster.train(
-        plan, lambda step, _: CommitFlags(requires_stop=step >= 30)
-    )
-    assert get_checked_snapshot_steps(cluster, reference_digests) == [progress.step] == [31]
-    assert evaluation.sample_count == 50
-
-
-def test_stop_returns_a_small_relocated_row_pool_at_once(cluster, reference_digests):
-    plan = build_relocating_plan(cluster, 4000)
-    _, progress, evaluation = cluster.train(
-        plan, lambda step, _: CommitFlags(requires_stop=step >= 30)
-    )
-    assert get_checked_snapshot_steps(cluster, reference_digests) == [progress.step]
-    assert 31 < progress.step <= 36
-    assert evaluation.sample_count == 50
-
-
-def test_stop_returns_a_large_relocated_row_pool_in_several_steps(
-    cluster, reference_digests, monkeypatch
-):
-    monkeypatch.setattr(location_table, "MIN_STOP_RETURN_COUNT", 1)
-    plan = build_relocating_plan(cluster, 4000)
-    _, progress, _ = cluster.train(plan, lambda step, _: CommitFlags(requires_stop=step >= 30))
-    assert get_checked_snapshot_steps(cluster, reference_digests) == [progress.step]
-    assert 36 < progress.step < 50
+@pytest.mark.parametrize("relocation_pool_row_count", [0, 20, 4000])
+def test_stop_and_evaluation_with_the_next_step_in_flight(cluster, relocation_pool_row_count):
+    """Without a pool, early replies are in flight. With one, later moves are already planned."""
+    plan = build_relocating_plan(cluster, relocation_pool_row_count)
+    result = cluster.train(plan, lambda step, _: CommitFlags(requires_stop=step >= 30))
+    training = msgspec.structs.replace(cluster.job.training, max_steps=31)
+    assert result == train_reference(msgspec.structs.replace(cluster.job, training=training))

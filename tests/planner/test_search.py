@@ -5,9 +5,9 @@ from msgspec.structs import replace
 from shardembed.config.job import CommitConfig, FeatureConfig, OptimizerConfig, OptimizersConfig
 from shardembed.data.workloads import SyntheticTable
 from shardembed.planner.cluster import ClusterDescription, HostDescription
-from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.options import get_sharding
 from shardembed.planner.statistics import compute_statistics
+from shardembed.storage.plan import MAX_RELOCATED_ROW_COUNT
 from tests.support.planning import (
     GIB,
     SMALL_TABLES,
@@ -52,7 +52,9 @@ def test_a_feature_with_one_vector_per_id_gains_nothing_from_pooling():
     statistics = compute_statistics(job, draw_batch(SMALL_TABLES, 2048), 10**6)
     pooled, deduplicated = (
         create_checked_plan(
-            change_table(force_settings(job, sharding="table_wise"), 0, scheme=scheme),
+            change_table(
+                force_settings(job, sharding="table_wise", relocation=False), 0, scheme=scheme
+            ),
             statistics,
             build_cluster(4),
         ).estimate.exchange_bytes_per_sample
@@ -200,12 +202,11 @@ def list_relocated_tables(job, tables=SMALL_TABLES, gigabits=1):
     return indices
 
 
-def test_rows_are_relocated_only_where_the_link_is_the_limit_and_commits_are_rare():
+def test_rows_are_relocated_only_where_the_link_is_the_limit():
     tables = (*(SyntheticTable(f"item_{index}", 200_000) for index in range(24)), SMALL_TABLES[3])
     job = build_job(tables)
     assert list_relocated_tables(job, tables) == list(range(24))
     assert list_relocated_tables(job, tables, gigabits=400) == []
-    assert list_relocated_tables(replace(job, commit=CommitConfig(interval_steps=2)), tables) == []
     assert list_relocated_tables(force_settings(job, relocation=False), tables) == []
 
 
@@ -213,30 +214,27 @@ def test_forced_relocation_skips_the_tables_that_do_not_support_it():
     job = force_settings(JOB, relocation=True, scheme="dedup", hot_rows=0)
     assert list_relocated_tables(job) == [0, 1, 2, 3]
     job = change_table(change_table(job, 1, lr=0.5), 2, route="direct")
-    assert list_relocated_tables(change_table(job, 3, frozen=True)) == [0]
+    assert list_relocated_tables(change_table(job, 3, frozen=True)) == [0, 1]
     adam = OptimizersConfig(sparse=OptimizerConfig(name="adam"))
     assert list_relocated_tables(replace(job, optimizer=adam)) == []
 
 
-@pytest.mark.parametrize(("row_count", "expected_count"), [(3 * 10**9, 2**30 - 1), (5 * 10**9, 0)])
-def test_relocated_row_pools_respect_the_limits_of_the_directory(
-    monkeypatch, row_count, expected_count
-):
-    monkeypatch.setattr(AccessProfile, "count_required_relocated_rows", lambda *_: row_count / 2)
+@pytest.mark.parametrize("row_count", [5 * 10**8, 6 * 10**8])
+def test_relocation_respects_the_limit_of_rows_per_host(row_count):
     tables = (SyntheticTable("item", row_count),)
     job = force_settings(
         build_job(tables, width=4), relocation=True, scheme="dedup", hot_rows=0, sharding="row_wise"
     )
     cluster = build_cluster(2, memory_bytes=1024 * GIB)
     plan = create_checked_plan(job, draw_statistics(tables), cluster).plan
-    assert plan.relocation_pool_row_count == expected_count
+    assert plan.tables[0].is_relocated == (row_count <= 2 * MAX_RELOCATED_ROW_COUNT)
 
 
-def test_a_table_whose_rows_are_used_once_between_commits_is_not_relocated():
+def test_pool_does_not_grow_with_the_relocated_tables():
     reused = (SyntheticTable(f"item_{index}", 50_000) for index in range(24))
     tables = (*reused, SyntheticTable("user", 200_000_000))
     job = replace(build_job(tables, width=32), commit=CommitConfig(interval_seconds=30))
     statistics, cluster = draw_statistics(tables, exponent=0.1), build_cluster(4, gigabits=0.2)
     plan = create_checked_plan(job, statistics, cluster).plan
-    assert [table.is_relocated for table in plan.tables[:-1]] == [True] * 24 + [False]
+    assert [table.is_relocated for table in plan.tables[:-1]] == [True] * 25
     assert plan.relocation_pool_row_count < 24 * 50_000 / 4

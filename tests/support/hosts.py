@@ -22,7 +22,7 @@ from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.reference.trainer import ReferenceTrainer
 from shardembed.storage.plan import Plan, TablePlan
-from shardembed.storage.shards import ShardStore
+from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.system.arena import Arena
 from shardembed.training.hooks import CommitFlags
 from shardembed.training.host_trainer import HostTrainer
@@ -30,7 +30,7 @@ from shardembed.workers.pool import WorkerPool
 from tests.support.mesh import connect_meshes
 
 ROUTES = ("host", "direct", "grid")
-MARKED = 1
+VACANT = -1
 
 
 class RecordingHooks:
@@ -39,39 +39,68 @@ class RecordingHooks:
     def __init__(self, store, choose_commit_flags):
         self.store, self.choose_commit_flags = store, choose_commit_flags
         self.snapshots, self.reports = {}, []
-        self.row_hashes = hash_store(store)
+        self.contents = [
+            np.hstack([item.weights, item.state]).view(np.uint32) for item in store.held_shards
+        ]
+        self.is_marked = [np.zeros(len(rows), bool) for rows in self.contents]
+        if store.slots:
+            self.entries = store.slots.list_home_entries()
+            for index in range(len(store.shards), len(store.held_shards)):
+                self.get_entries(index)[:], self.is_marked[index][:] = VACANT, True
+
+    def get_entries(self, shard_index):
+        start = self.store.slots.local_starts[shard_index]
+        return self.entries[start : start + len(self.contents[shard_index])]
 
     def get_commit_flags(self):
         return self.choose_commit_flags(len(self.reports), max(self.snapshots, default=0))
 
+    def record_moves(self, changes):
+        self.prepare_update(changes.vacated_keys)
+        assert (self.entries[changes.filled_slots] == VACANT).all()
+        for key in changes.vacated_keys.tolist():
+            self.get_entries(key >> ROW_KEY_BITS)[key & ROW_MASK] = VACANT
+        self.entries[changes.filled_slots] = changes.filled_entries
+
     def prepare_update(self, row_keys):
         assert len(np.unique(row_keys)) == len(row_keys)
-        for index, hashes in enumerate(self.row_hashes):
-            hashes[row_keys[row_keys >> ROW_KEY_BITS == index] & ROW_MASK] = MARKED
+        for index, is_marked in enumerate(self.is_marked):
+            is_marked[row_keys[row_keys >> ROW_KEY_BITS == index] & ROW_MASK] = True
 
     def take_snapshot(self, progress):
-        previous_hashes, self.row_hashes = self.row_hashes, hash_store(self.store)
-        for previous, current in zip(previous_hashes, self.row_hashes, strict=True):
-            assert ((previous == current) | (previous == MARKED)).all()
-        self.snapshots[progress.step] = sum(int(hashes.sum()) for hashes in self.row_hashes)
+        slots, digest = self.store.slots, 0
+        for index, local in enumerate(self.store.held_shards):
+            contents = np.hstack([local.weights, local.state]).view(np.uint32)
+            assert ((contents == self.contents[index]).all(axis=1) | self.is_marked[index]).all()
+            self.contents[index], self.is_marked[index][:] = contents, False
+            if slots and index in slots.local_starts:
+                self.is_marked[index] = self.get_entries(index) == VACANT
+                digest += self.hash_slots(index)
+            else:
+                digest += hash_held_rows(local, np.arange(len(contents)), local, slice(None))
+        self.snapshots[progress.step] = digest
+
+    def hash_slots(self, shard_index):
+        slots, entries, digest = self.store.slots, self.get_entries(shard_index), 0
+        rows = np.flatnonzero(entries != VACANT)
+        homes = slots.get_home_slots(slots.local_starts[shard_index] + rows, entries[rows])
+        for item, start in zip(slots.ranges, slots.arrays.range_starts, strict=False):
+            is_member = (homes >= start) & (homes < start + item.shard.row_count)
+            home = LocalShard(item.shard, self.store.layouts[item.shard.table_index], None, None)
+            holder = self.store.held_shards[shard_index]
+            digest += hash_held_rows(home, homes[is_member] - start, holder, rows[is_member])
+        return digest
 
     def report_step(self, report):
         self.reports.append(report)
 
 
-def hash_store(store):
-    """Return the digest contribution of each row of each shard."""
-    return [
-        hash_rows(
-            local.layout,
-            local.shard.table_index,
-            local.get_row_ids(np.arange(local.shard.row_count)),
-            local.shard.column_start,
-            local.weights,
-            local.state,
-        )
-        for local in store.shards
-    ]
+def hash_held_rows(home, home_rows, holder, held_rows):
+    """Return the digest of rows of the shard `home`, whose values are in the shard `holder`."""
+    shard, row_ids = home.shard, home.get_row_ids(home_rows)
+    values = (holder.weights[held_rows], holder.state[held_rows])
+    hashes = hash_rows(home.layout, shard.table_index, row_ids, shard.column_start, *values)
+    return int(hashes.sum())
 
 
 class ThreadCluster:
@@ -228,12 +257,12 @@ def draw_plan(rng, layouts, host_count):
         is_replicated=True,
     )
     tables = [draw_table_plan(rng, layout, host_count) for layout in layouts[:-1]]
-    control_route = str(rng.choice(ROUTES))
-    relocation_class = get_relocation_class(layouts[rng.integers(len(tables))])
+    control_route, relocation_route = rng.choice(ROUTES, 2).tolist()
+    relocated_fraction = rng.random()
     for index, layout in enumerate(layouts[:-1]):
-        is_movable = relocation_class and get_relocation_class(layout) == relocation_class
-        if is_movable and not layout.is_frozen and rng.integers(4):
-            tables[index] = relocate_table(tables[index], control_route)
+        is_movable = get_relocation_class(layout) and not layout.is_frozen
+        if is_movable and rng.random() < relocated_fraction:
+            tables[index] = relocate_table(tables[index], relocation_route)
     return Plan(
         host_count=host_count,
         tables=(*tables, dense_plan),

@@ -128,28 +128,33 @@ class ParserFixture:
         queries = list_queries(self.sender, self.batch, self.scope)
 
         def parse_queries(message, scope):
-            directory = RowLocationTable(self.receiver, scope)
-            messages, bounds = directory.plan_step(*self.store_messages(b"", message), 100, scope)
-            assert bounds[-1] <= len(messages)
+            table = RowLocationTable(self.receiver.slots, scope)
+            ranges = self.store_messages(b"", message)
+            if zlib.crc32(message) % 2:
+                orders, bounds = table.locate_rows(*ranges, scope)
+            else:
+                (orders, bounds), _ = table.plan_step(*ranges, scope)
+            assert bounds[-1] <= len(orders)
 
-        return queries.entries[: queries.owner_starts[1]], parse_queries
+        return queries.entries[: queries.manager_starts[1]], parse_queries
 
     def create_locations_case(self):
         queries, messages = list_queries(self.receiver, self.batch, self.scope), []
         for owner, routing in enumerate([self.receiver, self.sender]):
-            entries = bytes(queries.entries[slice(*queries.owner_starts[owner : owner + 2])])
-            directory = RowLocationTable(routing, self.scope)
-            words, bounds = directory.plan_step(*self.store_messages(entries, b""), 100, self.scope)
+            entries = bytes(queries.entries[slice(*queries.manager_starts[owner : owner + 2])])
+            directory = RowLocationTable(routing.slots, self.scope)
+            (words, bounds), _ = directory.plan_step(*self.store_messages(entries, b""), self.scope)
             messages.append(bytes(words[: bounds[1]]))
         plan = self.receiver.plan
         row_counts = [shard.row_count for _, shard in plan.iterate_shards()]
         row_counts = np.array(row_counts + [plan.relocation_pool_row_count] * 2)
 
         def parse_locations(message, scope):
-            resolved = queries._replace(keys=queries.keys[: queries.owner_starts[-1]].copy())
+            resolved = queries._replace(keys=queries.keys[: queries.manager_starts[-1]].copy())
             ranges = self.store_messages(messages[0], message)
-            for moves in read_locations(self.receiver, resolved, *ranges, scope):
-                check_row_keys(moves.received_keys, self.receiver.owned_shards["row_count"])
+            _, changes = read_locations(self.receiver, resolved, *ranges, scope)
+            check_row_keys(changes.vacated_keys, self.receiver.owned_shards["row_count"])
+            assert (changes.filled_slots < self.receiver.slots.local_slot_count).all()
             check_row_keys(resolved.keys, row_counts)
 
         return messages[1], parse_locations

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from shardembed.checkpoint.format.records import HostCommit, Manifest, Segment, StoredFile
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.storage.plan import Plan, Shard, TablePlan
+from shardembed.storage.slots import has_relocation
 
 
 class PieceIndex:
@@ -64,13 +65,19 @@ def iterate_overlapping_hosts(table: TablePlan, shard: Shard) -> Iterator[int]:
 def assign_segments(manifest: Manifest, plan: Plan) -> list[list[Segment]]:
     """Return, for each host of `plan`, the segments that can have rows of its shards."""
     readers: defaultdict[tuple[int, int], set[int]] = defaultdict(set)
+    # Any segment of a generation can have any of its relocated rows.
+    relocation_readers: defaultdict[int, set[int]] = defaultdict(set)
     for generation, old_plan in manifest.plans.items():
+        is_relocating = has_relocation(old_plan)
         for host_index, shard in old_plan.iterate_shards():
-            hosts = iterate_overlapping_hosts(plan.tables[shard.table_index], shard)
+            hosts = set(iterate_overlapping_hosts(plan.tables[shard.table_index], shard))
             readers[generation, host_index].update(hosts)
+            if is_relocating and old_plan.tables[shard.table_index].is_relocated:
+                relocation_readers[generation].update(hosts)
     assignments: list[list[Segment]] = [[] for _ in range(plan.host_count)]
     for segment in manifest.segments:
-        for host_index in readers[segment.generation, segment.host_index]:
+        hosts = readers[segment.generation, segment.host_index]
+        for host_index in hosts | relocation_readers[segment.generation]:
             assignments[host_index].append(segment)
     return assignments
 

@@ -1,5 +1,6 @@
 """The commits of one host in one generation."""
 
+import contextlib
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
@@ -19,6 +20,7 @@ from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.checkpoint.redundancy.writer import RateLimit, RedundantWriter
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
+from shardembed.storage.slots import SlotChanges
 from shardembed.system.linux import get_core_count
 
 # The sweep of a rate-limited commit uses at most this fraction of the host's cores, unless the
@@ -60,12 +62,13 @@ class HostCommitter:
     def is_degraded(self) -> bool:
         return self.view.is_manifest_degraded or bool(self.view.degraded_segments)
 
+    def record_moves(self, changes: SlotChanges) -> None:
+        with self._copy_rows():
+            self.tracker.record_moves(changes)
+
     def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
-        start_time = time.perf_counter()
-        if self._writer:
-            self._writer.byte_queue.close()
-        self.tracker.mark_rows(row_keys)
-        self._copy_seconds += time.perf_counter() - start_time
+        with self._copy_rows():
+            self.tracker.mark_rows(row_keys)
 
     def remove_rate_limit(self) -> None:
         self._rate_limit.duration_seconds = 0
@@ -129,6 +132,15 @@ class HostCommitter:
         self.view, self._written_commit = view, None
         self.is_commit_running = False
         self._cancellation.notify()
+
+    @contextlib.contextmanager
+    def _copy_rows(self) -> Iterator[None]:
+        """Time a call that may wait for the sweep, which must then not wait for the link."""
+        start_time = time.perf_counter()
+        if self._writer:
+            self._writer.byte_queue.close()
+        yield
+        self._copy_seconds += time.perf_counter() - start_time
 
     def _get_usages(self, live_bytes: dict[str, int]) -> list[SegmentUsage]:
         corrupt_files = self._maintainer.corrupt_files

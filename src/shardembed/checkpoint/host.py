@@ -9,6 +9,7 @@ from concurrent.futures import Future
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.checkpoint.cancellation import Cancellation, start_thread
@@ -22,6 +23,7 @@ from shardembed.checkpoint.format.records import (
     HostCommit,
     HostView,
     Inventory,
+    Segment,
     decode_record,
     get_next_sequence,
     select_latest_head,
@@ -53,6 +55,7 @@ from shardembed.export.rows import RowChunk
 from shardembed.planner.cost.memory import MAX_DATA_STRIPE_COUNT, get_snapshot_budget
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import LocalShard, ShardStore
+from shardembed.storage.slots import SlotChanges
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
 
@@ -179,9 +182,12 @@ class HostCheckpointer:
         if previous and not is_full:
             sequence = get_next_sequence(previous.view.head)
             if sequence <= get_next_sequence(view.head):
+                previous.tracker.drop_foreign_rows()
                 baseline = Baseline(previous.tracker, sequence - 1)
+        self._restore_arguments = (generation, store, plan, host_index)
         store.assign_shards(plan, host_index)
-        tracker = RowTracker(store.shards, [item.name for item in view.segments], cancellation)
+        names = [segment.name for segment in view.segments]
+        tracker = RowTracker(store.shards, names, cancellation, store.slots, store.relocation_pools)
         shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
         budget = get_snapshot_budget(shard_bytes, self._buffer_fraction)
         tracker.allocate_buffer(budget, previous.tracker.buffer_storage if previous else None)
@@ -207,6 +213,12 @@ class HostCheckpointer:
         )
         return tracker.digest
 
+    def return_rows(self, segments: tuple[Segment, ...]) -> int:
+        """After the last commit, reload relocated rows into their shards. Return their digest."""
+        assert self._view
+        self._view = replace(self._view, segments=segments)
+        return self.restore(*self._restore_arguments)
+
     def load_rows(self, local: LocalShard, chunks: Iterable[RowChunk]) -> None:
         """Overwrite rows of one of the store's shards, as changes for the next commit."""
         tracker = self._get_committer().tracker
@@ -228,6 +240,9 @@ class HostCheckpointer:
                 state = np.zeros_like(local.state)
                 chunk = RowChunk(local.shard.table_index, 0, row_ids, values[row_ids], state)
                 self.load_rows(local, [chunk])
+
+    def record_moves(self, changes: SlotChanges) -> None:
+        self._get_committer().record_moves(changes)
 
     def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
         """See `training.hooks.StepHooks`. Raises the error of a commit that has failed."""

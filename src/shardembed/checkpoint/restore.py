@@ -65,13 +65,16 @@ def may_overlap(first: Shard, second: Shard) -> bool:
 
 
 def read_index(
-    reader: FileReader, segment: Segment, layouts: Sequence[TableLayout]
+    reader: FileReader,
+    segment: Segment,
+    layouts: Sequence[TableLayout],
+    shards: Sequence[Shard] | None = None,
 ) -> list[ChunkEntry]:
     byte_count = segment.file.byte_count - segment.index_offset
     content = reader.read_verified(
         segment.file, segment.index_offset, byte_count, segment.index_checksum
     )
-    return decode_index(content, segment.name, segment.index_offset, layouts)
+    return decode_index(content, segment.name, segment.index_offset, layouts, shards)
 
 
 def read_chunk(
@@ -129,8 +132,10 @@ class RowLoader:
         self._start_phase(self._seed_range, set(range(len(shards))) - self._retained)
         if self._baseline:
             self._apply_baseline(self._baseline.tracker)
+        regions = [local.shard for local in shards]
         indices = run(
-            get_index or (lambda segment: read_index(self._reader, segment, self._layouts)),
+            get_index
+            or (lambda segment: read_index(self._reader, segment, self._layouts, regions)),
             segments,
             THREAD_COUNT,
         )

@@ -18,9 +18,8 @@ from shardembed.system.arena import GrowingBuffer, Scope
 
 # The most bytes of a request in a message, apart from its rows: its own run, and its rounds.
 MAX_REQUEST_BYTES = 9
-NO_QUERIES = RowQueries(
-    np.empty(0, np.int32), np.empty(0, np.int64), np.empty(0, np.int32), np.empty(0, np.int64)
-)
+NO_INDICES, NO_KEYS = np.empty(0, np.int32), np.empty(0, np.int64)
+NO_QUERIES = RowQueries(NO_INDICES, NO_KEYS, NO_INDICES, NO_INDICES, NO_KEYS)
 
 
 class MicroBatchInput(NamedTuple):

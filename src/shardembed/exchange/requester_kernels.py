@@ -65,7 +65,7 @@ SHARD_DESCRIPTOR = np.dtype(
             "column_start",
             "column_count",
             "weights",  # The arena offset if this host is the owner, or -1.
-            "entry_start",  # Of a relocated shard, in the directory of its owner.
+            "first_slot",  # Of a relocated shard or a pool. See storage/slots.py.
         )
     ]
 )
@@ -240,7 +240,7 @@ def list_embedding_requests(
     """Fill in `output`, and `input_slices` with the source `~request` for each reply.
 
     `rounds`, `workers` and the cursors have one element per micro-batch. The gradient of each
-    vector replaces the vector in `vector_buffer`. In training, a lookup in a relocated table goes
+    vector replaces the vector in `vector_buffer`. A lookup in a relocated table goes
     to the shard and row in `relocated_keys[lookup_queries[lookup]]`.
 
     Whether a lookup begins a request is unpredictable, so it writes an element to each list, and
@@ -271,7 +271,7 @@ def list_embedding_requests(
             for feature in range(table.feature_start, table.feature_stop):
                 bag_offsets = offsets[feature * sample_count : (feature + 1) * sample_count + 1]
                 first_lookup, feature_ids = bag_offsets[0], ids[bag_offsets[0] : bag_offsets[-1]]
-                if is_training and table.is_relocated:
+                if table.is_relocated:
                     queries = lookup_queries[first_lookup : bag_offsets[-1]]
                     for lookup in range(len(queries)):
                         keys[lookup] = relocated_keys[np.uint64(queries[lookup])]

@@ -6,19 +6,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job, Route
-from shardembed.config.tables import get_relocation_class
-from shardembed.errors import PeerError
 from shardembed.exchange.owner_kernels import OWNED_SHARD
 from shardembed.exchange.requester_kernels import SHARD_DESCRIPTOR, TABLE_DESCRIPTOR, Routes
 from shardembed.numerics.gradients import build_feature_arrays
 from shardembed.numerics.rows import permute_rows
-from shardembed.storage.plan import (
-    MAX_ENTRY_COUNT,
-    MAX_ROUND_COUNT,
-    Plan,
-    Shard,
-    get_max_pool_quota,
-)
+from shardembed.storage.plan import MAX_ROUND_COUNT, Plan
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.system.arena import Scope
 
@@ -26,42 +18,6 @@ from shardembed.system.arena import Scope
 def list_routes(plan: Plan) -> list[Route]:
     """Return the routes that `plan` uses. The control route has index 0."""
     return list(dict.fromkeys([plan.control_route, *(table.route for table in plan.tables[:-1])]))
-
-
-def check_location_limits(plan: Plan) -> None:
-    """Refuse a coordinator's plan whose directory entries or locations overflow an int32."""
-    quota = plan.relocation_pool_row_count // (plan.host_count - 1)
-    for name, count, limit in (
-        ("guest slots per home", quota, get_max_pool_quota(plan.host_count)),
-        ("relocated rows on one host", max(plan.count_relocated_rows()), MAX_ENTRY_COUNT),
-    ):
-        if count > limit:
-            raise PeerError(f"the plan has {count} {name}, more than the limit of {limit}")
-
-
-def create_relocation_pool(plan: Plan, store: ShardStore, scope: Scope) -> LocalShard | None:
-    """Return the slots for other hosts' rows, as a shard of the first relocated table."""
-    indices = [index for index, table in enumerate(plan.tables) if table.is_relocated]
-    if not indices or not 0 < plan.host_count - 1 <= plan.relocation_pool_row_count:
-        return None
-    check_location_limits(plan)
-    first = store.layouts[indices[0]]
-    for index in indices:
-        table, layout = plan.tables[index], store.layouts[index]
-        if (
-            (table.scheme, table.route, table.column_block_count)
-            != ("dedup", plan.control_route, 1)
-            or (table.is_replicated or table.hot_rows or layout.is_frozen)
-            or get_relocation_class(layout) != get_relocation_class(first)
-            or get_relocation_class(layout) is None
-        ):
-            raise ValueError(f"the plan cannot relocate the rows of table {layout.name!r}")
-    pool = store.allocate_shard(
-        Shard(indices[0], 0, plan.relocation_pool_row_count, 0, first.width, 1)
-    )
-    scope.adopt([store.arena.get_offset(pool.weights)])
-    store.populate_shard(pool)
-    return pool
 
 
 class Routing:
@@ -74,6 +30,7 @@ class Routing:
         self.host_count = plan.host_count
         self.round_count = min(plan.round_count, MAX_ROUND_COUNT)
         self.route_names = list_routes(plan)
+        self.relocation_route_index = self.route_names.index(plan.relocation_route)
         self.channel_count = len(self.route_names) * plan.host_count
         self.is_local_channel = np.arange(self.channel_count) % plan.host_count == host_index
         self.features = build_feature_arrays(job)
@@ -85,23 +42,14 @@ class Routing:
         self.running_checksum = scope.create_zeros(np.uint64, 1)
         self.replica_offset = store.arena.get_offset(self.replicas)
         self.has_replicated_embeddings = any(replica_sizes[:-1])
-        self.relocation_pool = create_relocation_pool(plan, store, scope)
-        # The shards that this host serves and updates. Commits know only those of `store`.
-        self.held_shards = [*store.shards, *filter(None, [self.relocation_pool])]
-        self.pool_quota = (
-            plan.relocation_pool_row_count // (plan.host_count - 1) if self.relocation_pool else 0
-        )
-        self.pool_slot_bits = self.pool_quota.bit_length()
+        self.slots, self.held_shards = store.slots, store.held_shards
+        for pool in store.relocation_pools:
+            store.populate_shard(pool)
         tables, positions = self._build_table_routes(replica_sizes)
         self.routes = Routes(tables, self._build_shard_routes(), positions)
         self.owned_shards = np.array(
             [self._describe_owned_shard(local) for local in self.held_shards], OWNED_SHARD
         )
-        owned_shards = self.owned_shards[: len(store.shards)]
-        entry_counts = (
-            owned_shards["row_count"] * tables["is_relocated"][owned_shards["table_index"]]
-        )
-        self.entry_starts = np.concatenate([[0], np.cumsum(entry_counts)])
 
     def needs_block_sums(self, table_index: int) -> bool:
         layout = self.store.layouts[table_index]
@@ -142,7 +90,7 @@ class Routing:
             replica_stop -= 4 * replica_sizes[index]
             record["replica"] = replica_stop if replica_sizes[index] else -1
             record["is_replicated"] = table.is_replicated
-            record["is_relocated"] = is_relocated = table.is_relocated and self.pool_quota > 0
+            record["is_relocated"] = is_relocated = table.is_relocated and bool(self.slots)
             # Local rows are never deduplicated, and one request per bag is cheaper to index.
             is_local = set(table.hosts) == {self.host_index} and not is_relocated
             record["is_pooled"] = table.scheme == "pooled" or is_local
@@ -152,7 +100,6 @@ class Routing:
 
     def _build_shard_routes(self) -> NDArray[Any]:
         records, shard_counts = [], [0] * self.host_count
-        entry_counts = [0] * self.host_count
         for host, shard in self.plan.iterate_shards():
             route = self.plan.tables[shard.table_index].route
             is_dense = shard.table_index == len(self.plan.tables) - 1
@@ -162,15 +109,20 @@ class Routing:
             if host == self.host_index:
                 weights = self.store.arena.get_offset(self.store.shards[local_index].weights)
             columns = (shard.column_start, shard.column_count)
-            records.append((channel, local_index, *columns, weights, entry_counts[host]))
-            entry_counts[host] += shard.row_count * self.plan.tables[shard.table_index].is_relocated
-        if pool := self.relocation_pool:
-            for host, local_index in enumerate(shard_counts):
-                weights = (
-                    self.store.arena.get_offset(pool.weights) if host == self.host_index else -1
-                )
-                records.append((host, local_index, 0, pool.shard.column_count, weights, 0))
-        return np.array(records, SHARD_DESCRIPTOR)
+            records.append((channel, local_index, *columns, weights, 0))
+        pools = [item for item in self.slots.ranges if item.is_pool] if self.slots else []
+        for pool in pools:
+            weights = -1
+            if pool.host_index == self.host_index:
+                weights = self.store.arena.get_offset(self.held_shards[pool.local_index].weights)
+            columns = (0, pool.shard.column_count)
+            channel = self.relocation_route_index * self.host_count + pool.host_index
+            records.append((channel, pool.local_index, *columns, weights, 0))
+        descriptors = np.array(records, SHARD_DESCRIPTOR)
+        if self.slots:
+            arrays = self.slots.arrays
+            descriptors["first_slot"][arrays.range_shards] = arrays.range_starts[:-1]
+        return descriptors
 
     def _describe_owned_shard(self, local: LocalShard) -> tuple[int, ...]:
         shard, table = local.shard, self.plan.tables[local.shard.table_index]

@@ -69,8 +69,6 @@ def iterate_cost_models(
     for is_packed in (True, False) if job.plan.packing == "auto" else (job.plan.packing,):
         loads = compute_shard_loads(profile, shapes, is_packed)
         for table_route, control_route in list_routes(profile):
-            if relocation_pool_row_count and table_route != control_route:
-                continue
             routed_tables = (
                 replace(table, route=table_route if route == "auto" else route)
                 for table, route in zip(tables, forced_routes, strict=True)

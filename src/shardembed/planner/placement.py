@@ -22,8 +22,7 @@ from shardembed.planner.options import (
 )
 from shardembed.storage.plan import TablePlan
 
-# After each commit the owners serve relocated rows, until those have spread again. Each owner
-# also has an equal quota of pool slots.
+# Owners serve relocated rows until those have spread, and unequal owners need larger pools.
 RELOCATION_WEIGHT = 0.05
 # For memory and relocated rows.
 SECONDARY_TOLERANCE_FACTOR = 20
@@ -58,7 +57,7 @@ class Placement:
         )
         self.max_capacity = max(self.free_bytes.max(), 1)
 
-        trained_rows = shapes.row_counts * profile.relocated_row_fractions[self.table_indices]
+        trained_rows = shapes.row_counts * profile.trained_fractions[self.table_indices]
         sizes = np.stack(
             [
                 loads.reply_bytes + loads.replica_update_bytes * profile.host_count,

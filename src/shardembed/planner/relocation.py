@@ -9,23 +9,27 @@ from msgspec.structs import replace
 
 from shardembed.config.tables import get_relocation_class
 from shardembed.planner.cost import memory
-from shardembed.planner.cost.access_profile import AccessProfile, get_plan_setting
-from shardembed.planner.cost.estimate import estimate_relocated_row_returns
+from shardembed.planner.cost.access_profile import (
+    UPDATES,
+    AccessProfile,
+    FloatArray,
+    get_plan_setting,
+)
 from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads
 from shardembed.planner.exchange_settings import PlanResult
-from shardembed.storage.plan import TablePlan, get_max_pool_quota
+from shardembed.storage.plan import MAX_POOL_ROW_COUNT, TablePlan
 
-# Each host's list of moves has a header that grows with the square of the host count.
-MAX_RELOCATION_HOST_COUNT = 128
-# Relocated rows return to their owners before each commit, which costs more than it saves if that
-# is often.
-MIN_COMMIT_INTERVAL_SECONDS = 20.0
-# The share of a table's traffic that relocation must save, to pay for its part of the relocation
-# pools.
+# The share of a table's traffic that relocation must save, to pay for tracking its rows.
 MIN_TABLE_GAIN = 0.08
-RELOCATED_ROW_MEMORY_FRACTION = 0.8
-# Each owner has an equal quota of every pool, but owners have unequal numbers of rows.
-RELOCATED_ROW_MARGIN_FACTOR = 1.1
+MAX_POOL_MEMORY_FRACTION = 0.8
+# The number of a manager's rows on a host varies at random. Pools cover this many deviations.
+OCCUPANCY_DEVIATION_COUNT = 3
+# Any segment can have rows of any host, so in a recovery the coordinator sends each host the record
+# of every segment, and the host reads every index. See journal/relocated-commits.md.
+MAX_RECOVERY_METADATA_SECONDS = 2.0
+SEGMENTS_PER_HOST = 3
+SEGMENT_RECORD_BYTES = 1100
+INDEX_ENTRY_BYTES = 80
 
 
 def can_relocate(profile: AccessProfile, table_index: int, table: TablePlan) -> bool:
@@ -43,58 +47,69 @@ def can_relocate(profile: AccessProfile, table_index: int, table: TablePlan) -> 
 def is_relocation_promising(profile: AccessProfile, result: PlanResult) -> bool:
     """Return whether a variant of `result` with relocation is worth evaluating."""
     setting, estimate = profile.job.plan.relocation, result.estimate
-    if not 1 < profile.host_count <= MAX_RELOCATION_HOST_COUNT:
+    if profile.host_count == 1:
         return False
     if setting != "auto":
         return setting
-    commit = profile.job.commit
-    interval_seconds = estimate.step_seconds * profile.step_count
-    if commit.interval_steps is not None or commit.interval_seconds != "auto":
-        interval_seconds = min(interval_seconds, estimate.commit_interval_seconds)
-    return (
-        estimate.link_seconds > estimate.compute_seconds
-        and interval_seconds >= MIN_COMMIT_INTERVAL_SECONDS
-    )
+    shard_count = sum(len(table.hosts) for table in result.plan.tables if table.scheme == "dedup")
+    segment_bytes = SEGMENT_RECORD_BYTES * profile.host_count + INDEX_ENTRY_BYTES * shard_count
+    metadata_bytes = SEGMENTS_PER_HOST * profile.host_count * segment_bytes
+    max_metadata_bytes = MAX_RECOVERY_METADATA_SECONDS * profile.cluster.link.bytes_per_second
+    return estimate.link_seconds > estimate.compute_seconds and metadata_bytes <= max_metadata_bytes
 
 
 def mark_relocated_tables(profile: AccessProfile, result: PlanResult) -> list[TablePlan]:
-    """Relocate the group of compatible tables that saves the most bytes, including the returns.
-
-    A table gains only if its rows are used several times between two commits.
-    """
-    tables, estimate = result.plan.tables[:-1], result.estimate
+    """Relocate each table for which that saves enough bytes."""
+    tables = result.plan.tables[:-1]
     shapes = build_shard_shapes(profile, tables)
     stationary = compute_shard_loads(profile, shapes, True)
     moving_shapes = shapes._replace(relocated_fractions=np.ones(len(shapes.row_counts)))
     moving = compute_shard_loads(profile, moving_shapes, True)
     shard_bytes = profile.remote_share * (stationary.reply_bytes + stationary.gradient_bytes)
-    interval_steps = estimate.commit_interval_seconds / estimate.step_seconds
-    return_bytes = estimate_relocated_row_returns(profile, moving_shapes, moving, interval_steps)
-    shard_savings = (1 - MIN_TABLE_GAIN) * shard_bytes - moving.relocated_bytes - return_bytes
+    shard_savings = (1 - MIN_TABLE_GAIN) * shard_bytes - moving.relocated_bytes
     savings = np.bincount(shapes.table_indices, shard_savings)
     is_worthwhile = (savings > 0) | (profile.job.plan.relocation is True)
-    groups: defaultdict[object, set[int]] = defaultdict(set)
-    for index, (table, layout) in enumerate(zip(tables, profile.layouts, strict=False)):
-        if is_worthwhile[index] and can_relocate(profile, index, table):
-            groups[get_relocation_class(layout)].add(index)
-    chosen = max(groups.values(), key=lambda group: savings[list(group)].sum(), default=set())
-    return [replace(table, is_relocated=index in chosen) for index, table in enumerate(tables)]
+    return [
+        replace(
+            table, is_relocated=bool(is_worthwhile[index]) and can_relocate(profile, index, table)
+        )
+        for index, table in enumerate(tables)
+    ]
+
+
+def count_required_slots(profile: AccessProfile, tables: Sequence[TablePlan]) -> int:
+    """Return the size of a pool with which no move lacks a slot.
+
+    A row has two slots in the step of its move. A host also comes to hold its samples' share of the
+    trained rows, which can be more than its shards have.
+    """
+    own_counts = defaultdict[object, FloatArray](lambda: np.zeros(profile.host_count))
+    move_counts = defaultdict[object, float](float)
+    for index, table in enumerate(tables):
+        if table.is_relocated:
+            key = get_relocation_class(profile.layouts[index])
+            row_counts = np.diff(table.position_boundaries) * profile.trained_fractions[index]
+            np.add.at(own_counts[key], list(table.hosts), row_counts)
+            move_counts[key] += profile.access_counts[index, UPDATES]
+    slot_counts = [0.0]
+    for counts, move_count in zip(own_counts.values(), move_counts.values(), strict=True):
+        held_counts = (counts.sum() + move_count) * profile.sample_shares
+        deviations = np.sqrt(held_counts * profile.host_count)
+        slot_counts.append((held_counts - counts + OCCUPANCY_DEVIATION_COUNT * deviations).max())
+    return math.ceil(max(slot_counts))
 
 
 def choose_pool_row_count(
     profile: AccessProfile, tables: Sequence[TablePlan], result: PlanResult
 ) -> int:
-    """Return the pool slots per host that the memory left by `result` allows."""
+    """Return the slots per host and class that the memory left by `result` allows."""
     free_bytes = min(
         host.memory_bytes - estimate.memory_bytes
         for host, estimate in zip(profile.cluster.hosts, result.estimate.hosts, strict=True)
     )
-    if (required_count := profile.count_required_relocated_rows(tables)) == 0:
+    if (required_count := count_required_slots(profile, tables)) == 0:
         return 0
     affordable_count = (
-        RELOCATED_ROW_MEMORY_FRACTION * free_bytes / memory.get_pool_bytes(profile, tables)
+        MAX_POOL_MEMORY_FRACTION * free_bytes / memory.get_pool_bytes(profile, tables)
     )
-    peer_count = profile.host_count - 1
-    quota = math.ceil(RELOCATED_ROW_MARGIN_FACTOR * required_count / peer_count)
-    max_quota = min(affordable_count // peer_count, get_max_pool_quota(profile.host_count))
-    return peer_count * int(min(quota, max_quota))
+    return max(0, int(min(required_count, affordable_count, MAX_POOL_ROW_COUNT)))

@@ -32,7 +32,7 @@ from shardembed.planner.relocation import (
     mark_relocated_tables,
 )
 from shardembed.planner.statistics import Statistics
-from shardembed.storage.plan import MAX_ENTRY_COUNT, Plan
+from shardembed.storage.plan import MAX_RELOCATED_ROW_COUNT, Plan
 
 __all__ = ["InfeasiblePlanError", "PlanResult", "create_plan"]
 
@@ -135,8 +135,10 @@ def add_relocation(
         placement.improve(BALANCE_TOLERANCE)
     elif movement == "minimal":
         placement.improve(REBALANCE_TOLERANCE, minimizes_movement=True)
-    relocated = choose_exchange_settings(profile, placement.get_tables(), relocation_pool_row_count)
-    if max(relocated.plan.count_relocated_rows()) > MAX_ENTRY_COUNT:
+    tables = placement.get_tables()
+    pool_row_count = min(relocation_pool_row_count, choose_pool_row_count(profile, tables, result))
+    relocated = choose_exchange_settings(profile, tables, pool_row_count)
+    if max(relocated.plan.count_relocated_rows()) > MAX_RELOCATED_ROW_COUNT:
         return result
     speedup = result.estimate.step_seconds / relocated.estimate.step_seconds
     is_preferred = profile.job.plan.relocation is True or speedup > MIN_RELOCATION_SPEEDUP

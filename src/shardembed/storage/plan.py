@@ -8,13 +8,10 @@ from shardembed.config.job import Route, Scheme
 
 # A round is sent in four bits. One value is for the dense gradients, and one for no round.
 MAX_ROUND_COUNT = 14
-# The relocatable rows that one host may own.
-MAX_ENTRY_COUNT = 2**31 - 1
-
-
-def get_max_pool_quota(host_count: int) -> int:
-    """Return the most slots per home and holder for which every location fits in an int32."""
-    return (1 << 31 - (host_count - 1).bit_length()) - 1
+# Per host, so that an order to move a row fits in 32 bits: the rows in its shards of relocated
+# tables, and the spare slots in all its pools.
+MAX_RELOCATED_ROW_COUNT = 2**28
+MAX_POOL_ROW_COUNT = 2**27
 
 
 class Shard(Struct, frozen=True, order=True):
@@ -52,9 +49,8 @@ class TablePlan(Struct, frozen=True, kw_only=True):
     # Every host has a read-only replica of all rows, or of `hot_rows` (sorted row indices).
     is_replicated: bool = False
     hot_rows: tuple[int, ...] = ()
-    # Rows move to the hosts that use them. Requires `dedup` on the control route, one column block,
-    # no replicas, `sgd` or `rowwise_adagrad`, and the same width, learning rate and weight grid as
-    # the other relocated tables.
+    # Rows move to the hosts that use them. Requires `dedup` on `relocation_route`, one column
+    # block, no replicas, and `sgd` or `rowwise_adagrad`.
     is_relocated: bool = False
 
     @property
@@ -75,10 +71,16 @@ class Plan(Struct, frozen=True, kw_only=True):
     is_packed: bool = True
     # The route of samples, dense gradients, dense parameters and replicas.
     control_route: Route = "host"
-    # The number of relocated rows of other hosts that each host can hold.
+    # The spare slots of each host for each class of relocated rows. See storage/slots.py.
     relocation_pool_row_count: int = field(
         default=0, name="guest_row_count"
     )  # The name in commit format 1.
+
+    @property
+    def relocation_route(self) -> Route:
+        """The route of all relocated tables. Queries for their rows use `control_route`."""
+        routes = (table.route for table in self.tables if table.is_relocated)
+        return next(routes, self.control_route)
 
     def count_relocated_rows(self) -> list[int]:
         """Return each host's number of rows in the shards of relocated tables."""

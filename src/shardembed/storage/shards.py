@@ -11,6 +11,7 @@ from shardembed.config.tables import ROW_KEY_BITS as ROW_KEY_BITS
 from shardembed.config.tables import TableLayout
 from shardembed.numerics.rows import initialize_rows, permute_rows
 from shardembed.storage.plan import Plan, Shard
+from shardembed.storage.slots import SlotLayout, has_relocation
 from shardembed.system.arena import Arena
 from shardembed.system.linux import get_core_count
 
@@ -51,13 +52,22 @@ def has_larger_steps(plan: Plan, previous: Plan) -> bool:
 
 
 class ShardStore:
-    """The authoritative weights and optimizer state of one host. Replicas are not stored here."""
+    """The authoritative weights and optimizer state of one host. Replicas are not stored here.
+
+    After a step, a shard of a relocated table holds any rows of its class. See storage/slots.py.
+    """
 
     def __init__(self, arena: Arena, layouts: tuple[TableLayout, ...]) -> None:
         self.arena = arena
         self.layouts = layouts
         self.shards: list[LocalShard] = []
+        self.slots: SlotLayout | None = None
+        self.relocation_pools: list[LocalShard] = []
         self._assignment: tuple[Plan, int] | None = None
+
+    @property
+    def held_shards(self) -> list[LocalShard]:
+        return [*self.shards, *self.relocation_pools]
 
     def apply_plan(self, plan: Plan, host_index: int) -> None:
         """Store this host's shards of `plan`, with their seeded values."""
@@ -72,14 +82,22 @@ class ShardStore:
         """
         if self._assignment == (plan, host_index):
             return  # The same plan reuses the free step buffers, which therefore stay resident.
+        slots = SlotLayout(plan, self.layouts, host_index) if has_relocation(plan) else None
         previous, self._assignment = self._assignment, None
         owned = [shard for owner, shard in plan.iterate_shards() if owner == host_index]
         retained = {local.shard: local for local in self.shards}
         for shard in retained.keys() - set(owned):
             self.arena.free(self.arena.get_offset(retained.pop(shard).weights))
+        while self.relocation_pools:
+            self.arena.free(self.arena.get_offset(self.relocation_pools.pop().weights))
         self.arena.release_free_memory(previous is not None and has_larger_steps(plan, previous[0]))
         self.shards = [retained.get(shard) or self.allocate_shard(shard) for shard in owned]
-        self._assignment = (plan, host_index)
+        self.relocation_pools = [
+            self.allocate_shard(item.shard)
+            for item in (slots.ranges if slots else ())
+            if item.is_pool and item.host_index == host_index
+        ]
+        self.slots, self._assignment = slots, (plan, host_index)
 
     def initialize_range(self, local: LocalShard, start: int, stop: int) -> None:
         """Make the local rows in `[start, stop)` resident, with their seeded values."""

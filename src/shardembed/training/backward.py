@@ -114,10 +114,9 @@ class AttemptNodes:
         self._state.sums.dense_sums[task.index].view(np.uint8).fill(0)
 
     def _send_summary(self, task: Task) -> None:
-        sums, relocation = self._state.sums, self._state.indexing.relocation
+        sums = self._state.sums
         summary = StepSummary(
             loss_sum=sums.loss_sums.sum(),
-            has_relocated_rows=relocation is not None and task.get_result(relocation.planned),
             commit_flags=task.get_result(self._state.marked),
             magnitudes=sums.magnitudes.max(axis=0),
         )
@@ -128,7 +127,7 @@ class AttemptNodes:
     def _decide_step(self, task: Task) -> StepOutcome:
         state = self._state
         step_input: StepInput = task.get_result(state.indexing.input)
-        words = gather_words(task, self.decided, 2 + FLAG_COUNT + len(state.exponents), "summaries")
+        words = gather_words(task, self.decided, 1 + FLAG_COUNT + len(state.exponents), "summaries")
         summary = merge_summaries(words.view(np.float64))
         micro_batch_count = -(-step_input.sample_count // state.micro_batch_size)
         must_redo, exponents = adapt_exponents(
@@ -149,14 +148,9 @@ class AttemptNodes:
         return StepOutcome(summary.loss_sum, exponents, must_redo, is_snapshot_due, requires_stop)
 
     def _decide_snapshot(self, step_input: StepInput, summary: StepSummary) -> bool:
-        """Return whether a snapshot follows the step. A requested one waits for relocated rows."""
-        commit_flags, is_scheduled = summary.commit_flags, step_input.snapshot_distance == 1
+        """Return whether a snapshot follows the step."""
+        commit_flags = summary.commit_flags
         is_requested = commit_flags.requires_stop or (
             commit_flags.requests_commit and not commit_flags.is_commit_running
         )
-        if is_scheduled and summary.has_relocated_rows:
-            raise RuntimeError(f"rows are away from their owner after step {step_input.step}")
-        if relocation := self._state.indexing.relocation:
-            is_waiting = is_requested and summary.has_relocated_rows
-            relocation.locations.set_requests(is_waiting, commit_flags.requires_stop)
-        return (is_scheduled or is_requested) and not summary.has_relocated_rows
+        return step_input.is_snapshot_scheduled or is_requested

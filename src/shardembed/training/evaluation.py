@@ -10,6 +10,7 @@ from shardembed.data.batch import SampleBatch
 from shardembed.engine.engine import Engine
 from shardembed.engine.task import Task
 from shardembed.exchange.graph import Dependencies, ExchangeGraph
+from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training.forward import ModelNodes, add_replies
@@ -20,14 +21,22 @@ LOGIT_QUEUE = "evaluation logits"
 
 
 class EvaluationGraph:
-    """It may run only while every row is at its owner and no training step runs."""
+    """It may run only while no training step runs."""
 
-    def __init__(self, graph: ExchangeGraph, job: Job, vectors: GrowingBuffer) -> None:
+    def __init__(
+        self,
+        graph: ExchangeGraph,
+        job: Job,
+        vectors: GrowingBuffer,
+        locations: RowLocationTable | None,
+    ) -> None:
         self._label_count = len(job.data.label_names)
         no_accumulators = np.zeros(graph.worker_count, np.int64)
         size = job.training.micro_batch_size
         builder = RequestBuilder(graph.routing, size, vectors, no_accumulators, 0)
-        self._index = index = IndexNodes(graph, job, builder, SAMPLE_QUEUE, is_training=False)
+        self._index = index = IndexNodes(
+            graph, job, builder, SAMPLE_QUEUE, locations, is_training=False
+        )
         ended = graph.add_node("step_ended")
         index.limit_lookahead(ended)
         self._logits = graph.add_node("allocate_logits", [index.batch], self._allocate_logits)

@@ -7,6 +7,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from shardembed.config.progress import TrainingProgress
+from shardembed.storage.slots import SlotChanges
 
 
 class CommitFlags(Struct, frozen=True):
@@ -43,11 +44,14 @@ class StepHooks(Protocol):
     def get_commit_flags(self) -> CommitFlags:
         """Return this host's requests without blocking."""
 
+    def record_moves(self, changes: SlotChanges) -> None:
+        """Precede a step's `prepare_update`. No vacated slot is overwritten before this returns."""
+
     def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
         """Mark rows dirty and copy those that a running snapshot has not read.
 
         A key is `local_shard_index << ROW_KEY_BITS | local_row`, where `local_shard_index` indexes
-        `ShardStore.shards`. Keys are distinct. No row is written before this call has returned.
+        `ShardStore.held_shards`. Keys are distinct. No row is updated before this call returns.
         """
 
     def take_snapshot(self, progress: TrainingProgress) -> None:

@@ -15,6 +15,7 @@ from shardembed.engine.gather import GatherGraph
 from shardembed.engine.monitor import EngineCounters
 from shardembed.errors import AbortedError
 from shardembed.exchange.graph import ExchangeGraph
+from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.routing import Routing
 from shardembed.models.layout import DenseLayout
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
@@ -130,6 +131,12 @@ class HostTrainer:
             metrics.merge(content)
         return metrics.get_result()
 
+    def stop_workers(self, timeout_seconds: float) -> None:
+        """After the last evaluation, end the moves that were planned for steps that never run."""
+        assert self._engine
+        self._engine.stop_workers(timeout_seconds)
+        self._pool.end_call()
+
     def abort(self) -> None:
         """Make `train` and `evaluate` raise AbortedError. Any thread may call this."""
         self._is_aborted = True
@@ -169,8 +176,11 @@ class HostTrainer:
             ExchangeGraph(count, self._routing, self._mesh, self._pool.worker_count, scope)
             for count in (OPEN_STEP_COUNT, OPEN_STEP_COUNT, 1)
         ]
-        self._steps = step_graph.StepGraph(steps, job, self._dense_layout, progress, vectors)
-        self._evaluation = evaluation.EvaluationGraph(scoring, job, vectors)
+        locations = RowLocationTable(slots, scope) if (slots := self._routing.slots) else None
+        self._steps = step_graph.StepGraph(
+            steps, job, self._dense_layout, progress, vectors, locations
+        )
+        self._evaluation = evaluation.EvaluationGraph(scoring, job, vectors, locations)
         self._replicas = ReplicaGraph(replicas)
         self._engine = Engine([*graphs, self._gather.graph], self._pool, self._mesh, scope)
         if self._is_aborted:

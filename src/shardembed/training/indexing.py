@@ -9,6 +9,7 @@ from shardembed.engine.graph import Messages, Node
 from shardembed.engine.task import Ranges, Task
 from shardembed.exchange.graph import ExchangeGraph, set_copy_list, set_vector_lists
 from shardembed.exchange.owner import OwnerIndex, build_owner_index
+from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.replicas import list_copies
 from shardembed.exchange.requester import NO_QUERIES, RequestBuilder, RequesterIndex
 from shardembed.training import priorities
@@ -21,7 +22,7 @@ INDEX_LOOKAHEAD_STEPS = 3
 
 
 class IndexNodes:
-    """`indexed` sets all four arguments. `relocation` is given if rows move."""
+    """`indexed` sets all four arguments. `locations` is given if the plan relocates rows."""
 
     def __init__(
         self,
@@ -29,6 +30,7 @@ class IndexNodes:
         job: Job,
         builder: RequestBuilder,
         queue_name: str,
+        locations: RowLocationTable | None,
         is_training: bool,
     ) -> None:
         routing = self._routing = graph.routing
@@ -49,8 +51,9 @@ class IndexNodes:
             priority=priorities.ASSEMBLY.task,
             messages=Messages(0, routing.plan.control_route, priorities.SAMPLES.frame),
         )
-        is_relocating = is_training and routing.relocation_pool is not None
-        self.relocation = RelocationNodes(graph, self.input, self.batch) if is_relocating else None
+        self.relocation = None
+        if locations:
+            self.relocation = RelocationNodes(graph, locations, self.batch, is_training)
         self.requester = graph.add_node(
             "index_requests",
             [self.relocation.located if self.relocation else self.batch],
@@ -74,7 +77,7 @@ class IndexNodes:
         )
 
     def limit_lookahead(self, step_ended: Node) -> None:
-        """Bound the memory of indices, and the delay until a commit request affects relocation."""
+        """Bound the memory of indices."""
         self.batch.add_dependencies(step_ended.get_earlier(INDEX_LOOKAHEAD_STEPS + 2))
         first = self.relocation.planned if self.relocation else self.requester
         first.add_dependencies(step_ended.get_earlier(INDEX_LOOKAHEAD_STEPS + 1))

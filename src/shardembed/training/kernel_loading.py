@@ -76,11 +76,11 @@ def load_index_kernels() -> None:
     batch = share.assemble_batch(codec, [content], scope.create_array)
     builder = RequestBuilder(routing, 1, GrowingBuffer(scope), np.zeros(1, np.int64), 1)
     queries, no_messages = list_queries(routing, batch, scope), np.zeros(2, np.int64)
-    messages, bounds = RowLocationTable(routing, scope).plan_step(
-        no_messages, no_messages, 1, scope
-    )
-    offsets = np.full(2, scope.arena.get_offset(messages))
-    read_locations(routing, queries, offsets, 4 * np.diff(bounds), scope)
+    assert routing.slots
+    locations = RowLocationTable(routing.slots, scope)
+    locations.plan_step(no_messages, no_messages, scope)
+    locations.locate_rows(no_messages, no_messages, scope)
+    read_locations(routing, queries, no_messages, no_messages, scope)
     requester = builder.build_index(batch, True, queries, scope)
     starts, stops = requester.message_ranges.T.copy()
     owner = build_owner_index(routing, starts, stops - starts, requester.local_gradients, scope)

@@ -3,11 +3,7 @@
 import time
 from collections.abc import Callable
 
-import numpy as np
-from numpy.typing import NDArray
-
 from shardembed.config.progress import TrainingProgress
-from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.engine.engine import Engine, Request
 from shardembed.exchange.owner import OwnerIndex
 from shardembed.faults import reach_fault_point
@@ -45,33 +41,25 @@ class TrainingLoop:
         while True:
             request = engine.take_request(STEP_QUEUE)
             if request.node is nodes.marked:
-                self._owner = engine.get_result(nodes.index.indexed, request.iteration)
-                self._mark_rows(self._owner.row_keys)
+                self._mark_rows(request.iteration)
                 self._marked_time, self.waiting_for = time.monotonic(), "the exchange and the model"
                 engine.finish_request(request, self._hooks.get_commit_flags())
-            elif request.node is nodes.finished:
+            else:
                 outcome = self._finish_step(request)
                 is_stopped = outcome.is_snapshot_due and outcome.requires_stop
                 if is_stopped or self._progress.step == step_count:
                     return self._progress  # The unfinished request keeps the next step waiting.
                 self.waiting_for = "samples"
                 engine.finish_request(request)
-            else:
-                assert nodes.index.relocation
-                self._mark_rows(
-                    engine.get_result(nodes.index.relocation.located, request.iteration)
-                )
-                engine.finish_request(request)
 
-    def _mark_rows(self, row_keys: NDArray[np.int64]) -> None:
-        """The write barrier: the commit layer learns of each owned row before it is written."""
-        if self._routing.relocation_pool:
-            first_pool_key = len(self._routing.store.shards) << ROW_KEY_BITS
-            row_keys = row_keys.compress(row_keys < first_pool_key)
-        if len(row_keys):
-            waiting_for, self.waiting_for = self.waiting_for, "the running commit"
-            self._hooks.prepare_update(row_keys)
-            self.waiting_for = waiting_for
+    def _mark_rows(self, iteration: int) -> None:
+        """The write barrier: the commit layer learns of each held row before it is written."""
+        index, self.waiting_for = self._nodes.index, "the running commit"
+        self._owner = self._engine.get_result(index.indexed, iteration)
+        if index.relocation:
+            self._hooks.record_moves(self._engine.get_result(index.relocation.located, iteration))
+        if len(self._owner.row_keys):
+            self._hooks.prepare_update(self._owner.row_keys)
 
     def _finish_step(self, request: Request) -> StepOutcome:
         engine, nodes = self._engine, self._nodes

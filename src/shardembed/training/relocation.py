@@ -11,6 +11,7 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph, set_vector_li
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.move_kernels import RowQueries
 from shardembed.exchange.relocation.moves import EARLY, LATE, list_queries, read_locations
+from shardembed.storage.slots import SlotChanges
 from shardembed.training import priorities
 
 
@@ -20,12 +21,12 @@ class MovedRows(NamedTuple):
 
 
 class RelocationNodes:
-    """The result of `planned` is whether any row of this owner is elsewhere after the step."""
+    """The result of `located` is the step's SlotChanges. Rows move only if `is_training`."""
 
-    def __init__(self, graph: ExchangeGraph, step_input: Node, batch: Node) -> None:
-        self._routing, self._input, self._batch = graph.routing, step_input, batch
-        self.locations = RowLocationTable(graph.routing, graph.scope)
-        self._serves_late_moves = graph.create_flag()
+    def __init__(
+        self, graph: ExchangeGraph, locations: RowLocationTable, batch: Node, is_training: bool
+    ) -> None:
+        self._routing, self._locations, self._batch = graph.routing, locations, batch
         self._transfers = [graph.create_argument() for _ in (EARLY, LATE)]
         self._installs = [graph.create_argument() for _ in (EARLY, LATE)]
         self._queries = graph.add_node(
@@ -33,8 +34,8 @@ class RelocationNodes:
         )
         self.planned = graph.add_node(
             "plan_moves",
-            [step_input],
-            self._plan_moves,
+            [batch],
+            self._plan_moves if is_training else self._locate_rows,
             priority=priorities.LOCATIONS.task,
             messages=graph.expect_all_hosts(priorities.ASSEMBLY.frame),
         )
@@ -47,52 +48,60 @@ class RelocationNodes:
             messages=graph.expect_all_hosts(priorities.LOCATIONS.frame),
         )
 
-    def add_moves(self, graph: ExchangeGraph, step_ended: Node, queue_name: str) -> MovedRows:
+    def add_moves(self, graph: ExchangeGraph, step_ended: Node, marked: Node) -> MovedRows:
         """Add the early moves, which use the idle link in the previous step, and the late ones.
 
-        The agent gets the result of `located`, the rows that these moves write, through `marked`.
-        That may precede a snapshot after the previous step, since no row then returns to an owner.
+        A move copies a row to a slot that an earlier step has vacated, after `marked` has told the
+        commit layer so. The state after the previous step therefore stays intact for a snapshot.
         """
-        self.marked = graph.add_node(
-            "mark_moved_rows", [self.located, step_ended.get_earlier(2)], queue_name
+        started = graph.add_node(
+            "record_locations",
+            [self.planned, step_ended.get_earlier()],
+            self._record_locations,
+            priority=priorities.MODEL,
         )
-        finished, installed = graph.add_node("moves_finished"), []
+        finished, installed = graph.add_node("moves_finished", [started]), []
+        route_index = graph.routing.relocation_route_index
         for timing, order in ((EARLY, priorities.EARLY_MOVES), (LATE, priorities.LATE_MOVES)):
             updated = step_ended.get_earlier(2 if timing == EARLY else 1)
             sent, received = graph.add_all_to_all(
-                "moves", self._transfers[timing], 0, 0, order, self.located, [updated]
+                "moves", self._transfers[timing], 0, route_index, order, self.located, [updated]
             )
             # The previous step's moves may still read a slot that these write.
-            writable: Dependencies = [received, self.marked, updated, finished.get_earlier()]
+            writable: Dependencies = [
+                received,
+                marked.get_earlier(),
+                updated,
+                finished.get_earlier(),
+            ]
             installed.append(graph.add_row_installs(self._installs[timing], order.task, writable))
             finished.add_dependencies(sent, installed[timing])
-        servable = graph.add_join(
-            "moved_rows_servable",
-            installed[EARLY].get_branch(self._serves_late_moves, False),
-            finished.get_branch(self._serves_late_moves, True),
-        )
-        return MovedRows(servable, finished)
+        return MovedRows(graph.add_node("moves_installed", installed), finished)
 
     def get_queries(self, task: Task) -> RowQueries:
         return task.get_result(self._queries)
 
     def _query_locations(self, task: Task) -> RowQueries:
         queries = list_queries(self._routing, task.get_result(self._batch), task.scope)
-        task.scatter_array(self.planned, queries.entries, queries.owner_starts)
+        task.scatter_array(self.planned, queries.entries, queries.manager_starts)
         return queries
 
-    def _plan_moves(self, task: Task) -> bool:
-        distance = task.get_result(self._input).snapshot_distance
-        queries = task.get_messages(self.planned)
-        task.scatter_array(self.located, *self.locations.plan_step(*queries, distance, task.scope))
-        if self.locations.is_last_return:
-            task.set_flag(self._serves_late_moves)
-        return self.locations.relocated_row_count > 0
+    def _plan_moves(self, task: Task) -> NDArray[np.int32]:
+        messages, moves = self._locations.plan_step(*task.get_messages(self.planned), task.scope)
+        task.scatter_array(self.located, *messages)
+        return moves
 
-    def _read_locations(self, task: Task) -> NDArray[np.int64]:
-        locations = task.get_messages(self.located)
-        moves = read_locations(self._routing, self.get_queries(task), *locations, task.scope)
+    def _locate_rows(self, task: Task) -> None:
+        messages = self._locations.locate_rows(*task.get_messages(self.planned), task.scope)
+        task.scatter_array(self.located, *messages)
+
+    def _record_locations(self, task: Task) -> None:
+        self._locations.start_step(task.get_result(self.planned))
+
+    def _read_locations(self, task: Task) -> SlotChanges:
+        orders = task.get_messages(self.located)
+        moves, changes = read_locations(self._routing, self.get_queries(task), *orders, task.scope)
         for timing, lists in enumerate(moves):
             set_vector_lists(task, self._transfers[timing], lists.sent, lists.received)
             set_vector_lists(task, self._installs[timing], lists.installs, lists.received)
-        return task.scope.copy_array(np.concatenate([lists.received_keys for lists in moves]))
+        return changes

@@ -17,8 +17,7 @@ from shardembed.numerics.learning_rate import compute_rate_factor
 class StepInput(NamedTuple):
     step: int
     sample_count: int  # Of the global batch.
-    # The steps until the next scheduled snapshot, this one included.
-    snapshot_distance: int
+    is_snapshot_scheduled: bool  # After this step.
     rate_factor: float  # Of the learning rates.
     share: HostShare
     source_count: int  # The hosts that have samples for this one.
@@ -61,11 +60,11 @@ class SampleForwarder:
             copy = request.scope.copy_bytes(content)
             ranges.offsets[host] = request.scope.arena.get_offset(copy)
             ranges.lengths[host] = len(copy)
-        distance, interval = self._steps.stop - step, self._commit_interval_steps
+        interval = self._commit_interval_steps or self._steps.stop
         return StepInput(
             step=step,
             sample_count=loader.schedule.get_sample_count(step),
-            snapshot_distance=min(distance, interval - step % interval) if interval else distance,
+            is_snapshot_scheduled=step + 1 == self._steps.stop or (step + 1) % interval == 0,
             rate_factor=compute_rate_factor(loader.job.training, step, self._steps.stop),
             share=loader.get_share(step),
             source_count=len(loader.get_source_hosts(step)),

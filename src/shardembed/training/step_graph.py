@@ -7,6 +7,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.engine.graph import Dependency, Node
 from shardembed.exchange.graph import Dependencies, ExchangeGraph
+from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.gradient_exponents import get_initial_exponents
@@ -33,6 +34,7 @@ class StepGraph:
         dense_layout: DenseLayout,
         progress: TrainingProgress,
         vectors: GrowingBuffer,
+        locations: RowLocationTable | None,
     ) -> None:
         self.graph, scope, worker_count = graph, graph.scope, graph.worker_count
         initial = progress.gradient_exponents or get_initial_exponents(len(dense_layout.tensors))
@@ -54,7 +56,9 @@ class StepGraph:
             np.array([scope.arena.get_offset(worker_sums) for worker_sums in sums.dense_sums]),
             dense_layout.constant_row_start,
         )
-        self.index = index = IndexNodes(graph, job, builder, SAMPLE_QUEUE, is_training=True)
+        self.index = index = IndexNodes(
+            graph, job, builder, SAMPLE_QUEUE, locations, is_training=True
+        )
         # Its rows may be read by the next step.
         self._ended = graph.add_join("step_ended")
         self.model_finished = graph.add_node("model_finished")
@@ -106,7 +110,7 @@ class StepGraph:
         ]
         indexed = index.indexed
         if index.relocation:
-            moved_rows = index.relocation.add_moves(graph, self._ended, STEP_QUEUE)
+            moved_rows = index.relocation.add_moves(graph, self._ended, self.marked)
             readable.append(moved_rows.servable)
             for dependencies in inputs:
                 dependencies.append(moved_rows.finished)

@@ -14,20 +14,17 @@ FLAG_COUNT = len(structs.fields(CommitFlags))
 
 class StepSummary(NamedTuple):
     loss_sum: float
-    has_relocated_rows: bool  # Whether a relocated row is away from its owner after the step.
     commit_flags: CommitFlags
     magnitudes: NDArray[np.float64]  # The largest of each gradient grid.
 
 
 def encode_summary(summary: StepSummary) -> NDArray[np.float64]:
-    scalars = [summary.loss_sum, summary.has_relocated_rows, *structs.astuple(summary.commit_flags)]
+    scalars = [summary.loss_sum, *structs.astuple(summary.commit_flags)]
     return np.concatenate([scalars, summary.magnitudes])
 
 
 def merge_summaries(encoded: NDArray[np.float64]) -> StepSummary:
     """Return the summary of the whole step from one result of `encode_summary` per host."""
     maxima = encoded[:, 1:].max(axis=0)
-    has_relocated_rows, *flags = map(bool, maxima[: 1 + FLAG_COUNT])
-    return StepSummary(
-        math.fsum(encoded[:, 0]), has_relocated_rows, CommitFlags(*flags), maxima[1 + FLAG_COUNT :]
-    )
+    flags = CommitFlags(*map(bool, maxima[:FLAG_COUNT]))
+    return StepSummary(math.fsum(encoded[:, 0]), flags, maxima[FLAG_COUNT:])

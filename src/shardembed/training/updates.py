@@ -103,7 +103,7 @@ class UpdateNodes:
 
     def _build_error(self, iteration: int, shard_index: int) -> Exception:
         local = self._routing.held_shards[shard_index]
-        is_relocated = local is self._routing.relocation_pool
+        is_relocated = bool(self._routing.routes.tables[local.shard.table_index]["is_relocated"])
         return optimizers.build_range_error(
             local.layout, self._first_step + iteration, is_relocated
         )

@@ -97,12 +97,28 @@ def is_entry_valid(entry: ChunkEntry, layouts: Sequence[TableLayout], data_bytes
     )
 
 
+def select_entries(fields: NDArray[np.uint64], shards: Sequence[Shard]) -> NDArray[np.uint64]:
+    """Return the encoded index entries that can have a row of `shards`."""
+    tables, starts, stops, _, _, multipliers = fields.T[:REGION_FIELD_COUNT, :, None]
+    own = np.array([structs.astuple(shard) for shard in shards], np.uint64)
+    own_tables, own_starts, own_stops, _, _, own_multipliers = own.reshape(-1, REGION_FIELD_COUNT).T
+    overlaps = (multipliers != own_multipliers) | (starts < own_stops) & (own_starts < stops)
+    return fields[((tables == own_tables) & overlaps).any(axis=1)]
+
+
 def decode_index(
-    content: memoryview, file_name: str, data_bytes: int, layouts: Sequence[TableLayout]
+    content: memoryview,
+    file_name: str,
+    data_bytes: int,
+    layouts: Sequence[TableLayout],
+    shards: Sequence[Shard] | None = None,
 ) -> list[ChunkEntry]:
+    """Return all entries, or those for `shards`. A segment can have rows of every host's shards."""
     if len(content) % (8 * ENTRY_FIELD_COUNT):
         raise CorruptFileError(f"the index of {file_name} has {len(content)} bytes")
     fields = np.frombuffer(content, "<u8").reshape(-1, ENTRY_FIELD_COUNT)
+    if shards is not None:
+        fields = select_entries(fields, shards)
     entries = [
         ChunkEntry(Shard(*values[:REGION_FIELD_COUNT]), *values[REGION_FIELD_COUNT:])
         for values in fields.tolist()

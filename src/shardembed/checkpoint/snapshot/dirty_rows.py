@@ -1,8 +1,8 @@
 """Dirty marks and copy-on-write snapshots of a host's shards.
 
 Each row has an int32 version, which names the commit file that holds, or will hold, its current
-value. A row belongs to the running snapshot if its version is pending and the sweep has not
-passed it, or if it has a slot: a copy in the snapshot buffer, made before an update.
+value. A row belongs to the running snapshot if its version is pending, or if it has a slot: a copy
+in the snapshot buffer, made before an update or a move. The sweep ends both conditions.
 """
 
 from typing import NamedTuple
@@ -25,7 +25,6 @@ SHARD_DTYPE = np.dtype(
             "state_address",
             "state_width",
             "pool_index",
-            "cursor",  # The sweep has read the local rows below this one.
         )
     ]
 )
@@ -65,10 +64,10 @@ def mark_rows(
     arrays: SnapshotArrays,
     keys: NDArray[np.int64],
     key_bits: int,
-    dirty_version: int,
+    new_version: int,
     snapshot_version: int,
 ) -> int:
-    """Give rows `dirty_version`, copying those that the running snapshot has not read.
+    """Give rows `new_version`, copying those that the running snapshot has not read.
 
     `snapshot_version` is -1 without a running snapshot. Return the number of keys processed,
     which is less than `len(keys)` if a pool has no free slot.
@@ -83,14 +82,14 @@ def mark_rows(
         if snapshot_version >= 0 and index + PREFETCH_DISTANCE < len(keys):
             key = keys[index + PREFETCH_DISTANCE]
             shard, row = shards[key >> key_bits], key & row_mask
-            if row >= shard["cursor"] and is_pending[versions[shard["row_offset"] + row]]:
+            if is_pending[versions[shard["row_offset"] + row]]:
                 prefetch_row(shard, row)
                 simd.prefetch(simd.get_address(slots) + 4 * (shard["row_offset"] + row))
         shard, row = shards[keys[index] >> key_bits], keys[index] & row_mask
         version = versions[shard["row_offset"] + row]
         weight_width, state_width = shard["weight_width"], shard["state_width"]
         row_bytes = 4 * (weight_width + state_width)
-        if snapshot_version >= 0 and is_pending[version] and row >= shard["cursor"]:
+        if snapshot_version >= 0 and is_pending[version]:
             pool = pools[shard["pool_index"]]
             if pool["free_count"] == 0:
                 return index
@@ -104,8 +103,8 @@ def mark_rows(
             target += 4 * weight_width
             copy_words(target, shard["state_address"] + 4 * row * state_width, state_width)
             slots[shard["row_offset"] + row] = slot + 1 if version == snapshot_version else ~slot
-        if version != dirty_version:
+        if version != new_version:
             live_bytes[version] -= row_bytes
-            live_bytes[dirty_version] += row_bytes
-            versions[shard["row_offset"] + row] = dirty_version
+            live_bytes[new_version] += row_bytes
+            versions[shard["row_offset"] + row] = new_version
     return len(keys)

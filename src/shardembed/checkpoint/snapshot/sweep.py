@@ -13,57 +13,55 @@ from shardembed.checkpoint.snapshot.dirty_rows import (
     prefetch_row,
 )
 from shardembed.jit import simd
-from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.compilation import kernel
+from shardembed.jit.indexing import find_interval
 from shardembed.numerics.codec import STREAM_PREFETCH_BYTES, prefetch_range
 from shardembed.numerics.digest import RowHasher, hash_values, write_seeded_hashes
 from shardembed.numerics.rows import multiply_modulo
 
 
 class ShardSweep(NamedTuple):
-    """The constants and the scratch arrays of the sweep of one shard."""
+    """The constants of the sweep of one shard's rows. A relocated shard may be another host's."""
 
-    shard_index: int
-    snapshot_version: int
+    snapshot_version: int  # Of the dirty rows. Swept rows get the next version.
     is_packed: bool
     # Local row r has the ID `(position_start + r) * inverse_multiplier % table_row_count`.
     position_start: int
     inverse_multiplier: int
     table_row_count: int
-    # The hash of each local row as of the last sweep or restore.
+    # The hash of each element of `versions` as of the last sweep or restore.
     hashes: NDArray[np.uint64]
-    # The hash of each local row's seeded value, or 0 if no sweep has computed it.
+    # The hash of each such row's seeded value, or 0 if no sweep has computed it.
     seeded_hashes: NDArray[np.uint64]
-    # The local rows of the chunk and their IDs. The length is the limit of a chunk's rows.
-    rows: NDArray[np.int64]
-    row_ids: NDArray[np.int64]
+    # The held shards by increasing start in `versions`, and those starts.
+    shard_order: NDArray[np.int64]
+    row_offsets: NDArray[np.int64]
 
 
-@inline_kernel
-def select_rows(arrays: SnapshotArrays, shard: np.void, row_stop: int, rows: NDArray) -> int:
-    """Advance the shard's cursor over up to `len(rows)` rows of the snapshot, and count them."""
+@kernel
+def list_snapshot_rows(arrays: SnapshotArrays, start: int, stop: int) -> NDArray[np.int64]:
+    """Return the rows of the snapshot in a range of `versions`, relative to `start`."""
     versions, slots, is_pending = arrays.versions, arrays.slots, arrays.is_pending
-    row_offset, row, count = shard["row_offset"], shard["cursor"], 0
-    while row < row_stop and count < len(rows):
-        rows[count] = row
-        count += (slots[row_offset + row] != 0) | is_pending[versions[row_offset + row]]
-        row += 1
-    shard["cursor"] = row
-    return count
+    rows, count = np.empty(stop - start, np.int64), 0
+    for index in range(start, stop):
+        rows[count] = index - start
+        count += (slots[index] != 0) | is_pending[versions[index]]
+    return rows[:count]
 
 
 @kernel
 def fill_seeded_hashes(
     hasher: RowHasher,
-    rows: NDArray[np.int64],
+    indices: NDArray[np.int64],
     row_ids: NDArray[np.int64],
     seeded_hashes: NDArray[np.uint64],
 ) -> None:
-    """Compute the missing hashes of `rows`. Each costs as much as the rest of a row's sweep."""
-    missing = np.flatnonzero(seeded_hashes[rows] == 0)
+    """Compute the missing hashes at `indices`. Each costs as much as the rest of a row's sweep."""
+    missing = np.flatnonzero(seeded_hashes[indices] == 0)
     hashes = np.empty(len(missing), np.uint64)
     write_seeded_hashes(hashes, hasher, row_ids[missing])
     for index in range(len(missing)):
-        seeded_hashes[rows[missing[index]]] = hashes[index]
+        seeded_hashes[indices[missing[index]]] = hashes[index]
 
 
 @kernel
@@ -71,61 +69,62 @@ def sweep_chunk(
     arrays: SnapshotArrays,
     sweep: ShardSweep,
     hasher: RowHasher,
-    row_stop: int,
+    rows: NDArray[np.int64],
+    indices: NDArray[np.int64],
     output: NDArray[np.uint8],
-) -> tuple[int, int, np.uint64, int]:
-    """Encode the snapshot's next rows below `row_stop` as a chunk, and free their slots.
+) -> tuple[int, np.uint64, int]:
+    """Encode increasing `rows`, at `indices` of `versions`, as a chunk, and free their slots.
 
-    Return the row count, the byte count, the change of the digest, and the ID of a row that has
-    changed without an update, or -1.
+    Return the byte count, the change of the digest, and the ID of a row that has changed without an
+    update, or -1.
     """
     shards, pools, free_slots, versions, slots, _, live_bytes = arrays
-    rows, row_ids, hashes = sweep.rows, sweep.row_ids, sweep.hashes
-    seeded_hashes = sweep.seeded_hashes
-    shard = shards[sweep.shard_index]
-    pool = pools[shard["pool_index"]]
-    row_offset, width, state_width = (
-        shard["row_offset"],
-        shard["weight_width"],
-        shard["state_width"],
-    )
-    row_bytes, snapshot_version = 4 * (width + state_width), sweep.snapshot_version
-    change, corrupt_row_id = np.uint64(0), -1
-    count = select_rows(arrays, shard, row_stop, rows)
-    if count == 0:
-        return 0, 0, change, corrupt_row_id
+    hashes, seeded_hashes, count = sweep.hashes, sweep.seeded_hashes, len(rows)
+    shard_order, row_offsets = sweep.shard_order, sweep.row_offsets
+    row_ids, shard_indices = np.empty(count, np.int64), np.empty(count, np.int64)
     for index in range(count):
         position = sweep.position_start + rows[index]
         row_ids[index] = multiply_modulo(position, sweep.inverse_multiplier, sweep.table_row_count)
-    fill_seeded_hashes(hasher, rows[:count], row_ids[:count], seeded_hashes)
-    state_target = simd.get_address(output) + write_positions(rows[:count], output)
+        rank = find_interval(row_offsets, 0, len(row_offsets), indices[index])
+        shard_indices[index] = shard_order[rank]
+    shard = shards[shard_indices[0]]
+    pool = pools[shard["pool_index"]]
+    width, state_width = shard["weight_width"], shard["state_width"]
+    row_bytes, snapshot_version = 4 * (width + state_width), sweep.snapshot_version
+    change, corrupt_row_id = np.uint64(0), -1
+    fill_seeded_hashes(hasher, indices, row_ids, seeded_hashes)
+    state_target = simd.get_address(output) + write_positions(rows, output)
     headers = state_target + 4 * count * state_width
     target = headers + 2 * count * sweep.is_packed
     for index in range(count):
+        ahead = indices[min(index + 2 * PREFETCH_DISTANCE, count - 1)]
+        simd.prefetch(simd.get_address(slots) + 4 * ahead)
+        simd.prefetch(simd.get_address(versions) + 4 * ahead)
+        simd.prefetch(simd.get_address(hashes) + 8 * ahead)
         if index + PREFETCH_DISTANCE < count:
-            row = rows[index + PREFETCH_DISTANCE]
-            slot = abs(slots[row_offset + row])
+            row = indices[index + PREFETCH_DISTANCE]
+            shard, slot = shards[shard_indices[index + PREFETCH_DISTANCE]], abs(slots[row])
             if slot == 0:
-                prefetch_row(shard, row)
+                prefetch_row(shard, row - shard["row_offset"])
             else:
                 prefetch_range(pool["address"] + (slot - 1) * row_bytes, min(row_bytes, 1024))
         prefetch_range(target + STREAM_PREFETCH_BYTES, min(4 * width, 1024))
-        row = rows[index]
-        slot = slots[row_offset + row]
+        row = indices[index]
+        slot = slots[row]
         if slot == 0:
-            weights = shard["weight_address"] + 4 * row * width
-            state = shard["state_address"] + 4 * row * state_width
-            version = versions[row_offset + row]
-            is_clean = version != snapshot_version
-            if is_clean:
-                live_bytes[version] -= row_bytes
-                live_bytes[snapshot_version] += row_bytes
-                versions[row_offset + row] = snapshot_version
+            shard = shards[shard_indices[index]]
+            local_row = row - shard["row_offset"]
+            weights = shard["weight_address"] + 4 * local_row * width
+            state = shard["state_address"] + 4 * local_row * state_width
+            is_clean = versions[row] != snapshot_version
+            live_bytes[versions[row]] -= row_bytes
+            live_bytes[snapshot_version + 1] += row_bytes
+            versions[row] = snapshot_version + 1
         else:
             weights = pool["address"] + (abs(slot) - 1) * row_bytes
             state = weights + 4 * width
             is_clean = slot < 0
-            slots[row_offset + row] = 0
+            slots[row] = 0
             free_slots[pool["stack_offset"] + pool["free_count"]] = abs(slot) - 1
             pool["free_count"] += 1
         row_hash = hash_values(hasher, row_ids[index], weights, state) - seeded_hashes[row]
@@ -136,4 +135,4 @@ def sweep_chunk(
             hashes[row] = row_hash
         copy_words(state_target + 4 * index * state_width, state, state_width)
         target += encode_weights(weights, width, sweep.is_packed, headers + 2 * index, target)
-    return count, target - simd.get_address(output), change, corrupt_row_id
+    return target - simd.get_address(output), change, corrupt_row_id

@@ -3,7 +3,7 @@
 import mmap
 import threading
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,11 +26,14 @@ from shardembed.checkpoint.snapshot.dirty_rows import (
     SnapshotArrays,
     mark_rows,
 )
-from shardembed.checkpoint.snapshot.sweep import ShardSweep, sweep_chunk
-from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.checkpoint.snapshot.slot_contents import SlotContents
+from shardembed.checkpoint.snapshot.sweep import ShardSweep, list_snapshot_rows, sweep_chunk
+from shardembed.config.tables import ROW_KEY_BITS, TableLayout
 from shardembed.numerics.digest import DIGEST_MODULUS, RowHasher, create_row_hasher, hash_rows
 from shardembed.planner.cost.memory import SNAPSHOT_STEP_BYTES
+from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
+from shardembed.storage.slots import SlotChanges, SlotLayout
 from shardembed.system.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, libc
 
 SEEDED_VERSION = 0
@@ -39,6 +42,9 @@ NO_SNAPSHOT = -1
 # one step, this part of the buffer is populated in advance. See journal/commit-pipeline.md.
 RESIDENT_BUFFER_FRACTION = 1 / 3
 LOW_BUFFER_USAGE = 0.75
+
+# Increasing rows of one shard, and the index of each in `SnapshotArrays.versions`.
+RowLists = Iterable[tuple[NDArray[np.integer], NDArray[np.integer]]]
 
 
 def get_shard_row_bytes(local: LocalShard) -> int:
@@ -81,25 +87,46 @@ def divide_buffer(shards: Sequence[LocalShard], buffer_bytes: int) -> dict[int, 
     return slot_counts
 
 
+def list_row_offsets(row_counts: Sequence[int], slots: SlotLayout | None) -> list[int]:
+    """Return each shard's start in the arrays of all rows, which begin with the local slots."""
+    offsets, offset = (dict(slots.local_starts), slots.local_slot_count) if slots else ({}, 0)
+    for index, row_count in enumerate(row_counts):
+        if index not in offsets:
+            offsets[index], offset = offset, offset + row_count
+    return [offsets[index] for index in range(len(row_counts))]
+
+
 class RowTracker:
     """The bookkeeping of one generation: 24 bytes per row. See `checkpoint.snapshot.dirty_rows`.
 
-    Versions 1 and up are the restored segments, and each snapshot adds one. A row's version stops
-    meaning "changed" only when `confirm_snapshot` lists it in `segment_versions`.
+    Versions 1 and up are the restored segments. The next marks a slot of relocated rows that is
+    vacant, and each snapshot adds two: for its dirty rows, and for the rows that it has written.
+    The latter stops meaning "changed" only when `confirm_snapshot` lists it in `segment_versions`.
+
+    A host commits the relocated rows that it holds, whichever host has their shard.
     """
 
     def __init__(
-        self, shards: Sequence[LocalShard], segment_names: Sequence[str], cancellation: Cancellation
+        self,
+        shards: Sequence[LocalShard],
+        segment_names: Sequence[str],
+        cancellation: Cancellation,
+        slots: SlotLayout | None = None,
+        relocation_pools: Sequence[LocalShard] = (),
     ) -> None:
         self.shards = list(shards)
+        self._held_shards = shards = [*shards, *relocation_pools]
+        self._slot_contents = SlotContents(slots) if slots else None
         self.segment_versions = {name: 1 + index for index, name in enumerate(segment_names)}
-        self.dirty_version = 1 + len(segment_names)
+        self._vacant_version = 1 + len(segment_names)
+        self.dirty_version = self._vacant_version + 1
         # The sum of `hashes`, which describe the rows as of the last sweep or restore.
         self.digest = 0
         row_counts = [local.shard.row_count for local in shards]
-        row_offsets = np.cumsum([0, *row_counts])
+        row_offsets = list_row_offsets(row_counts, slots)
+        ranges = [slice(start, start + n) for start, n in zip(row_offsets, row_counts, strict=True)]
         table = np.zeros(len(shards), SHARD_DTYPE)
-        table["row_offset"] = row_offsets[:-1]
+        table["row_offset"] = row_offsets
         table["weight_address"] = [local.weights.ctypes.data for local in shards]
         table["weight_width"] = [local.weights.shape[1] for local in shards]
         table["state_address"] = [local.state.ctypes.data for local in shards]
@@ -108,14 +135,18 @@ class RowTracker:
             shards=table,
             pools=np.zeros(0, POOL_DTYPE),
             free_slots=np.zeros(0, np.int32),
-            versions=np.zeros(row_offsets[-1], np.int32),
-            slots=np.zeros(row_offsets[-1], np.int32),
+            versions=np.zeros(sum(row_counts), np.int32),
+            slots=np.zeros(sum(row_counts), np.int32),
             is_pending=np.zeros(self.dirty_version + 1, np.bool_),
             live_bytes=np.zeros(self.dirty_version + 1, np.int64),
         )
-        self.versions = np.split(self.arrays.versions, row_offsets[1:-1])
-        hashes = np.zeros((2, row_offsets[-1]), np.uint64)
-        self.hashes, self._seeded_hashes = (np.split(item, row_offsets[1:-1]) for item in hashes)
+        self.versions = [self.arrays.versions[rows] for rows in ranges]
+        for versions in self.versions[len(self.shards) :]:
+            versions.fill(self._vacant_version)
+        hashes = np.zeros((2, sum(row_counts)), np.uint64)
+        self._hashes, self._seeded_hashes = hashes
+        self.hashes = [self._hashes[rows] for rows in ranges]
+        self._shard_order = np.argsort(table["row_offset"])
         self.buffer: ByteArray = np.empty(0, np.uint8)
         self.buffer_storage = self.buffer
         self._cancellation = cancellation
@@ -128,7 +159,7 @@ class RowTracker:
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
         """Create the pools of copied rows, in `reusable` if that is large enough."""
-        slot_counts = divide_buffer(self.shards, buffer_bytes)
+        slot_counts = divide_buffer(self._held_shards, buffer_bytes)
         counts = list(slot_counts.values())
         offsets = np.cumsum([0, *(size * count for size, count in slot_counts.items())])
         if reusable is None or len(reusable) < offsets[-1]:
@@ -139,8 +170,8 @@ class RowTracker:
         pools["address"] = self.buffer.ctypes.data + offsets[:-1]
         pools["stack_offset"] = np.cumsum([0, *counts])[:-1]
         pools["free_count"] = counts
-        row_counts = count_rows_by_size(self.shards)
-        resident_counts = divide_buffer(self.shards, get_resident_bytes(buffer_bytes))
+        row_counts = count_rows_by_size(self._held_shards)
+        resident_counts = divide_buffer(self._held_shards, get_resident_bytes(buffer_bytes))
         self._low_free_counts = np.zeros(len(counts), np.int64)
         for index, (row_bytes, count) in enumerate(resident_counts.items()):
             self._resident_arrays.append(self.buffer[offsets[index] :][: count * row_bytes])
@@ -148,7 +179,7 @@ class RowTracker:
                 self._low_free_counts[index] = counts[index] - int(LOW_BUFFER_USAGE * count)
         pool_indices = {row_bytes: index for index, row_bytes in enumerate(slot_counts)}
         self.arrays.shards["pool_index"] = [
-            pool_indices[get_shard_row_bytes(local)] for local in self.shards
+            pool_indices[get_shard_row_bytes(local)] for local in self._held_shards
         ]
         stacks = [np.arange(count, dtype=np.int32)[::-1] for count in (0, *counts)]
         self.arrays = self.arrays._replace(pools=pools, free_slots=np.concatenate(stacks))
@@ -163,11 +194,25 @@ class RowTracker:
 
     def mark_rows(self, keys: NDArray[np.int64]) -> None:
         """Mark rows dirty. Wait for the sweep while the buffer has no slot for a needed copy."""
+        self._set_versions(keys, self.dirty_version)
+
+    def record_moves(self, changes: SlotChanges) -> None:
+        """Like `mark_rows`, allow the vacated slots to be overwritten."""
+        assert self._slot_contents
+        self._set_versions(changes.vacated_keys, self._vacant_version)
+        with self._cancellation.access_rows():
+            self._slot_contents.entries[changes.filled_slots] = changes.filled_entries
+
+    def drop_foreign_rows(self) -> None:
+        """Make a restore from this tracker reload each slot that does not hold its own row."""
+        if self._slot_contents:
+            is_foreign = self._slot_contents.find_foreign_rows()
+            np.putmask(self.arrays.versions[: len(is_foreign)], is_foreign, self._vacant_version)
+
+    def _set_versions(self, keys: NDArray[np.int64], version: int) -> None:
         while True:
             with self._cancellation.access_rows(), self._lock:
-                count = mark_rows(
-                    self.arrays, keys, ROW_KEY_BITS, self.dirty_version, self._snapshot_version
-                )
+                count = mark_rows(self.arrays, keys, ROW_KEY_BITS, version, self._snapshot_version)
                 sweep_count = self._sweep_count
             if self._snapshot_version != NO_SNAPSHOT:
                 self._cancellation.notify()  # A paused sweep resumes when the buffer fills.
@@ -193,49 +238,37 @@ class RowTracker:
         """Freeze the dirty rows and the current rows of `retired_segments`, without reading any."""
         with self._lock:
             self._snapshot_version = self.dirty_version
-            self.dirty_version += 1
+            self.dirty_version += 2
             is_pending = np.zeros(self.dirty_version + 1, np.bool_)
             is_pending[self._snapshot_version] = True
             is_pending[[self.segment_versions[name] for name in retired_segments]] = True
-            live_bytes = np.append(self.arrays.live_bytes, 0)
+            live_bytes = np.append(self.arrays.live_bytes, [0, 0])
             self.arrays = self.arrays._replace(is_pending=is_pending, live_bytes=live_bytes)
-            self.arrays.shards["cursor"] = 0
+        if self._slot_contents:
+            has_same_row = self._slot_contents.begin_snapshot()
+            self._seeded_hashes[: len(has_same_row)] *= has_same_row
+            versions = self.arrays.versions[: len(has_same_row)]
+            vacant = np.flatnonzero(versions == self._vacant_version)
+            self.digest = (self.digest - int(self._hashes[vacant].sum())) % DIGEST_MODULUS
+            self._hashes[vacant] = 0
 
     def sweep_snapshot(self, stream: BlockStream) -> Iterator[ChunkEntry]:
         """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`."""
-        scratch = np.empty((2, MAX_CHUNK_BYTES // 4), np.int64)
-        cursors = self.arrays.shards["cursor"]
+        contents = self._slot_contents
+        parts: list[tuple[Shard, RowLists]] = [
+            (local.shard, self._iterate_snapshot_rows(offset, local.shard.row_count))
+            for local, offset in zip(self.shards, self.arrays.shards["row_offset"], strict=False)
+            if not contents or offset >= contents.layout.local_slot_count
+        ]
+        layouts = {local.shard.table_index: local.layout for local in self.shards}
+        if contents:
+            row_lists = self._iterate_snapshot_rows(0, contents.layout.local_slot_count)
+            held_rows = contents.group_by_shard(local_slots for local_slots, _ in row_lists)
+            parts += [(shard, [(rows, local_slots)]) for shard, rows, local_slots in held_rows]
+            layouts = dict(enumerate(contents.layout.table_layouts))
         # A row of a small shard is the likeliest to be updated, and then to need a copy.
-        for index in np.argsort([local.shard.row_count for local in self.shards]).tolist():
-            local = self.shards[index]
-            shard, layout = local.shard, local.layout
-            rows, row_ids = scratch[:, : MAX_CHUNK_BYTES // get_shard_row_bytes(local)]
-            sweep = ShardSweep(
-                shard_index=index,
-                snapshot_version=self._snapshot_version,
-                is_packed=is_packed(layout, shard.column_count),
-                position_start=shard.position_start,
-                inverse_multiplier=pow(shard.row_multiplier, -1, layout.row_count),
-                table_row_count=layout.row_count,
-                hashes=self.hashes[index],
-                seeded_hashes=self._seeded_hashes[index],
-                rows=rows,
-                row_ids=row_ids,
-            )
-            hasher = create_row_hasher(
-                layout, shard.table_index, shard.column_start, shard.column_count
-            )
-            while (cursor := int(cursors[index])) < shard.row_count:
-                stop, output = (
-                    min(cursor + MAX_CHUNK_SPAN, shard.row_count),
-                    stream.get_free_space(),
-                )
-                row_count, byte_count = self._sweep_chunk(sweep, hasher, stop, output)
-                if row_count:
-                    content = output[:byte_count].data
-                    entry = build_entry(shard, rows[:row_count], stream.byte_count, content)
-                    stream.advance(byte_count)
-                    yield entry
+        for shard, lists in sorted(parts, key=lambda part: part[0].row_count):
+            yield from self._sweep_shard(shard, layouts[shard.table_index], lists, stream)
 
     def end_snapshot(self) -> None:
         with self._lock:
@@ -247,20 +280,64 @@ class RowTracker:
             versions[segment_name] = self.dirty_version - 1
         self.segment_versions = versions
 
+    def _iterate_snapshot_rows(
+        self, offset: int, row_count: int
+    ) -> Iterator[tuple[NDArray[np.int64], NDArray[np.int64]]]:
+        for start in range(0, row_count, MAX_CHUNK_SPAN):
+            stop = min(start + MAX_CHUNK_SPAN, row_count)
+            with self._lock:
+                rows = list_snapshot_rows(self.arrays, offset + start, offset + stop)
+            rows += start
+            yield rows, rows + offset
+
+    def _sweep_shard(
+        self, shard: Shard, layout: TableLayout, row_lists: RowLists, stream: BlockStream
+    ) -> Iterator[ChunkEntry]:
+        sweep = ShardSweep(
+            snapshot_version=self._snapshot_version,
+            is_packed=is_packed(layout, shard.column_count),
+            position_start=shard.position_start,
+            inverse_multiplier=pow(shard.row_multiplier, -1, layout.row_count),
+            table_row_count=layout.row_count,
+            hashes=self._hashes,
+            seeded_hashes=self._seeded_hashes,
+            shard_order=self._shard_order,
+            row_offsets=self.arrays.shards["row_offset"][self._shard_order],
+        )
+        hasher = create_row_hasher(
+            layout, shard.table_index, shard.column_start, shard.column_count
+        )
+        max_row_count = MAX_CHUNK_BYTES // get_row_bytes(layout, shard.column_count)
+        for rows, indices in row_lists:
+            while len(rows):
+                chunk_rows = rows[:max_row_count].astype(np.int64, copy=False)
+                count = chunk_rows.searchsorted(chunk_rows[0] + MAX_CHUNK_SPAN)
+                chunk = (chunk_rows[:count], indices[:count].astype(np.int64, copy=False))
+                content = self._sweep_chunk(sweep, hasher, *chunk, stream.get_free_space(), layout)
+                entry = build_entry(shard, chunk[0], stream.byte_count, content.data)
+                stream.advance(len(content))
+                yield entry
+                rows, indices = rows[count:], indices[count:]
+
     def _sweep_chunk(
-        self, sweep: ShardSweep, hasher: RowHasher, row_stop: int, output: ByteArray
-    ) -> tuple[int, int]:
-        """Return the row count and the byte count of the chunk."""
+        self,
+        sweep: ShardSweep,
+        hasher: RowHasher,
+        rows: NDArray[np.int64],
+        indices: NDArray[np.int64],
+        output: ByteArray,
+        layout: TableLayout,
+    ) -> ByteArray:
         with self._cancellation.access_rows(), self._lock:
-            row_count, byte_count, change, corrupt_row_id = sweep_chunk(
-                self.arrays, sweep, hasher, row_stop, output
+            byte_count, change, corrupt_row_id = sweep_chunk(
+                self.arrays, sweep, hasher, rows, indices, output
             )
             self.digest = (self.digest + int(change)) % DIGEST_MODULUS
             self._sweep_count += 1
         self._cancellation.notify()
         if corrupt_row_id >= 0:
-            name = self.shards[sweep.shard_index].layout.name
             raise DigestMismatchError(
-                f"row {corrupt_row_id} of table {name} has changed in memory without an update"
+                f"row {corrupt_row_id} of table {layout.name} has changed in memory "
+                "without an update"
             )
-        return row_count, byte_count
+        return output[:byte_count]

@@ -22,6 +22,7 @@ from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.faults import reach_fault_point
 from shardembed.planner.drift import TrafficCounters
+from shardembed.storage.slots import SlotChanges
 from shardembed.telemetry.events import CommitCostEvent, EventLog
 from shardembed.training.hooks import CommitFlags, StepReport
 
@@ -59,9 +60,6 @@ class CommitScheduler:
         self._submit_commit = submit_commit
         self._snapshot_time = time.monotonic()
         self._is_rate_limited = False
-        # A snapshot may follow its request by several steps, so the next request is made earlier.
-        self._request_time: float | None = None
-        self._request_delay_seconds = 0.0
         self._reset_measurements()
         self._fault_times = [time.monotonic() - age for age in fault_ages]
         self._previous_interval_seconds = 0.0
@@ -89,6 +87,9 @@ class CommitScheduler:
             requires_stop=self.requires_stop,
         )
 
+    def record_moves(self, changes: SlotChanges) -> None:
+        self._checkpointer.record_moves(changes)
+
     def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
         self._checkpointer.prepare_update(row_keys)
 
@@ -113,9 +114,6 @@ class CommitScheduler:
             self._log_cost(self._estimate_cost())
         self._previous_interval_seconds = elapsed_seconds
         self._snapshot_time = time.monotonic()
-        if self._request_time is not None:
-            self._request_delay_seconds = self._snapshot_time - self._request_time
-        self._request_time = None
         self._is_rate_limited = is_rate_limited
         self._reset_measurements()
         self._submit_commit(
@@ -126,8 +124,7 @@ class CommitScheduler:
 
     def report_step(self, report: StepReport) -> None:
         self._recorder.record_step(report)
-        # Relocated rows return to their shards between a request and its snapshot.
-        is_busy = self._checkpointer.is_commit_running or self._request_time is not None
+        is_busy = self._checkpointer.is_commit_running
         durations = self._busy if is_busy else self._idle
         durations.add(report.step_seconds)
         self._blocked_seconds += report.commit_wait_seconds * is_busy
@@ -167,19 +164,13 @@ class CommitScheduler:
         if self._config.interval_steps:
             return False
         interval_seconds = self.get_interval_seconds()
-        advance_seconds = min(self._request_delay_seconds, interval_seconds / 2)
         # A commit just before the last step would only delay the final one.
         is_automatic = self._config.interval_seconds == "auto"
         is_measured = not is_automatic or self._idle.count >= MIN_IDLE_STEP_COUNT
         fraction = AUTOMATIC_FINAL_FRACTION if is_automatic else FIXED_FINAL_FRACTION
         if self._estimate_remaining_seconds() < fraction * interval_seconds:
-            self._request_time = None
-        elif (
-            is_measured
-            and time.monotonic() - self._snapshot_time >= interval_seconds - advance_seconds
-        ):
-            self._request_time = self._request_time or time.monotonic()
-        return self._request_time is not None
+            return False
+        return is_measured and time.monotonic() - self._snapshot_time >= interval_seconds
 
     def _estimate_remaining_seconds(self) -> float:
         remaining_step_count = self._step_count - self._recorder.progress.step

@@ -30,6 +30,7 @@ from shardembed.cluster.common.messages import (
     Restore,
     RestoreResult,
     ResultHeader,
+    ReturnRows,
     Train,
     TrainResult,
     get_commit_key,
@@ -232,6 +233,11 @@ class GenerationExecutor:
                 skipped = SkippedSampleQueue(self._host.job)
                 result = self.trainer.evaluate(self._prepared.eval_listing, skipped)
                 return EvaluationPart(None if self.host_index else result, skipped.take_samples())
+            case ReturnRows(segments):
+                self.has_unfinished_work = True
+                assert self.trainer
+                self.trainer.stop_workers(self._host.timeouts.host)
+                return self._host.checkpointer.return_rows(segments)
             case Export(output):
                 self.has_unfinished_work = True
                 return self._export_shards(output)

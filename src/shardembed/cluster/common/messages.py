@@ -4,7 +4,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from shardembed.checkpoint.format.records import HostCommit
+from shardembed.checkpoint.format.records import HostCommit, Segment
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSample
@@ -164,6 +164,12 @@ class EvaluationPart(Struct, frozen=True):
     skipped_samples: list[SkippedSample]
 
 
+class ReturnRows(Struct, frozen=True, tag=True):
+    """Reload relocated rows into their shards from the last commit. The result is the digest."""
+
+    segments: tuple[Segment, ...]
+
+
 class Export(Struct, frozen=True, tag=True):
     output: str
 
@@ -172,7 +178,17 @@ class ReportTotals(Struct, frozen=True, tag=True):
     pass
 
 
-Command = Begin | MeasureLink | MeasureKernels | Restore | Train | Evaluate | Export | ReportTotals
+Command = (
+    Begin
+    | MeasureLink
+    | MeasureKernels
+    | Restore
+    | Train
+    | Evaluate
+    | ReturnRows
+    | Export
+    | ReportTotals
+)
 
 
 class Envelope(Struct, frozen=True):

@@ -27,6 +27,7 @@ from shardembed.cluster.common.messages import (
     ReportTotals,
     Restore,
     RestoreResult,
+    ReturnRows,
     Train,
     TrainResult,
     get_commit_key,
@@ -47,6 +48,7 @@ from shardembed.errors import InvalidJobError, PeerError
 from shardembed.export.index import PartInfo
 from shardembed.export.writer import publish_export
 from shardembed.faults import reach_fault_point
+from shardembed.storage.slots import has_relocation
 from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
@@ -170,9 +172,9 @@ class GenerationDriver:
         if progress.step >= prepared.step_count:
             total_count = prepared.listing.sample_count * self._host.job.training.epochs
             is_complete = progress.sample_count >= total_count
-            return self._finish_job(progress, "completed" if is_complete else "max_steps")
+            return self._finish_job(commits, progress, "completed" if is_complete else "max_steps")
         if self.deadline_reached.is_set():
-            return self._finish_job(progress, "deadline")
+            return self._finish_job(commits, progress, "deadline")
         return None
 
     def _update_state(self, **changes: object) -> None:
@@ -306,7 +308,9 @@ class GenerationDriver:
                 self._host.events.append(RowSkippedEvent(reason=sample.message))
         return skipped_rows
 
-    def _finish_job(self, progress: TrainingProgress, stop_reason: StopReason) -> Outcome:
+    def _finish_job(
+        self, commits: CommitCoordinator, progress: TrainingProgress, stop_reason: StopReason
+    ) -> Outcome:
         host, prepared = self._host, self._host.get_prepared_job()
         evaluation = None
         if prepared.eval_listing.sample_count:
@@ -319,6 +323,8 @@ class GenerationDriver:
         summary = self._state.build_summary(stop_reason, evaluation)
         if output := host.settings.output:
             self._enter_phase("exporting")
+            if commits.manifest and has_relocation(commits.manifest.plan):
+                commits.check_digests(self._run_command(ReturnRows(commits.manifest.segments), int))
             host_parts = self._run_command(Export(output), list[PartInfo])
             parts = [part for parts in host_parts for part in parts]
             self._metadata.check_generation(self._get_generation(), self.result_collector.aborted)

@@ -1,4 +1,4 @@
-"""Asks the owners where this host's relocated rows are, and follows their orders to move rows.
+"""Asks the managers where the relocated rows of a batch are, and follows their orders.
 
 exchange/relocation/location_kernels.py defines the terms and the message format.
 """
@@ -10,34 +10,37 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.exchange.owner_kernels import read_word
-from shardembed.exchange.relocation.location_kernels import AT_OWNER
+from shardembed.exchange.relocation.location_kernels import ACCESS, KIND_BITS, RECEIVE_EARLY
 from shardembed.exchange.request_messages import Outgoing
 from shardembed.exchange.requester_kernels import Routes, locate_row
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
-from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import (
     convert_counts_to_starts,
     find_hash_slot,
-    find_interval,
     get_hash_mask,
 )
 from shardembed.numerics.codec import FLOAT32_HEADER
+from shardembed.storage.slots import SlotArrays
 
 
 class RowQueries(NamedTuple):
     """One query per distinct relocated row of a host's samples."""
 
     lookup_queries: NDArray[np.int32]  # Undefined for the lookups of other tables.
-    keys: NDArray[np.int64]  # `shard << ROW_KEY_BITS | row` in the owner shard.
-    entries: NDArray[np.int32]  # Grouped by owner: the messages.
-    owner_starts: NDArray[np.int64]
+    keys: NDArray[np.int64]  # `shard << ROW_KEY_BITS | row` of the home slot, until resolved.
+    entries: NDArray[np.int32]  # Grouped by manager: the messages.
+    entry_queries: NDArray[np.int32]
+    manager_starts: NDArray[np.int64]
 
 
-@inline_kernel
-def get_pool_row(current_host: int, owner: int, quota: int, slot: int) -> int:
-    """Return the row in a current host's pool, which has one quota for each other host."""
-    return (owner - (owner > current_host)) * quota + slot
+class MoveOrders(NamedTuple):
+    """Rows to send or receive, in the order of the managers' messages."""
+
+    keys: NDArray[np.int64]  # `index in held_shards << ROW_KEY_BITS | row`
+    lists: NDArray[np.int32]  # `kind * host_count + peer`
+    list_starts: NDArray[np.int64]
+    arrivals: NDArray[np.int32]  # [local slot or entry, received row]
 
 
 @kernel
@@ -50,7 +53,8 @@ def list_queries(
     queries: RowQueries,
 ) -> None:
     tables, shards, positions = routes
-    lookup_queries, keys, entries, owner_starts = queries
+    lookup_queries, keys, entries, entry_queries, manager_starts = queries
+    host_count = np.uint64(len(manager_starts) - 1)
     count = 0
     for table_index in range(len(tables)):
         table = tables[table_index]
@@ -65,106 +69,84 @@ def list_queries(
                 hash_slots[slot], hash_slots[slot + 1] = ids[lookup], count
                 _, shard, row = locate_row(table, positions, ids[lookup])
                 keys[count] = shard << ROW_KEY_BITS | row
-                owner_starts[shards[shard].channel] += 1
+                manager_starts[np.uint64(shards[shard].first_slot + row) % host_count] += 1
                 count += 1
             lookup_queries[lookup] = hash_slots[slot + 1]
-    convert_counts_to_starts(owner_starts)
-    cursors = owner_starts.copy()
+    convert_counts_to_starts(manager_starts)
+    cursors = manager_starts.copy()
     for query in range(count):
-        owner_shard = shards[keys[query] >> ROW_KEY_BITS]
-        entries[cursors[owner_shard.channel]] = owner_shard.entry_start + (keys[query] & ROW_MASK)
-        cursors[owner_shard.channel] += 1
+        home = np.uint64(shards[keys[query] >> ROW_KEY_BITS].first_slot + (keys[query] & ROW_MASK))
+        manager = home % host_count
+        entries[cursors[manager]], entry_queries[cursors[manager]] = home // host_count, query
+        cursors[manager] += 1
+
+
+@inline_kernel
+def decode_order(order: int, host_count: int, manager: int) -> tuple[int, int, int]:
+    """Return the local slot, the peer and the kind."""
+    peer = np.int64(np.uint32(order >> KIND_BITS) % np.uint32(host_count))
+    return int((order >> KIND_BITS) - peer + manager), int(peer), order & (1 << KIND_BITS) - 1
 
 
 @kernel
-def count_orders(
+def read_orders(
     base: int,
     offsets: NDArray[np.int64],
     lengths: NDArray[np.int64],
-    owner_starts: NDArray[np.int64],
-    slot_limits: NDArray[np.int64],
-    order_counts: NDArray[np.int64],
-) -> int:
-    """Fill in `order_counts[owner, kind * host_count + peer]`. Return an invalid owner, or -1."""
-    header_count = order_counts.shape[1]
-    for owner in range(len(offsets)):
-        address, slot_count = base + offsets[owner], 0
-        if lengths[owner] < 4 * header_count:
-            return owner
-        for order in range(header_count):
-            order_counts[owner, order] = read_word(address + 4 * order)
-            slot_count += order_counts[owner, order]
-        query_count = owner_starts[owner + 1] - owner_starts[owner]
-        if lengths[owner] != 4 * (header_count + slot_count + query_count):
-            return owner
-        for index in range(header_count, header_count + slot_count):
-            if read_word(address + 4 * index) >= slot_limits[owner]:
-                return owner
-    return -1
-
-
-@kernel
-def resolve_queries(
-    base: int,
     shards: NDArray[Any],
-    message_ends: NDArray[np.int64],
-    quota: int,
-    slot_bits: int,
+    slots: SlotArrays,
+    host_index: int,
     queries: RowQueries,
+    moves: MoveOrders,
 ) -> int:
-    """Replace each key by that of the row at its current host. The last `shards` are the pools.
+    """Replace each key of `queries` by that of the row's slot in this step, and fill in `moves`.
 
-    Return the first owner that sent an invalid location, or -1.
+    Return the first manager that sent an invalid order, or -1.
     """
-    _, keys, _, owner_starts = queries
-    host_count = len(message_ends)
-    addresses = np.empty(host_count, np.int64)
-    for owner in range(host_count):
-        addresses[owner] = (
-            base + message_ends[owner] - 4 * (owner_starts[owner + 1] - owner_starts[owner])
-        )
-    for query in range(owner_starts[-1]):
-        owner = shards[keys[query] >> ROW_KEY_BITS].channel
-        location = np.int64(simd.load_scalar(addresses[owner], np.int32))
-        addresses[owner] += 4
-        if location != AT_OWNER:
-            current_host, slot = location >> slot_bits, location & (1 << slot_bits) - 1
-            if not 0 <= current_host < host_count or current_host == owner or slot >= quota:
-                return owner
-            shard = len(shards) - host_count + current_host
-            keys[query] = shard << ROW_KEY_BITS | get_pool_row(current_host, owner, quota, slot)
+    host_starts, range_starts, range_stops, range_shards, block_bits, block_ranges = slots
+    _, keys, entries, entry_queries, manager_starts = queries
+    move_keys, move_lists, list_starts, arrivals = moves
+    host_count, move_count, arrival_count = len(offsets), 0, 0
+    for manager in range(host_count):
+        for index in range(lengths[manager] >> 2):
+            order = read_word(base + offsets[manager] + 4 * index)
+            local_slot, peer, kind = decode_order(order, host_count, manager)
+            host, position = peer if kind == ACCESS else host_index, manager_starts[manager] + index
+            slot, is_answer = host_starts[host] + local_slot, position < manager_starts[manager + 1]
+            if slot >= host_starts[host + 1] or is_answer != (kind >= RECEIVE_EARLY):
+                return manager
+            slot_range = np.int64(block_ranges[slot >> block_bits])
+            while range_starts[slot_range + 1] <= slot:
+                slot_range += 1
+            if slot >= range_stops[slot_range] or kind > ACCESS:
+                return manager
+            shard, row = range_shards[slot_range], slot - range_starts[slot_range]
+            if is_answer:
+                query = entry_queries[position]
+                if shards[keys[query] >> ROW_KEY_BITS].column_count != shards[shard].column_count:
+                    return manager
+                keys[query] = shard << ROW_KEY_BITS | row
+                arrivals[0, arrival_count] = local_slot
+                arrivals[1, arrival_count] = entries[position]
+                arrival_count += kind != ACCESS
+            if (kind != ACCESS) & (peer == host_index):
+                return manager
+            # Branch-free: the next order overwrites an ACCESS, and its count is not used.
+            move_keys[move_count] = shards[shard].local_index << ROW_KEY_BITS | row
+            move_lists[move_count] = kind * host_count + peer
+            list_starts[kind * host_count + peer] += 1
+            move_count += kind != ACCESS
+    convert_counts_to_starts(list_starts)
     return -1
 
 
 @kernel
-def list_moved_rows(
-    base: int,
-    offsets: NDArray[np.int64],
-    order_counts: NDArray[np.int64],
-    host_index: int,
-    quota: int,
-    entry_starts: NDArray[np.int64],
-    row_keys: NDArray[np.int64],
-) -> None:
-    """Write the local key of each row to send or receive, by kind, then peer, then owner.
-
-    `entry_starts` has the first entry of each local shard. The relocation pool is the last shard.
-    """
-    pool_shard, count = len(entry_starts) - 1, 0
-    addresses = base + offsets + 4 * order_counts.shape[1]
-    for order in range(order_counts.shape[1]):
-        for owner in range(len(offsets)):
-            for _ in range(order_counts[owner, order]):
-                slot = read_word(addresses[owner])
-                addresses[owner] += 4
-                if owner == host_index:
-                    shard = find_interval(entry_starts, 0, pool_shard, slot)
-                    row_keys[count] = shard << ROW_KEY_BITS | slot - entry_starts[shard]
-                else:
-                    row_keys[count] = pool_shard << ROW_KEY_BITS | get_pool_row(
-                        host_index, owner, quota, slot
-                    )
-                count += 1
+def sort_moves(moves: MoveOrders, row_keys: NDArray[np.int64]) -> None:
+    """Write the keys of `moves` by kind, then peer, then manager."""
+    keys, lists, cursors = moves.keys, moves.lists, moves.list_starts.copy()
+    for index in range(len(row_keys)):
+        row_keys[cursors[lists[index]]] = keys[index]
+        cursors[lists[index]] += 1
 
 
 @kernel

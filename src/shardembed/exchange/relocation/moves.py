@@ -9,14 +9,15 @@ from shardembed.data.batch import SampleBatch
 from shardembed.exchange.owner import check_message, check_messages
 from shardembed.exchange.relocation import move_kernels
 from shardembed.exchange.relocation.location_kernels import (
-    ORDER_KIND_COUNT,
+    ACCESS,
     RECEIVE_EARLY,
     SEND_EARLY,
 )
-from shardembed.exchange.relocation.move_kernels import RowQueries
+from shardembed.exchange.relocation.move_kernels import MoveOrders, RowQueries
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.requester import create_hash_slots, create_outgoing
 from shardembed.exchange.routing import Routing
+from shardembed.storage.slots import SlotChanges
 from shardembed.system.arena import Scope
 
 EARLY, LATE = range(2)
@@ -29,7 +30,6 @@ class Moves:
     sent: Outgoing
     received: Incoming
     installs: Outgoing  # Copies `received` to the rows.
-    received_keys: NDArray[np.int64]
 
 
 def list_queries(routing: Routing, batch: SampleBatch, scope: Scope) -> RowQueries:
@@ -39,6 +39,7 @@ def list_queries(routing: Routing, batch: SampleBatch, scope: Scope) -> RowQueri
     queries = RowQueries(
         scope.create_array(np.int32, len(batch.ids)),
         scope.create_array(np.int64, int(lookup_counts.sum())),
+        scope.create_array(np.int32, int(lookup_counts.sum())),
         scope.create_array(np.int32, int(lookup_counts.sum())),
         np.zeros(routing.host_count + 1, np.int64),
     )
@@ -56,48 +57,49 @@ def read_locations(
     offsets: NDArray[np.int64],
     lengths: NDArray[np.int64],
     scope: Scope,
-) -> list[Moves]:
-    """Resolve `queries` from the message of each owner. Return the EARLY and the LATE moves."""
-    base, host_count, quota = scope.arena.address, routing.host_count, routing.pool_quota
-    slot_limits = np.full(host_count, quota)
-    slot_limits[routing.host_index] = routing.entry_starts[-1]
-    order_counts = np.empty((host_count, ORDER_KIND_COUNT * host_count), np.int64)
-    invalid_host = move_kernels.count_orders(
-        base, offsets, lengths, queries.owner_starts, slot_limits, order_counts
-    )
-    check_message(invalid_host, host_count, "row locations")
-    own_order_counts = order_counts[
-        :, routing.host_index :: host_count
-    ]  # From this host to itself.
-    check_messages(own_order_counts.sum(axis=1) > 0, "row locations")
-    invalid_host = move_kernels.resolve_queries(
-        base, routing.routes.shards, offsets + lengths, quota, routing.pool_slot_bits, queries
-    )
-    check_message(invalid_host, host_count, "row locations")
-    starts = np.concatenate([[0], np.cumsum(order_counts.sum(axis=0))])
-    row_keys = scope.create_array(np.int64, int(starts[-1]))
-    move_kernels.list_moved_rows(
-        base, offsets, order_counts, routing.host_index, quota, routing.entry_starts, row_keys
-    )
+) -> tuple[list[Moves], SlotChanges]:
+    """Resolve `queries` from the message of each manager. The moves are the EARLY and LATE ones."""
+    assert routing.slots
+    host_count, order_count = routing.host_count, int(lengths.sum()) // 4
+    is_short = lengths < 4 * np.diff(queries.manager_starts)
+    check_messages(is_short | (lengths % 4 != 0), "row locations")
+    with scope.create_child() as temporary:
+        orders = MoveOrders(
+            temporary.create_array(np.int64, order_count),
+            temporary.create_array(np.int32, order_count),
+            np.zeros((ACCESS + 1) * host_count, np.int64),
+            temporary.create_array(np.int32, 2, int(queries.manager_starts[-1])),
+        )
+        slots = (routing.routes.shards, routing.slots.arrays, routing.host_index)
+        invalid_host = move_kernels.read_orders(
+            scope.arena.address, offsets, lengths, *slots, queries, orders
+        )
+        check_message(invalid_host, host_count, "row locations")
+        starts = orders.list_starts
+        row_keys = scope.create_array(np.int64, int(starts[ACCESS * host_count]))
+        move_kernels.sort_moves(orders, row_keys)
+        sent_count = starts[RECEIVE_EARLY * host_count]
+        arrivals = scope.copy_array(orders.arrivals[:, : len(row_keys) - sent_count])
 
-    def list_vectors(kind: int) -> tuple[Outgoing, NDArray[np.int64]]:
+    def list_vectors(kind: int) -> Outgoing:
         peer_starts = starts[kind * host_count : (kind + 1) * host_count + 1]
         keys = row_keys[peer_starts[0] : peer_starts[-1]]
         state_width = routing.held_shards[-1].state.shape[1]
         vectors_per_row = 2 if state_width else 1
         vector_count = vectors_per_row * len(keys)
-        vectors = create_outgoing(scope, host_count, vector_count, vector_count)
-        vectors.group_starts[:] = vectors_per_row * (peer_starts - peer_starts[0])
+        first_channel = routing.relocation_route_index * host_count
+        vectors = create_outgoing(scope, first_channel + host_count, vector_count, vector_count)
+        vectors.group_starts[first_channel:] = vectors_per_row * (peer_starts - peer_starts[0])
         is_sent = kind < RECEIVE_EARLY
         move_kernels.list_row_vectors(routing.owned_shards, keys, state_width, is_sent, vectors)
-        return vectors, keys
+        return vectors
 
     def list_moves(timing: int) -> Moves:
-        sent, _ = list_vectors(SEND_EARLY + timing)
-        installs, keys = list_vectors(RECEIVE_EARLY + timing)
+        sent = list_vectors(SEND_EARLY + timing)
+        installs = list_vectors(RECEIVE_EARLY + timing)
         references = scope.create_array(np.int64, len(installs.sums.widths))
         received = Incoming(references, installs.sums.widths, installs.group_starts)
         one_group = scope.copy_array(installs.group_starts[[0, -1]])
-        return Moves(sent, received, Outgoing(installs.sums, one_group), keys)
+        return Moves(sent, received, Outgoing(installs.sums, one_group))
 
-    return [list_moves(EARLY), list_moves(LATE)]
+    return [list_moves(EARLY), list_moves(LATE)], SlotChanges(row_keys[:sent_count], *arrivals)

@@ -1,5 +1,6 @@
 """The accesses of one step to each table on a given cluster, before any sharding decision."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -9,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job, TableConfig
-from shardembed.config.tables import TableLayout
+from shardembed.config.tables import TableLayout, get_relocation_class
 from shardembed.planner.cluster import (
     NARROW_WIDTH,
     REFERENCE_WIDTH,
@@ -291,20 +292,11 @@ class AccessProfile:
         """The fraction of each table's rows that the whole job updates."""
         return self.compute_changed_fractions(self.step_count * self.batch_size)
 
-    @cached_property
-    def relocated_row_fractions(self) -> FloatArray:
-        """The most that one commit interval uses of each table, if the link is the limit."""
-        config = self.job.commit
-        vector_counts = np.minimum(self.vector_counts, self.access_counts[:, REQUESTS])
-        # With relocation a vector crosses at least once, in at least 3 bytes per value.
-        host_bytes = 3 * (vector_counts @ self.widths) * self.remote_share / self.host_count
-        seconds = config.interval_seconds
-        seconds = COMMIT_INTERVAL_SECONDS[-1] if seconds == "auto" else seconds
-        step_count = config.interval_steps or seconds * self.link_rates.max() / (host_bytes + 1)
-        return self.compute_changed_fractions(min(step_count, self.step_count) * self.batch_size)
-
-    def count_required_relocated_rows(self, tables: Sequence[TablePlan]) -> float:
-        """Return the pool slots per host with which every used row of `tables` can move."""
-        used_rows = self.row_counts * self.relocated_row_fractions
-        is_relocated = [table.is_relocated for table in tables]
-        return float(used_rows[is_relocated].sum() * self.remote_share / self.host_count)
+    def count_moved_rows(self, tables: Sequence[TablePlan]) -> float:
+        """Return the most rows of one relocation class that arrive at a host in a step."""
+        counts = defaultdict[object, float](float)
+        for index, table in enumerate(tables):
+            if table.is_relocated:
+                key = get_relocation_class(self.layouts[index])
+                counts[key] += self.access_counts[index, UPDATES]
+        return max(counts.values(), default=0.0) * self.remote_share / self.host_count

@@ -10,15 +10,11 @@ from shardembed.planner.cost import memory
 from shardembed.planner.cost.access_profile import (
     COMMIT_INTERVAL_SECONDS,
     LOOKUPS,
-    AccessProfile,
     FloatArray,
 )
-from shardembed.planner.cost.loads import ShardLoads, ShardShapes
 from shardembed.planner.cost.step_time import TimeModel, compute_dense_seconds
 
 MAX_COMMIT_COST_FRACTION = 0.05
-# While relocated rows return, no row leaves its owner. That costs almost as much as the returns.
-RELOCATED_ROW_RETURN_FACTOR = 1.8
 # The fields of HostEstimate that running hosts count.
 COUNTER_NAMES = ("lookup_count", "request_count", "served_row_count", "updated_row_count")
 
@@ -70,17 +66,6 @@ class Estimate(Struct, frozen=True):
 
 def compute_imbalance(values: FloatArray) -> float:
     return float(values.max() / values.mean()) if values.any() else 1.0
-
-
-def estimate_relocated_row_returns(
-    profile: AccessProfile, shapes: ShardShapes, loads: ShardLoads, interval_steps: float
-) -> FloatArray:
-    """Return each shard's bytes per step for relocated rows that return to it for a commit."""
-    step_count = max(min(interval_steps, profile.step_count), 1)
-    fractions = profile.compute_changed_fractions(step_count * profile.batch_size)
-    relocated_row_fractions = fractions[shapes.table_indices] * shapes.relocated_fractions
-    pool_bytes = loads.value_bytes * relocated_row_fractions * profile.remote_share
-    return pool_bytes * memory.COMMIT_PACKING_FACTOR * RELOCATED_ROW_RETURN_FACTOR / step_count
 
 
 @dataclass(frozen=True, eq=False)
@@ -162,10 +147,6 @@ class CostModel(TimeModel):
         link_seconds = float(np.sum(costs.compute_link_seconds()))
         interval_steps, changed_bytes = self.estimate_commits(step_seconds)
         commit_bytes = changed_bytes * memory.get_commit_traffic_factor(profile)
-        return_bytes = estimate_relocated_row_returns(
-            profile, self.shapes, self.loads, interval_steps
-        )
-        commit_bytes += return_bytes.sum() / profile.host_count
         # Commit traffic has a low priority and first uses the time in which the link is idle.
         commit_seconds = float(commit_bytes.max()) / profile.cluster.link.bytes_per_second
         commit_seconds *= link_seconds / step_seconds

@@ -27,7 +27,7 @@ REPLICA_HEADER_BYTES = 8
 # Of relocation: on a link per request and per moved row, and in memory per row.
 LOCATION_BYTES = 8
 MOVED_STATE_BYTES = 6
-DIRECTORY_ENTRY_BYTES = 8
+DIRECTORY_ENTRY_BYTES = 40
 # Dirty marks and digest terms, per row of each shard.
 BOOKKEEPING_BYTES = 24
 
@@ -192,7 +192,7 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     relocated_bytes = moving * (
         shared_count * (weight + gradient)
         + np.minimum(remote_share**2 * repeated_requests, shared_count) * (gradient_sum - gradient)
-        + move_count * (moved_weight + MOVED_STATE_BYTES + LOCATION_BYTES)
+        + move_count * (moved_weight + MOVED_STATE_BYTES + ID_BYTES)
         + row_requests * remote_share * LOCATION_BYTES
     )
     # The work for a row that moves is spread like the samples, apart from the directory.
@@ -277,7 +277,7 @@ def build_shard_shapes(
     sharded_counts, replicated_counts = np.concatenate(access_counts, axis=1)
     is_relocated = np.array([table.is_relocated for table in tables])
     pool_fraction = relocation_pool_row_count and relocation_pool_row_count / max(
-        profile.count_required_relocated_rows(tables), 1
+        profile.count_moved_rows(tables), 1
     )
     return ShardShapes(
         table_indices=table_indices,

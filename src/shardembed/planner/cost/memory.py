@@ -4,9 +4,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from shardembed.config.tables import get_relocation_class
 from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES
 from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
-from shardembed.planner.cost.loads import DIRECTORY_ENTRY_BYTES, ShardLoads
+from shardembed.planner.cost.loads import ShardLoads
 from shardembed.storage.plan import TablePlan
 
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
@@ -80,11 +81,13 @@ def compute_copy_bytes(
 
 
 def get_pool_bytes(profile: AccessProfile, tables: Sequence[TablePlan]) -> int:
-    """Return the size of one slot of the relocation pool."""
-    for table, layout in zip(tables, profile.layouts, strict=False):
-        if table.is_relocated:
-            return 4 * (layout.width + layout.get_state_width(layout.width)) + DIRECTORY_ENTRY_BYTES
-    return 0
+    """Return the size of one slot in the pool of each relocation class."""
+    row_bytes = {
+        get_relocation_class(layout): 4 * (layout.width + layout.get_state_width(layout.width))
+        for table, layout in zip(tables, profile.layouts, strict=False)
+        if table.is_relocated
+    }
+    return sum(row_bytes.values())
 
 
 def compute_owner_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> FloatArray:

@@ -11,6 +11,7 @@ from shardembed.config.job import Route
 from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray, IntArray
 from shardembed.planner.cost.loads import (
     ID_BYTES,
+    LOCATION_BYTES,
     REPLICA_HEADER_BYTES,
     REQUEST_BYTES,
     VECTOR_HEADER_BYTES,
@@ -23,7 +24,7 @@ from shardembed.storage.plan import Plan
 # Interface bytes per payload byte: TCP/IP headers and acknowledgements.
 LINK_OVERHEAD_FACTOR = 1.005
 MESSAGE_HEADER_BYTES = 200
-RELOCATION_EXCHANGE_COUNT = 4
+RELOCATION_EXCHANGE_COUNT = 2
 
 
 class Phase(NamedTuple):
@@ -128,7 +129,12 @@ class TrafficModel:
             phases.append(Phase("block_sums", route, block_sums, block_sums))
         if self.plan.relocation_pool_row_count:
             moved = self.loads.relocated_bytes.sum() * profile.sample_shares
-            phases.append(Phase("relocated_rows", route, moved, moved))
+            is_relocated = self.shapes.relocated_fractions > 0
+            query_count = profile.remote_share * self.loads.request_counts[is_relocated].sum()
+            located = LOCATION_BYTES * query_count * profile.sample_shares
+            phases.append(Phase("row_locations", route, located, located))
+            moved = np.maximum(moved - located, 0)
+            phases.append(Phase("relocated_rows", self.plan.relocation_route, moved, moved))
         return phases
 
     def count_messages(self, phase: Phase, round_count: int) -> float:
@@ -142,7 +148,7 @@ class TrafficModel:
 
     def count_exchanges(self, phase: Phase, round_count: int) -> int:
         """Return the all-to-alls of `phase`."""
-        if phase.name == "relocated_rows":
+        if phase.name in ("row_locations", "relocated_rows"):
             return RELOCATION_EXCHANGE_COUNT
         return round_count if phase.has_rounds else 1
 

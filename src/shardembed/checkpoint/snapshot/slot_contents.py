@@ -1,0 +1,55 @@
+"""Which relocated row each slot of a host holds, now and in the running snapshot."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.storage.plan import Shard
+from shardembed.storage.slots import SlotLayout
+
+
+class HeldRows(NamedTuple):
+    """Increasing rows of a shard of any host, and the local slot that holds each."""
+
+    shard: Shard
+    rows: NDArray[np.int32]
+    local_slots: NDArray[np.int32]
+
+
+class SlotContents:
+    """A vacated slot keeps the entry of its last row."""
+
+    def __init__(self, layout: SlotLayout) -> None:
+        self.layout = layout
+        self.entries = layout.list_home_entries()
+        self._snapshot_entries = self.entries.copy()
+
+    def find_foreign_rows(self) -> NDArray[np.bool_]:
+        """Return whether each local slot was last filled with a row whose home is another slot."""
+        return self.entries != self.layout.list_home_entries()
+
+    def begin_snapshot(self) -> NDArray[np.bool_]:
+        """Return whether each local slot has the same row as in the previous snapshot."""
+        is_same = self._snapshot_entries == self.entries
+        self._snapshot_entries[:] = self.entries
+        return is_same
+
+    def group_by_shard(self, parts: Iterable[NDArray[np.int64]]) -> list[HeldRows]:
+        """Sort the local slots in `parts` by the rows that they hold in the snapshot."""
+        layout = self.layout
+        local_slots = np.concatenate([part.astype(np.int32) for part in parts])
+        homes = layout.get_home_slots(local_slots, self._snapshot_entries[local_slots])
+        local_slots = local_slots[np.argsort(homes)]
+        homes.sort()
+        starts = layout.arrays.range_starts
+        bounds = np.searchsorted(homes, starts)
+        return [
+            HeldRows(
+                layout.ranges[index].shard,
+                (homes[bounds[index] : bounds[index + 1]] - starts[index]).astype(np.int32),
+                local_slots[bounds[index] : bounds[index + 1]],
+            )
+            for index in np.flatnonzero(np.diff(bounds))
+        ]

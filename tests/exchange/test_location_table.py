@@ -1,0 +1,71 @@
+"""The managers' orders keep every row in exactly one known slot, on any number of hosts."""
+
+import numpy as np
+import pytest
+
+from shardembed.config.tables import ROW_KEY_BITS, build_table_layouts
+from shardembed.data.batch import create_empty_batch
+from shardembed.exchange.relocation.location_table import RowLocationTable
+from shardembed.exchange.relocation.moves import list_queries, read_locations
+from shardembed.exchange.routing import Routing
+from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
+from shardembed.storage.shards import ShardStore
+from shardembed.system.arena import Arena, Scope
+from tests.support.checkpoints import build_job
+from tests.support.hosts import build_plan
+
+ROW_COUNT = 3000
+SAMPLE_COUNT = 8
+
+
+def exchange_messages(arena, messages):
+    """Return each receiver's offsets and lengths, given each sender's words and boundaries."""
+    bounds = np.array([arena.get_offset(words) + 4 * starts for words, starts in messages])
+    return list(zip(bounds[:, :-1].T.copy(), np.diff(bounds).T.copy(), strict=True))
+
+
+@pytest.mark.parametrize("host_count", [2, 7, 150])
+def test_every_lookup_finds_its_row_after_the_moves(host_count):
+    job, arena, rng = (
+        build_job([(ROW_COUNT, 1), (ROW_COUNT, 2)], "sgd"),
+        Arena(),
+        np.random.default_rng(0),
+    )
+    layouts, scope, hosts = build_table_layouts(job, 1), Scope(arena), range(host_count)
+    options = {"relocation_pool_row_count": 4 * host_count}
+    plan = build_plan(layouts, host_count, 3, 1, {"is_relocated": True}, **options)
+    routings, floats = [], np.frombuffer(arena.memory, np.float32)
+    for host in hosts:
+        store = ShardStore(arena, layouts)
+        store.assign_shards(plan, host)
+        for local in store.shards:
+            local.weights[:, 0] = local.get_row_ids(np.arange(local.shard.row_count))
+        routings.append(Routing(job, plan, host, store, scope))
+    tables = [RowLocationTable(routing.slots, scope) for routing in routings]
+    shards = routings[0].routes.shards
+    shard_offsets = np.max([routing.routes.shards["weights"] for routing in routings], axis=0)
+    batch = create_empty_batch(job)._replace(
+        labels=np.zeros((SAMPLE_COUNT, 1), np.float32),
+        sample_weights=np.ones(SAMPLE_COUNT, np.float32),
+        offsets=np.arange(2 * SAMPLE_COUNT + 1, dtype=np.int32),
+    )
+    for _ in range(3):
+        ids = rng.integers(ROW_COUNT, size=(host_count, 2 * SAMPLE_COUNT))
+        queries = [list_queries(routings[h], batch._replace(ids=ids[h]), scope) for h in hosts]
+        ranges = exchange_messages(arena, [(each.entries, each.manager_starts) for each in queries])
+        orders = [tables[host].plan_step(*ranges[host], scope)[0] for host in hosts]
+        assert sum(each.host_starts[-1] for each in orders) <= 3 * ids.size
+        ranges = exchange_messages(arena, orders)
+        moves = [read_locations(routings[h], queries[h], *ranges[h], scope)[0] for h in hosts]
+        for lists in zip(*moves, strict=True):
+            for source, each in enumerate(lists):
+                sums, starts = each.sent
+                for target in np.flatnonzero(np.diff(starts)):
+                    offsets = sums.sources[starts[target] : starts[target + 1]] >> HEADER_BITS
+                    rows = slice(*lists[target].received.group_starts[source : source + 2])
+                    floats[lists[target].installs.sums.targets[rows]] = floats[offsets // 4]
+        keys = np.array([each.keys[each.lookup_queries] for each in queries])
+        indices, rows = keys >> ROW_KEY_BITS, keys & ROW_MASK
+        values = floats[shard_offsets[indices] // 4 + rows * shards["column_count"][indices]]
+        np.testing.assert_array_equal(values, ids)
+        assert (hosts == shards["channel"][indices].T).mean() > 0.6
