@@ -180,6 +180,7 @@ def build_rank_environment(interface: str, worker_count: int) -> dict[str, str]:
         "LD_PRELOAD": jemalloc,
         "MALLOC_CONF": JEMALLOC_OPTIONS,
         "GLOO_SOCKET_IFNAME": interface,
+        "TORCHINDUCTOR_COMPILE_THREADS": "1",
         "LOCAL_WORLD_SIZE": str(worker_count),
         **{f"{library}_NUM_THREADS": "1" for library in ("OMP", "MKL", "OPENBLAS")},
         "PYTHONPATH": f"{REPOSITORY_DIRECTORY}:{os.environ.get('PYTHONPATH', '')}",

@@ -66,6 +66,13 @@ class FactorizationTerms(torch.autograd.Function):
         return gradient.addcmul_(vectors, 2 * norm_gradient.unsqueeze(1)), None
 
 
+def sum_padded_terms(values: Tensor, groups: Tensor, group_count: int) -> tuple[Tensor, Tensor]:
+    """Return each sample's group sums and sum of squares. `groups` has one entry per feature."""
+    vectors = values.unflatten(1, (len(groups), -1))
+    sums = torch.zeros(len(values), group_count, vectors.shape[-1]).index_add(1, groups, vectors)
+    return sums, (vectors * vectors).sum((1, 2))
+
+
 class CrossLayers(nn.Module):
     """The low-rank cross network of DCN-V2."""
 
@@ -109,6 +116,7 @@ class Head(nn.Module):
     def __init__(self, model: dict, feature_dims: list[int], dense_count: int) -> None:
         super().__init__()
         self.group_count = self.user_module = None
+        self.sum_padded_terms = sum_padded_terms
         if model.get("factory"):
             self.user_module = build_user_module(model, feature_dims, dense_count)
         elif model["name"] in ("mlp", "dcn_v2"):
@@ -142,10 +150,11 @@ class Head(nn.Module):
                 embeddings = types.SimpleNamespace(get_padded=lambda: values)
                 return self.user_module(dense, embeddings).squeeze(1)
             return self.mlp(torch.cat([*inputs, dense], 1)).squeeze(1)
-        if padded:
-            bags = [*bags, (padded[0].reshape(len(padded[1].samples), -1), padded[1])]
         group_sums: Any = 0
         square_sums = dense.new_zeros(sample_count)
+        if padded:
+            groups = padded[1].segments.targets.view(sample_count, -1)[0]
+            group_sums, square_sums = self.sum_padded_terms(padded[0], groups, self.group_count)
         for vectors, layout in bags:
             sums, squared_norms = FactorizationTerms.apply(vectors, layout.segments)
             group_sums = group_sums + sums.view(sample_count, self.group_count, -1)

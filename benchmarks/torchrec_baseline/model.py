@@ -74,6 +74,7 @@ class ClickModel(nn.Module):
         )
         dims = [table["embedding_dim"] for table in self._feature_tables]
         self.head = Head(setup["job"]["model"], dims, len(setup["job"]["data"]["dense_features"]))
+        self.head.sum_padded_terms = torch.compile(self.head.sum_padded_terms, dynamic=False)
         self._padded_layout: BagLayout | None = None
 
     def forward(self, batch: Batch) -> tuple[Tensor, Tensor]:

@@ -42,10 +42,20 @@ def resume_from_prefetch_position():
 
     initialize = SampleLoader.__init__
 
-    def initialize_ahead(loader, job, listing, split, host_index, host_count, start_step):
+    def initialize_ahead(
+        loader, job, listing, split, host_index, host_count, start_step, *rest, **options
+    ):
         loader.step_offset = PREFETCHED_STEP_COUNT if start_step else 0
         initialize(
-            loader, job, listing, split, host_index, host_count, start_step + loader.step_offset
+            loader,
+            job,
+            listing,
+            split,
+            host_index,
+            host_count,
+            start_step + loader.step_offset,
+            *rest,
+            **options,
         )
 
     def shift_step(method):
