@@ -131,7 +131,6 @@ class SampleLoader:
             self.states.append(
                 DecoderState(reader, start_step, defaultdict(list), defaultdict(list))
             )
-        self.reader = self.states[0].reader
         # At a lower priority, a thread could be preempted while it holds the agent's GIL.
         self.threads = [
             threading.Thread(target=self.run_decoder, args=(index,), name="feed", daemon=True)

@@ -8,7 +8,7 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing
-from shardembed.data.sample_loader import SampleLoader
+from shardembed.data.sample_loader import SampleLoader, count_decoding_threads
 from shardembed.data.schedule import StepSchedule
 from shardembed.engine.engine import Engine
 from shardembed.engine.gather import GatherGraph
@@ -81,6 +81,7 @@ class HostTrainer:
             steps.start,
             is_interleaved,
             skipped_samples,
+            thread_count=count_decoding_threads(self._pool.worker_count),
             host_weights=self._routing.plan.micro_batch_counts,
         )
         with contextlib.closing(loader):
@@ -119,6 +120,7 @@ class HostTrainer:
             0,
             is_interleaved,
             skipped_samples,
+            thread_count=count_decoding_threads(self._pool.worker_count),
             host_weights=self._routing.plan.micro_batch_counts,
         )
         with contextlib.closing(loader):
@@ -126,7 +128,7 @@ class HostTrainer:
             self._forwarders.append(SampleForwarder(engine, evaluation.SAMPLE_QUEUE, loader, steps))
             for batch, logits in self._evaluation.iterate_logits(engine, len(steps)):
                 own_metrics.add(logits, batch.labels, batch.sample_weights)
-        own_metrics.unseen_id_count = loader.reader.decoder.unseen_id_count
+        own_metrics.unseen_id_count = loader.unseen_id_count
         for content in self._gather.gather_values(engine, own_metrics.encode()):
             metrics.merge(content)
         return metrics.get_result()

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from shardembed.config.tables import get_relocation_class
+from shardembed.data.sample_loader import count_decoding_threads
 from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES
 from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
 from shardembed.planner.cost.loads import ShardLoads
@@ -30,7 +31,7 @@ VECTOR_BUFFER_FACTOR = 1.9
 # The input and the indices that are prepared ahead, per lookup and per served row of one step.
 REQUESTER_INDEX_BYTES = 200
 OWNER_INDEX_BYTES = 95
-# Each host decodes whole pieces of a row group. Per lookup of one sample.
+# Each thread decodes whole pieces of a row group. Per lookup of one sample.
 READER_BYTES = 8192 * 30
 MAX_READER_BYTES = 240 * 2**20
 # For the rows of the steps that run before the commit has read anything.
@@ -58,11 +59,12 @@ def compute_process_bytes(profile: AccessProfile) -> FloatArray:
         sample_bytes = sum(4 * each.embedding_dim * (each.max_length or 1) for each in job.features)
         sample_count = min(job.training.micro_batch_size, profile.batch_size)
         worker_bytes += PYTORCH_WORKER_BYTES + ACTIVATION_COPY_COUNT * sample_count * sample_bytes
+    thread_counts = np.array([count_decoding_threads(int(n)) for n in profile.worker_counts])
     lookup_rate = sum(table.lookup_rate for table in profile.statistics.tables)
     return (
         HOST_BYTES
         + COORDINATOR_BYTES * min(profile.host_count, HOSTS_PER_COORDINATOR_HOST)
-        + min(READER_BYTES * lookup_rate, MAX_READER_BYTES)
+        + min(READER_BYTES * lookup_rate, MAX_READER_BYTES) * thread_counts
         + HOST_PARAMETER_BYTES * parameter_count
         + profile.worker_counts.astype(np.float64) * worker_bytes
     )
