@@ -4,7 +4,6 @@ import torch
 
 from shardembed.models import fast_products
 from shardembed.models.fast_products import (
-    USES_BEFORE_COMPARISON,
     FastProducts,
     ProductLayout,
     draw_operands,
@@ -18,11 +17,14 @@ from tests.support.models import compute_gradients, create_runner, draw_micro_ba
 
 @pytest.fixture
 def replace_products():
-    find_chain_length.cache_clear()
     replacements = []
-    yield lambda: replacements.append(FastProducts())
+
+    def replace():
+        replacements.append(FastProducts())
+        return replacements[-1].chain_lengths
+
+    yield replace
     replacements.clear()
-    find_chain_length.cache_clear()
 
 
 @pytest.mark.parametrize("seed", range(16))
@@ -42,11 +44,11 @@ def test_model_keeps_the_bits_of_pytorch(tmp_path, replace_products):
     runner = create_runner(tmp_path, tables=tables, model=model)
     inputs = draw_micro_batch(runner, 64)
     expected = [np.asarray(each).tobytes() for each in compute_gradients(runner, *inputs)]
-    replace_products()
-    for _ in range(USES_BEFORE_COMPARISON + 1):
+    chain_lengths = replace_products()
+    for _ in range(2):
         actual = compute_gradients(runner, *inputs)
         assert [np.asarray(each).tobytes() for each in actual] == expected
-    assert find_chain_length.cache_info().currsize >= 9
+    assert len(chain_lengths) >= 9
 
 
 @pytest.mark.skipif(not is_kernel_faster(), reason="The order is that of MKL on AMD processors.")
@@ -66,7 +68,7 @@ def test_one_different_output_keeps_pytorch(monkeypatch, replace_products):
     monkeypatch.setattr(fast_products, "multiply_in_pytorch", multiply_with_other_corner)
     replace_products()
     operands, generator_state = draw_operands(layout, 9), torch.get_rng_state()
-    for _ in range(USES_BEFORE_COMPARISON + 2):
+    for _ in range(2):
         assert torch.mm(*operands[1:]).equal(multiply_with_other_corner(*operands))
     assert torch.get_rng_state().equal(generator_state)
 
@@ -74,7 +76,7 @@ def test_one_different_output_keeps_pytorch(monkeypatch, replace_products):
 def test_other_products_and_errors_are_those_of_pytorch(replace_products):
     replace_products()
     bias, left, right = draw_operands(ProductLayout((128, 128, 128), (128, 1, 128, 1), True), 0)
-    for _ in range(USES_BEFORE_COMPARISON + 2):
+    for _ in range(2):
         for addend, scales in ((bias, {"alpha": 2}), (bias, {"beta": 0}), (left, {})):
             expected = multiply_in_pytorch(addend, left, right, **scales)
             assert torch.addmm(addend, left, right, **scales).equal(expected)

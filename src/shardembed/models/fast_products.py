@@ -1,13 +1,12 @@
 """Runs the large float32 products of a PyTorch model in our kernel, with PyTorch's own bits.
 
 On AMD processors, the MKL of PyTorch does not use AVX-512. Its summation order depends on shapes,
-strides and alignment, but not on values. A recurring layout is therefore compared once on random
+strides and alignment, but not on values. Each layout is therefore compared once on random
 values, and moves to our kernel only if all bits are equal. See journal/pytorch-products.md.
 """
 
 import functools
 import warnings
-from collections import Counter
 from typing import Any, NamedTuple
 
 import llvmlite.binding
@@ -26,8 +25,7 @@ from shardembed.models.vectors import ALIGNMENT_BYTES
 MIN_DIMENSION = 48
 MIN_MULTIPLICATION_COUNT = 2**20
 # A comparison takes as long as several products, and some models have varying shapes.
-USES_BEFORE_COMPARISON = 4
-MAX_LAYOUT_COUNT = 4096
+MAX_LAYOUT_COUNT = 512
 TRIAL_COUNT = 2
 
 
@@ -94,7 +92,6 @@ def draw_operands(layout: ProductLayout, seed: int) -> tuple[Tensor | None, Tens
     )
 
 
-@functools.cache
 def find_chain_length(layout: ProductLayout) -> int | None:
     """Return the `chain_length` with which `multiply_matrices` gives PyTorch's bits, if any."""
     lengths = {MAX_CHAIN_LENGTH, min(-(-layout.shape[1] // 2), MAX_CHAIN_LENGTH)}
@@ -114,15 +111,14 @@ class FastProducts:
 
     def __init__(self) -> None:
         load_kernel(multiply_matrices, (0,) * 5, (0,) * 3, (0,) * 4, 0)
-        use_counts = Counter[ProductLayout]()
+        chain_lengths = self.chain_lengths = dict[ProductLayout, int | None]()
 
         def multiply(bias: Tensor | None, left: Tensor, right: Tensor, **scales: Any) -> Tensor:
             layout = None if scales else get_layout(bias, left, right)
-            if layout and (layout in use_counts or len(use_counts) < MAX_LAYOUT_COUNT):
-                use_counts[layout] += 1
-                is_recurring = use_counts[layout] > USES_BEFORE_COMPARISON
-                if is_recurring and (chain_length := find_chain_length(layout)):
-                    return multiply_in_kernel(layout, chain_length, bias, left, right)
+            if layout and layout not in chain_lengths and len(chain_lengths) < MAX_LAYOUT_COUNT:
+                chain_lengths[layout] = find_chain_length(layout)
+            if layout and (chain_length := chain_lengths.get(layout)):
+                return multiply_in_kernel(layout, chain_length, bias, left, right)
             return multiply_in_pytorch(bias, left, right, **scales)
 
         self._library = torch.library.Library("aten", "IMPL")
