@@ -23,6 +23,7 @@ from shardembed.models.specification import ModelSpec
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training import compiled_tasks, priorities
 from shardembed.training.compiled_tasks import MICRO_BATCH_INPUT, MODEL_SETTINGS, STEP_SAMPLES
+from shardembed.training.group_pooling import CHUNK_BYTES
 from shardembed.training.indexing import IndexNodes
 from shardembed.training.micro_batches import GradientSums
 
@@ -65,7 +66,7 @@ class CompiledModelNodes:
         self._retained_vectors = GrowingBuffer(scope)
         size = min(job.training.micro_batch_size, job.training.batch_size)
         self._micro_batch_bytes = self._network.count_activation_bytes(size)
-        gradient_bytes = self._network.count_gradient_bytes(size)
+        gradient_bytes = self._network.count_gradient_bytes(size) + CHUNK_BYTES
         task_count = self._network.panel_row_count // (PANEL_ROWS_PER_TASK * graph.worker_count)
         task_count = min(max(task_count, MIN_TASKS_PER_WORKER), MAX_TASKS_PER_WORKER)
         constants: dict[str, Any] = graph.routing.features._asdict() | {

@@ -30,7 +30,7 @@ from shardembed.models.kernels.passes import backpropagate_logits, compute_logit
 from shardembed.models.kernels.weight_gradients import add_weight_gradients, count_panel_rows
 from shardembed.numerics.gradient_exponents import round_loss
 from shardembed.numerics.gradients import FeatureArrays, round_vector_gradients
-from shardembed.training.group_pooling import pool_vectors
+from shardembed.training.group_pooling import CHUNK_BYTES, pool_vectors
 
 # In both records, arrays and buffers are arena offsets.
 MODEL_SETTINGS = define_record(
@@ -62,6 +62,8 @@ STEP_SAMPLES = define_record(
     *(*SumList._fields, "references"),  # The input slices.
 )
 MICRO_BATCH_INPUT = define_record("input_slice_start", "input_slice_stop", "float_start")
+# Not a literal, for which Numba would compile another version of the callee.
+NO_CHUNK: Any = np.int64(0)
 
 round_loss_sum = inline_kernel(round_loss)
 
@@ -185,10 +187,11 @@ def train_micro_batch(worker_address: int) -> int:
         features.row_bit_count,
         batch,
         visits[:0] if has_weights else visits,
+        batch.gradients + settings.gradient_bytes - CHUNK_BYTES,
     )
     if has_weights:
         apply_pooling_weights(vectors, values, *weighting, not has_weights)
-    add_group_vectors(batch, value_address, visits[summed_count:])
+    add_group_vectors(batch, value_address, visits[summed_count:], NO_CHUNK)
     logit_gradients = compute_loss(worker, batch, first_sample)
     exponent = view_array(instance, settings.exponents, np.int64)[0]
     rounding = (exponent, 0 if has_weights else features.gradient_bit_count)

@@ -21,12 +21,13 @@ from shardembed.models.kernels.network import (
     get_network,
     get_row_offset,
 )
+from shardembed.models.kernels.tiles import store_non_temporal
 from shardembed.numerics.codec import load_floats, prefetch_range
 from shardembed.numerics.gradients import round_vector
 
 # One vector, in the order of the visits.
 VISIT = np.dtype([("vector", np.uint32), ("sample", np.uint32), ("group", np.uint32)])
-VECTOR_PREFETCH_DISTANCE = 8
+VECTOR_PREFETCH_DISTANCE = 16
 SQUARE_BYTES = 4 * LANE_COUNT
 
 
@@ -53,33 +54,42 @@ def start_group_sums(
 
 
 @inline_kernel
-def add_group_vector(width: int, source: int, target: int, square_address: int) -> None:
+def add_group_vector(width: int, source: int, copy: int, target: int, square_address: int) -> None:
     square = simd.load(square_address, np.float32)
     for column in range(0, width, LANE_COUNT):
         vector = simd.load_prefix(source + 4 * column, np.float32, width - column)
         total = simd.load_prefix(target + 4 * column, np.float32, width - column)
         simd.store_prefix(target + 4 * column, total + vector, width - column)
         square += vector * vector
+        if copy:
+            store_non_temporal(copy + 4 * column, vector)
     simd.store(square_address, square)
 
 
 @kernel
-def add_group_vectors(batch: MicroBatch, values: int, visits: NDArray[Any]) -> None:
-    """Add the next vectors to the sums of their groups, and their squares to their samples'."""
+def add_group_vectors(batch: MicroBatch, values: int, visits: NDArray[Any], chunk: int) -> None:
+    """Add the next vectors to the sums of their groups, and their squares to their samples'.
+
+    Unless the address `chunk` is 0, the vectors are consecutive there, and are copied to `values`
+    without entering a cache. They must then be whole cache lines.
+    """
     network, block = get_network(batch), get_block(batch, 0)
     width, row_bytes, tile_bytes = block.width, block.row_bytes, network.tile_bytes
     sums, squares = batch.activations + block.values, batch.gradients + network.squares
     for index in range(len(visits)):
         visit = visits[index]
         sample, group = np.int64(visit.sample), sums + visit.group * MASK_BITS * row_bytes
+        address = values + visit.vector * row_bytes
         addresses = (
-            values + visit.vector * row_bytes,
+            chunk + index * row_bytes if chunk else address,
+            address if chunk else 0,
             group + get_row_offset(tile_bytes, row_bytes, sample),
             squares + get_row_offset(tile_bytes, SQUARE_BYTES, sample),
         )
         if width == WIDE_LANE_COUNT:
-            upcoming = visits[np.uint64(min(index + VECTOR_PREFETCH_DISTANCE, len(visits) - 1))]
-            prefetch_range(values + upcoming.vector * row_bytes, 4 * WIDE_LANE_COUNT)
+            if not chunk and index + VECTOR_PREFETCH_DISTANCE < len(visits):
+                upcoming = visits[index + VECTOR_PREFETCH_DISTANCE]
+                prefetch_range(values + upcoming.vector * row_bytes, 4 * WIDE_LANE_COUNT)
             add_group_vector(WIDE_LANE_COUNT, *addresses)
         else:
             add_group_vector(width, *addresses)

@@ -189,3 +189,15 @@ def prefetch_to_l2(typing_context: Any, address: Any) -> Lowering:
 @intrinsic
 def count_set_bits(typing_context: Any, mask: Any) -> Lowering:
     return types.int64(types.int64), lambda context, builder, _, values: builder.ctpop(*values)
+
+
+@intrinsic
+def store_non_temporal(typing_context: Any, address: Any, vector: Any) -> Lowering:
+    """Write whole cache lines without reading them first. The next atomic operation orders it."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointer = emit_pointer(builder, arguments[0], 0, arguments[1].type)
+        instruction = builder.store(arguments[1], pointer, align=VECTOR_BYTES)
+        instruction.set_metadata("nontemporal", builder.module.add_metadata([INT32(1)]))
+
+    return types.void(types.int64, vector), generate
