@@ -3,6 +3,7 @@
 import io
 from typing import NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.fx.experimental.symbolic_shapes import is_concrete_int
@@ -33,17 +34,21 @@ class TensorEmbeddingBatch(EmbeddingBatch):
         self._pooled, self._lengths, self._sequences = pooled, lengths, sequences
 
     def get_feature(self, name: str, table: str | None = None) -> Tensor:
-        return self._get_vectors(self._find_feature(name, table, is_sequence=False)).clone()
+        feature = self._find_feature(name, table, is_sequence=False)
+        start, stop = self.spec.columns.padded_starts[feature : feature + 2].tolist()
+        return self._pooled[:, start:stop].clone()
 
     def get_padded(self) -> Tensor:
         return self._pooled.clone()
 
     def get_bags(self, embedding_dim: int | None = None) -> Bags:
         columns, width = self.spec.columns, self._find_width(embedding_dim)
-        features = (~columns.is_sequence & (columns.widths == width)).nonzero()[0].tolist()
-        indices, samples = self._lengths.T[features].nonzero(as_tuple=True)
-        vectors = torch.stack([self._get_vectors(feature) for feature in features])
-        return Bags(vectors[indices, samples], samples, torch.tensor(features)[indices])
+        features = (~columns.is_sequence & (columns.widths == width)).nonzero()[0]
+        indices, samples = self._lengths.T[torch.tensor(features)].nonzero(as_tuple=True)
+        # One operation for all features, since tracing takes about 20 ms for each.
+        vector_columns = columns.padded_starts[features, None] + np.arange(width)
+        vectors = self._pooled[:, torch.tensor(vector_columns)]
+        return Bags(vectors[samples, indices], samples, torch.tensor(features)[indices])
 
     def get_sequence(self, name: str, table: str | None = None) -> PaddedSequence:
         feature = self._find_feature(name, table, is_sequence=True)
@@ -53,10 +58,6 @@ class TensorEmbeddingBatch(EmbeddingBatch):
 
     def get_lengths(self, name: str, table: str | None = None) -> Tensor:
         return self._lengths[:, self.spec.get_feature_index(name, table)].clone()
-
-    def _get_vectors(self, feature: int) -> Tensor:
-        start, stop = self.spec.columns.padded_starts[feature : feature + 2].tolist()
-        return self._pooled[:, start:stop]
 
 
 class TensorModel(nn.Module):
