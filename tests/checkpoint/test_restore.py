@@ -1,6 +1,9 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from shardembed.checkpoint.assignment import assign_segments
+from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.export.rows import RowChunk
 from tests.support.checkpoints import (
@@ -25,8 +28,10 @@ def test_commit_on_four_hosts_resumes_on_three_one_and_seven(cluster):
 
 @pytest.mark.parametrize("optimizer", ["sgd", "adagrad", "rowwise_adagrad", "adam"])
 @pytest.mark.parametrize("seed", range(3))
-def test_random_histories_restore_the_committed_rows(tmp_path, optimizer, seed):
+@pytest.mark.parametrize("undo_fraction", [0, 0.7])
+def test_random_histories_restore_the_committed_rows(tmp_path, optimizer, seed, undo_fraction):
     job = build_job(((200, 128), (37, 1), (3, 3), (20, 1280), (64, 40)), optimizer)
+    job = replace(job, commit=replace(job.commit, undo_fraction=undo_fraction))
     with CheckpointCluster(tmp_path, job, seed) as cluster:
         rng, plan = cluster.rng, None
         for _ in range(8):
@@ -131,3 +136,34 @@ def test_row_corrupted_in_memory_is_not_rewritten_by_compaction(cluster):
     cluster.members[0].store.shards[0].weights[5, 0] += 1
     with pytest.raises(DigestMismatchError, match="table_0 has changed in memory"):
         cluster.commit()
+
+
+def test_rollback_from_the_undo_log_reads_only_indices(tmp_path):
+    job = build_job(((20_000, 128),))
+    job = replace(job, commit=replace(job.commit, undo_fraction=1.0))
+    with CheckpointCluster(tmp_path, job) as cluster:
+        cluster.begin_generation([0])
+        cluster.update_rows()
+        cluster.take_snapshot()
+        cluster.update_rows()
+        cluster.finish_commit()
+        cluster.take_snapshot()
+        cluster.update_rows()
+        cluster.futures[0].result()
+        assert count_chunk_reads(cluster, [0]) == len(cluster.coordinator.manifest.segments)
+
+
+@pytest.mark.parametrize("later_commit_count", [0, 1, 5])
+def test_preloaded_host_reads_only_later_commits(cluster, later_commit_count):
+    cluster.begin_generation([1])
+    cluster.train()
+    cluster.update_rows()  # Host 1 retains these uncommitted rows.
+    cluster.begin_generation([0])
+    cluster.train()
+    host, plan = cluster.hosts[1], build_row_wise_plan(cluster.layouts, 1)
+    (segments,) = assign_segments(cluster.coordinator.manifest, plan)
+    sequence = cluster.head.sequence
+    host.checkpointer.preload_shards(host.store, plan, 0, segments, sequence, Cancellation())
+    cluster.train(later_commit_count, fraction=0.6)
+    read_count = count_chunk_reads(cluster, [1])  # This also compares all rows.
+    assert (read_count > len(cluster.coordinator.manifest.segments)) == bool(later_commit_count)

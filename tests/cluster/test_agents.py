@@ -160,6 +160,24 @@ def test_restart_after_stop_does_not_need_min_hosts(harness, etcd):
     assert finish_job(harness, agents)["recovery_count"] == 0
 
 
+@pytest.mark.parametrize("action", ["block", "kill", "lose_reply"])
+def test_training_continues_during_a_preload_and_after_its_failure(harness, etcd, action):
+    harness.faults.add_rule("preload", "cluster.preload", action)
+    agents = start_slow_job(harness, etcd, 2)
+    start, joining = get_latest_start(harness), harness.start_agent("c", etcd, 2)
+    harness.wait_for_fault("preload")
+    step = harness.read_events("step_committed")[-1]["step"]
+    harness.wait_for_event("step_committed", lambda event: event["step"] > step)
+    harness.faults.release("preload")
+    if action != "kill":
+        agents["c"] = joining
+        wait_for_next_generation(harness, start, 3)
+    if action == "block":
+        (stop,) = harness.read_events("stop_requested")
+        assert harness.read_events("shards_preloaded")[-1]["time"] < stop["time"]
+    assert finish_job(harness, agents)["recovery_count"] == 0
+
+
 def test_loss_of_the_etcd_leader_causes_no_recovery(harness, tmp_path):
     if not shutil.which("etcd"):
         pytest.skip("etcd is not installed")

@@ -126,6 +126,8 @@ def test_restart_does_not_wait_for_hosts_that_the_previous_generation_lacked():
 
 def test_latecomer_joins_at_a_commit_unless_it_is_a_spare():
     observation = observe("abcde", {"e": {"has_trained": False}}, generation=GenerationView(IDS))
+    assert decide_action(observation, POLICY) == decisions.Preload((*IDS, "e"))
+    observation = replace(observation, generation=GenerationView(IDS, preloaded_ids=(*IDS, "e")))
     assert decide_action(observation, POLICY) == decisions.Probe((*IDS, "e"))
     decision = decide_action(replace(observation, probe=CLEAN_PROBE), POLICY)
     assert (type(decision), decision.stop_reason) == (decisions.Stop, None)

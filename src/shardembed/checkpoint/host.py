@@ -45,7 +45,7 @@ from shardembed.checkpoint.redundancy.retention import (
 )
 from shardembed.checkpoint.redundancy.stripes import FileReader
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
-from shardembed.checkpoint.restore import Baseline, RowLoader
+from shardembed.checkpoint.restore import Baseline, RowLoader, prepare_baseline
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
@@ -89,6 +89,7 @@ class HostCheckpointer:
         self.locations = Locations(server.address, self._directory, shared_store, client)
         self.maintainer = FileMaintainer(self._directory)
         self._buffer_fraction = config.buffer_fraction
+        self._undo_fraction = config.undo_fraction
         self._max_stripe_count = 1 if config.redundancy == "copies" else MAX_DATA_STRIPE_COUNT
         self._on_confirmed = on_confirmed
         self._instance_id = secrets.token_hex(8)
@@ -96,6 +97,7 @@ class HostCheckpointer:
         self._generation = -1
         self._view: HostView | None = None
         self._committer: HostCommitter | None = None
+        self._preloaded: Baseline | None = None
         self._activity_counter = 0
         self._sent_bytes = 0
         self._service = FileService(self._directory, self.job_tag, self._count_activity)
@@ -176,32 +178,11 @@ class HostCheckpointer:
         cancellation.check()
         if view is None or view.generation != generation:
             raise AbortedError(f"generation {generation} is not current on this host")
-        # If this restore fails, no row is known to be intact, and the next one loads all.
-        previous, self._committer = self._committer, None
-        baseline = None
-        if previous and not is_full:
-            sequence = get_next_sequence(previous.view.head)
-            if sequence <= get_next_sequence(view.head):
-                previous.tracker.drop_foreign_rows()
-                baseline = Baseline(previous.tracker, sequence - 1)
+        previous = self._take_baseline()
+        baseline = None if is_full else prepare_baseline(previous, get_next_sequence(view.head) - 1)
         self._restore_arguments = (generation, store, plan, host_index)
         store.assign_shards(plan, host_index)
-        names = [segment.name for segment in view.segments]
-        tracker = RowTracker(store.shards, names, cancellation, store.slots, store.relocation_pools)
-        shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
-        budget = get_snapshot_budget(shard_bytes, self._buffer_fraction)
-        tracker.allocate_buffer(budget, previous.tracker.buffer_storage if previous else None)
-        population = start_thread(tracker.populate_pages, "commit-prepare")
-        RowLoader(
-            tracker,
-            store.layouts,
-            self.create_reader(),
-            cancellation,
-            store.initialize_range,
-            baseline,
-            self._count_activity,
-        ).load_segments(view.segments)
-        cancellation.get_result(population)
+        tracker = self._load_shards(store, view.segments, previous, baseline, cancellation)
         self._committer = HostCommitter(
             tracker,
             view,
@@ -212,6 +193,22 @@ class HostCheckpointer:
             cancellation,
         )
         return tracker.digest
+
+    def preload_shards(
+        self,
+        store: ShardStore,
+        plan: Plan,
+        host_index: int,
+        segments: Sequence[Segment],
+        sequence: int,
+        cancellation: Cancellation,
+    ) -> None:
+        """Outside a generation, load commit `sequence`. Then `restore` reads only later ones."""
+        previous = self._take_baseline()
+        baseline = prepare_baseline(previous, sequence)
+        store.assign_shards(plan, host_index)
+        tracker = self._load_shards(store, segments, previous, baseline, cancellation)
+        self._preloaded = Baseline(tracker, sequence)
 
     def return_rows(self, segments: tuple[Segment, ...]) -> int:
         """After the last commit, reload relocated rows into their shards. Return their digest."""
@@ -296,6 +293,44 @@ class HostCheckpointer:
         return RedundantWriter(
             self.locations, candidates, stripe_count, name, cancellation, self._count_activity
         )
+
+    def _take_baseline(self) -> Baseline | None:
+        """If the caller's load fails, no row is known to be intact, and the next one loads all."""
+        baseline, committer = self._preloaded, self._committer
+        self._preloaded = self._committer = None
+        if committer:
+            return Baseline(committer.tracker, get_next_sequence(committer.view.head) - 1)
+        return baseline
+
+    def _load_shards(
+        self,
+        store: ShardStore,
+        segments: Sequence[Segment],
+        previous: Baseline | None,
+        baseline: Baseline | None,
+        cancellation: Cancellation,
+    ) -> RowTracker:
+        """Reuse the buffers of `previous` and the rows of `baseline`."""
+        names = [segment.name for segment in segments]
+        tracker = RowTracker(store.shards, names, cancellation, store.slots, store.relocation_pools)
+        shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
+        budget = get_snapshot_budget(shard_bytes, self._buffer_fraction)
+        tracker.allocate_buffer(budget, previous.tracker.buffer_storage if previous else None)
+        if self._undo_fraction and not store.slots:
+            undo_bytes = int(self._undo_fraction * shard_bytes)
+            tracker.allocate_undo_log(undo_bytes, previous.tracker.undo_log if previous else None)
+        population = start_thread(tracker.populate_pages, "commit-prepare")
+        RowLoader(
+            tracker,
+            store.layouts,
+            self.create_reader(),
+            cancellation,
+            store.initialize_range,
+            baseline,
+            self._count_activity,
+        ).load_segments(segments)
+        cancellation.get_result(population)
+        return tracker
 
     def _get_committer(self) -> HostCommitter:
         if (committer := self._committer) is None:

@@ -45,6 +45,15 @@ class Baseline(NamedTuple):
     sequence: int
 
 
+def prepare_baseline(baseline: Baseline | None, sequence: int) -> Baseline | None:
+    """Return `baseline` if the commit `sequence` can be loaded on top of it."""
+    if baseline is None or baseline.sequence > sequence:
+        return None
+    baseline.tracker.undo_changes()
+    baseline.tracker.drop_foreign_rows()
+    return baseline
+
+
 class ChunkTask(NamedTuple):
     segment: Segment
     entry: ChunkEntry

@@ -81,6 +81,10 @@ class PlanReviewedEvent(Event, frozen=True):
     message_factor: float
 
 
+class ShardsPreloadedEvent(Event, frozen=True):
+    load_seconds: float
+
+
 class ShardsRestoredEvent(Event, frozen=True):
     connect_seconds: float
     load_seconds: float

@@ -179,6 +179,7 @@ class GenerationExecutor:
         if self._previous:
             self._previous.join()
             self._previous = None
+        self._host.preload_cancellation.cancel()
         with self._host.shard_lock:
             self._run_commands()
 

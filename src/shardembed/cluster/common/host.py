@@ -3,12 +3,14 @@
 import datetime
 import secrets
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 from shardembed.calibration.host import describe_host
+from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
@@ -17,6 +19,7 @@ from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.identity import JobIdentity, build_identity, hash_value
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.listings import ListingProvider
+from shardembed.cluster.common.messages import PreloadRequest
 from shardembed.cluster.common.rpc import ControlRpcClient, start_task
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.workers import Workers
@@ -27,14 +30,21 @@ from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.data.kernel_loading import load_input_kernels
 from shardembed.data.listing import Listing, sort_listing
 from shardembed.data.schedule import StepSchedule
+from shardembed.errors import PeerError
 from shardembed.export.writer import check_output
+from shardembed.faults import reach_fault_point
 from shardembed.jit.cache_locks import is_compiling
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import ShardStore
-from shardembed.telemetry.events import EventLog, StepCommittedEvent, WaitingEvent
+from shardembed.telemetry.events import (
+    EventLog,
+    ShardsPreloadedEvent,
+    StepCommittedEvent,
+    WaitingEvent,
+)
 from shardembed.training.kernel_loading import load_agent_kernels
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
@@ -104,6 +114,8 @@ class Host:
         self.prepared: PreparedJob | None = None
         # Held by the one thread that may change the shards, such as that of a generation.
         self.shard_lock = threading.Lock()
+        self.preload_cancellation = Cancellation()
+        self.control_rpc.register_method("preload", PreloadRequest, self.preload_shards)
         # What delays `prepare_job`. Heartbeats carry it to the job's status.
         self.startup_wait_reason = ""
         self.control_rpc.register_method(
@@ -154,6 +166,27 @@ class Host:
     def get_prepared_job(self) -> PreparedJob:
         assert self.prepared, "the coordinator selects only hosts that are ready"
         return self.prepared
+
+    def preload_shards(self, request: PreloadRequest) -> None:
+        """A generation that begins meanwhile cancels this, and then waits for `shard_lock`."""
+        if not self.shard_lock.acquire(timeout=self.timeouts.probe):
+            raise PeerError(f"the shards of {self.member.name} are in use")
+        try:
+            self.preload_cancellation = cancellation = Cancellation()
+            start_time, store = time.monotonic(), self.get_prepared_job().store
+            reach_fault_point("cluster.preload")
+            self.checkpointer.preload_shards(
+                store,
+                request.plan,
+                request.host_index,
+                request.segments,
+                request.sequence,
+                cancellation,
+            )
+            self.events.append(ShardsPreloadedEvent(load_seconds=time.monotonic() - start_time))
+        finally:
+            self.preload_cancellation.fence()
+            self.shard_lock.release()
 
     def release_shards(self) -> None:
         """Free the memory of a former member, unless its generation does not end in time."""

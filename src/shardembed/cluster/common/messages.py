@@ -191,6 +191,15 @@ Command = (
 )
 
 
+class PreloadRequest(Struct, frozen=True):
+    """Asks an agent outside the running generation to load its shards of the next one."""
+
+    plan: Plan
+    host_index: int
+    segments: tuple[Segment, ...]
+    sequence: int  # Of the confirmed commit that has `segments`.
+
+
 class Envelope(Struct, frozen=True):
     """The header of a command. The recipient forwards the command to `addresses`."""
 

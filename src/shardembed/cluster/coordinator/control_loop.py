@@ -204,6 +204,10 @@ class Coordinator:
             case decisions.Plan(agent_ids):
                 self._planning.start_search(registry.get_heartbeats(agent_ids))
                 return
+            case decisions.Preload(agent_ids):
+                assert state.monitor
+                state.monitor.advance_preload(agent_ids)
+                return
             case decisions.Refuse(agent_ids, reference_id):
                 address = registry.get_heartbeat(reference_id).member.address
                 state.refusals.update(dict.fromkeys(agent_ids, address))

@@ -50,6 +50,13 @@ class Plan:
 
 
 @dataclass(frozen=True)
+class Preload:
+    """Plan for these agents, and let those that are not members load their shards."""
+
+    agent_ids: tuple[str, ...]
+
+
+@dataclass(frozen=True)
 class Exclude:
     """These agents failed a probe. They back off."""
 
@@ -94,7 +101,20 @@ class End:
     stop_reason: StopReason | None = None
 
 
-Decision = Continue | Wait | Probe | Plan | Exclude | Start | Pause | Stop | Refuse | Resign | End
+Decision = (
+    Continue
+    | Wait
+    | Probe
+    | Plan
+    | Preload
+    | Exclude
+    | Start
+    | Pause
+    | Stop
+    | Refuse
+    | Resign
+    | End
+)
 
 
 def format_names(agents: Sequence[AgentView]) -> str:
@@ -272,6 +292,8 @@ def decide_during_generation(
     # Hosts that start together join together.
     if any(agent.age_seconds < policy.timeouts.restart for agent in select_starting(connected)):
         return Continue()
+    if generation.preloaded_ids != agent_ids:
+        return Preload(agent_ids)
     joining = [agent for agent in ready if agent.agent_id in joining_ids]
     check = verify_connectivity(observation, agent_ids, member_ids)
     return check or Stop(f"{format_names(joining)} can join")

@@ -138,7 +138,7 @@ class GenerationDriver:
 
         self._enter_phase("restoring")
         commits.begin_generation(self._get_generation().number, plan, self.addresses)
-        self._update_state(confirmed_head=self._state.head)
+        self._update_state(confirmed_head=self._state.head, confirmed_manifest=manifest)
         restore = Restore(plan, manifest is not None, self.request.is_full_restore)
         results: list[RestoreResult] = self._run_command(restore, RestoreResult)
         if manifest:
@@ -293,6 +293,7 @@ class GenerationDriver:
         commits.confirm_commit(head)
         self._update_state(
             confirmed_head=head,
+            confirmed_manifest=commits.manifest,
             committed_disk_ids=frozenset(attachment.disk_ids),
             commit_count=self._state.commit_count + 1,
         )

@@ -16,6 +16,7 @@ from shardembed.cluster.coordinator.decisions import GenerationView
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.planning import Planning
+from shardembed.cluster.coordinator.preloading import PreloadRound, preload_shards
 from shardembed.planner.search import InfeasiblePlanError
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.summary import StopReason
@@ -32,6 +33,8 @@ class GenerationMonitor:
         self._activity: object = None
         self._commit_activity: object = None
         self._activity_time = self._commit_activity_time = host.clock.get_time()
+        self._preload: PreloadRound | None = None
+        self._preloaded_ids: tuple[str, ...] = ()
         self.driver = driver
         self.state = GenerationState()
         self.error: Exception | None = None
@@ -47,6 +50,30 @@ class GenerationMonitor:
         generation = self.state.generation
         if generation and generation.generation_id == header.generation_id:
             self.driver.result_collector.put_result(header.key, header.host_index, encoded_result)
+
+    def advance_preload(self, agent_ids: tuple[str, ...]) -> None:
+        """Start the plan search or the next preload round for `agent_ids`, unless one runs."""
+        members = self._registry.get_heartbeats(agent_ids)
+        search, head = self._planning.start_search(members), self.state.confirmed_head
+        previous = self._preload if self._preload and self._preload.agent_ids == agent_ids else None
+        if (search and not search.done()) or (previous and not previous.task.done()):
+            return
+        if (
+            not (search and head)
+            or search.exception()
+            or (previous and previous.is_final(head.sequence))
+        ):
+            self._preloaded_ids = agent_ids
+            return
+        addresses = {
+            host_index: beat.member.address
+            for host_index, beat in enumerate(members)
+            if beat.generation != self.state.generation
+        }
+        arguments = (search.result().plan, self.state.confirmed_manifest, head.sequence, addresses)
+        task = start_task("preload", preload_shards, self._host, *arguments)
+        round_count = previous.round_count + 1 if previous else 1
+        self._preload = PreloadRound(agent_ids, head.sequence, round_count, task)
 
     def get_heartbeats(self) -> list[Heartbeat]:
         """Return the latest heartbeat of each member that has begun this generation."""
@@ -76,6 +103,7 @@ class GenerationMonitor:
             is_repairing=self.state.starts_with_commit and not self.state.commit_count,
             has_proposal=self.state.phase == "training" and self._planning.has_proposal(),
             age_seconds=self._host.clock.get_time() - self._start_time,
+            preloaded_ids=self._preloaded_ids,
             is_deadline_due=self._is_deadline_due(heartbeats),
         )
 

@@ -5,7 +5,7 @@ import time
 import msgspec
 from msgspec import Struct
 
-from shardembed.checkpoint.format.records import CommitHead
+from shardembed.checkpoint.format.records import CommitHead, Manifest
 from shardembed.cluster.common.job_metadata import GenerationRecord
 from shardembed.cluster.common.summary import build_summary
 from shardembed.config.progress import TrainingProgress
@@ -23,6 +23,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     # The head in the metadata store, and the latest one that the hosts have fsynced.
     head: CommitHead | None = None
     confirmed_head: CommitHead | None = None
+    confirmed_manifest: Manifest | None = None
     # Of the members of the latest commit. Empty until its manifest has been read.
     committed_disk_ids: frozenset[str] = frozenset()
     start_step: int = 0

@@ -49,6 +49,8 @@ class GenerationView:
     # Whether a review of the running plan has found a better one.
     has_proposal: bool = False
     age_seconds: float = 0.0
+    # The members of a next generation whose joining hosts have loaded their shards.
+    preloaded_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
