@@ -61,7 +61,7 @@ SPARE_TIMEOUT_SECONDS = 3
 class CommitCoordinator:
     """Only this object has the manifest. Each agent receives the part that concerns it.
 
-    `cancellation`, by default that of the checkpointer, ends its calls.
+    `cancellation` ends its calls.
     """
 
     def __init__(
@@ -77,7 +77,7 @@ class CommitCoordinator:
         self.manifest: Manifest | None = None
         self._checkpointer = checkpointer
         self._fence = fence
-        self._cancellation = cancellation or checkpointer.cancellation
+        self._cancellation = cancellation or Cancellation()
         # A superseded run can still write a head, which must then be restorable.
         self._other_generations = fence.other_generations if fence else frozenset()
         self._shared_store = checkpointer.locations.shared_store
