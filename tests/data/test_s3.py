@@ -35,6 +35,18 @@ def test_s3_equals_local_files_and_an_outage_is_recoverable(tmp_path):
         next(batches)
 
 
+def test_page_decoder_reads_from_s3(tmp_path):
+    path = write_job(tmp_path / "job", sample_counts=[4096], row_group_size=4096)
+    with mock.patch("shardembed.data.page_decoder.MIN_ROW_COUNT", 10**9):
+        expected = convert_to_lists(read_split(load_job(path)))
+    with start_s3(tmp_path / "s3") as bucket_url:
+        filesystem, root = resolve_filesystem(f"{bucket_url}/train")
+        fs.copy_files(str(tmp_path / "job/train"), root, destination_filesystem=filesystem)
+        job = load_job(path, [f"data.train={bucket_url}/train"])
+        with mock.patch("shardembed.data.segments.FileReader.read_raw_rows", None):
+            assert convert_to_lists(read_split(job)) == expected
+
+
 def test_keys_are_literal_and_tables_are_refused(tmp_path):
     path = write_job(tmp_path / "job", sample_counts=[20])
     with start_s3(tmp_path / "s3") as bucket_url:

@@ -4,6 +4,7 @@ It skips Arrow's list arrays, which cost most of the time of reading (journal/pa
 It reports no errors: it declines a row group, and Arrow then reads it.
 """
 
+import contextlib
 from typing import NamedTuple
 
 import numpy as np
@@ -116,6 +117,8 @@ class PageDecoder:
         self._decoder = decoder
         self._schema: pq.ParquetSchema | None = None
         self._plan: ColumnPlan | None = None
+        # A declined row group may be read twice, so consecutive failures back off exponentially.
+        self._failure_count = self._skip_count = 0
 
     def decode_rows(self, source: ParquetSource, start: int, stop: int) -> SampleBatch | None:
         """Do as `decode_row_group` for rows `start` to `stop`, which are in one row group."""
@@ -133,15 +136,19 @@ class PageDecoder:
         row_count = source.group_starts[group + 1] - source.group_starts[group]
         if not MIN_ROW_COUNT <= row_count <= MAX_LEVEL_COUNT // len(self._decoder.job.features):
             return None
-        try:
+        if self._skip_count:
+            self._skip_count -= 1
+            return None
+        batch = None
+        with contextlib.suppress(InvalidInputError):
             if self._schema is None or not self._schema.equals(source.parquet_schema):
                 self._schema, self._plan = source.parquet_schema, None
                 self._plan = plan_columns(self._decoder, source)
-            return (
-                self._decode_columns(source, self._plan, group, row_count) if self._plan else None
-            )
-        except InvalidInputError:
-            return None
+            if self._plan:
+                batch = self._decode_columns(source, self._plan, group, row_count)
+        self._skip_count = 0 if batch else 2**self._failure_count - 1
+        self._failure_count = 0 if batch else self._failure_count + 1
+        return batch
 
     def _decode_columns(
         self, source: ParquetSource, plan: ColumnPlan, group: int, row_count: int

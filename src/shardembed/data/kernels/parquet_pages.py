@@ -44,6 +44,7 @@ V2_ENCODING, V2_DEFINITION_SIZE, V2_REPETITION_SIZE, V2_IS_COMPRESSED = 4, 5, 6,
 V1_PAGE, DICTIONARY_PAGE, V2_PAGE = 0, 2, 3
 PLAIN, PLAIN_DICTIONARY, RLE, RLE_DICTIONARY = 0, 2, 3, 8
 UNCOMPRESSED, SNAPPY = 0, 1
+MAX_RUN_LENGTH = 2**28
 
 
 CHUNK_DTYPE = define_record("start", "size", "uncompressed_size", "level_count", "codec")
@@ -100,20 +101,21 @@ def expand_levels(address: int, stop: int, width: int, levels: NDArray[np.uint8]
     byte_mask = ((1 << width) - 1) * LOW_BITS
     while output < output_end:
         header, address = read_varint(address, stop)
-        length = min(header >> 1, output_end - output)
+        length = header >> 1
         if header & 1:
-            length = min(length, (output_end - output + 7) >> 3)
-            if length == 0 or address + length * width > stop:
+            if not 0 < length <= stop - address or address + length * width > stop:
                 return False
-            for _ in range(length):
-                bits = load_word(address) & ((1 << 8 * width) - 1)
+            for group in range(min(length, (output_end - output + 7) >> 3)):
+                bits = load_word(address + group * width) & ((1 << 8 * width) - 1)
                 bits = (bits | bits << 32 - 4 * width) & half_mask
                 bits = (bits | bits << 16 - 2 * width) & quarter_mask
                 store(output, (bits | bits << 8 - width) & byte_mask)
-                address += width
                 output += 8
+            address += length * width
         else:
-            if length == 0 or address >= stop or (load_word(address) & 255) >> width:
+            if not 0 < length <= output_end - output:
+                return False
+            if address >= stop or (load_word(address) & 255) >> width:
                 return False
             bits = (load_word(address) & 255) * LOW_BITS
             for start in range(output, output + length, 32):
@@ -123,7 +125,7 @@ def expand_levels(address: int, stop: int, width: int, levels: NDArray[np.uint8]
                 store(start + 24, bits)
             address += 1
             output += length
-    return True
+    return address == stop
 
 
 @inline_kernel
@@ -149,19 +151,24 @@ def read_dictionary_values(
     while len(output):
         header, address = read_varint(address, end)
         is_packed = header & 1
-        run = output[: min(header >> 1, len(output)) << 3 * is_packed]
+        # Only a packed run may end with padding.
+        if header >> 1 > (MAX_RUN_LENGTH if is_packed else len(output)):
+            return False
+        length = header >> 1 << 3 * is_packed
+        run = output[:length]
         # A repeated value is read as if it were packed with a stride of zero.
-        byte_count = ((len(run) if is_packed else 1) * width + 7) >> 3
+        byte_count = ((length if is_packed else 1) * width + 7) >> 3
         if width > 32 or len(run) == 0 or address + byte_count > end:
             return False
+        entry_width = width if is_packed else 8 * byte_count
         for index in range(len(run)):
-            entry = unpack_value(address, index * is_packed, width)
+            entry = unpack_value(address, index * is_packed, entry_width)
             if entry >= len(dictionary):
                 return False
             run[index] = dictionary[entry]
         address += byte_count
         output = output[len(run) :]
-    return True
+    return address >= end
 
 
 @inline_kernel

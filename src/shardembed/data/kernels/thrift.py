@@ -15,6 +15,8 @@ FIELD_COUNT = 16
 # The length of the `fields` array: the field values, then the stack of open containers.
 SCRATCH_LENGTH = FIELD_COUNT + MAX_DEPTH
 ABSENT = -1
+# Stands for any negative integer, such as half of all checksums. It exceeds every valid size.
+NEGATIVE = 2**62
 
 
 @inline_kernel
@@ -84,7 +86,7 @@ def read_struct(address: int, end: int, fields: NDArray[np.int64]) -> int:
         value = -address
         if INT16 <= value_type <= INT64:
             value, address = read_varint(address, end)
-            value = ABSENT if value & 1 else value >> 1  # No field of interest is negative.
+            value = NEGATIVE if value & 1 else value >> 1
         elif value_type == BINARY:
             length, address = read_varint(address, end)
             address += min(length, end)
