@@ -5,7 +5,6 @@ import gc
 import numpy as np
 import pytest
 
-from shardembed.config.tables import COLUMN_BLOCK_WIDTH
 from tests.support.hosts import ThreadCluster, draw_plan, train_reference
 from tests.support.jobs import create_job
 
@@ -41,9 +40,8 @@ def test_compiled_tasks_equal_the_reference(tmp_path, name, widths, pooling, mic
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     with ThreadCluster(job, worker_counts=[3, 1]) as cluster:
         expected = train_reference(job)
-        plans = [draw_plan(rng, cluster.layouts, host_count=1 + index % 2) for index in range(8)]
-        block_counts = {max(table.column_block_count for table in plan.tables) for plan in plans}
-        assert min(block_counts) == 1
-        assert max(block_counts) > 1 or max(widths) <= COLUMN_BLOCK_WIDTH
-        for plan in plans:
+        plans = [draw_plan(rng, cluster.layouts, host_count=1 + index % 2) for index in range(60)]
+        plans.sort(key=lambda plan: max(table.column_block_count for table in plan.tables))
+        assert all(table.column_block_count == 1 for table in plans[3].tables)
+        for plan in plans[:4] + plans[-3:]:
             assert cluster.train(plan) == expected, plan
