@@ -12,7 +12,7 @@ import msgspec
 from msgspec import inspect
 
 from shardembed.config.deadline import parse_deadline
-from shardembed.config.job import DataConfig, Job, ModelConfig, TableConfig
+from shardembed.config.job import DataConfig, EvaluationConfig, Job, ModelConfig, TableConfig
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import InvalidJobError
@@ -120,6 +120,10 @@ def validate_job(job: Job) -> None:
     require_unique((table.name for table in job.tables), "tables.name")
     for table in job.tables:
         validate_table(table)
+    require(
+        job.data.eval or job.data.eval_fraction or job.evaluation == EvaluationConfig(),
+        "[evaluation] requires data.eval or data.eval_fraction.",
+    )
     validate_columns(job)
     validate_training(job)
     validate_model_sizes(job.model)

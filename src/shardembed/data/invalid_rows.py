@@ -61,13 +61,13 @@ class SkippedSampleQueue:
         self._job = job
         self._lock = threading.Lock()
         self._samples: list[SkippedSample] = []
-        self._row_count = 0
+        self.row_count = 0
 
     def add_sample(self, sample: SkippedSample) -> None:
         """Raise InvalidInputError if the rows of this feed alone exceed the job's limit."""
         if sample.message:
-            self._row_count += 1
-            if self._row_count > self._job.data.max_invalid_rows:
+            self.row_count += 1
+            if self.row_count > self._job.data.max_invalid_rows:
                 raise create_limit_error(self._job, sample.message)
         with self._lock:
             self._samples.append(sample)

@@ -1,8 +1,27 @@
 """Decides whether a model is too much worse than its warm start to be published."""
 
+from msgspec import Struct
+
 from shardembed.config.job import Job
-from shardembed.models.evaluation_result import LabelMetrics
+from shardembed.errors import InvalidJobError
+from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
 from shardembed.telemetry.summary import Summary
+
+
+class Baseline(Struct, frozen=True):
+    """The evaluation of a warm start at step 0."""
+
+    result: EvaluationResult
+    listing_fingerprint: str
+
+    def check_listing(self, job: Job, listing_fingerprint: str) -> None:
+        is_checked = job.export.max_log_loss_increase != "off"
+        if is_checked and listing_fingerprint != self.listing_fingerprint:
+            raise InvalidJobError(
+                "data.eval differs from the data on which the warm start was evaluated at step 0, "
+                "so the quality gate cannot compare the models. Restore it, or set "
+                'export.max_log_loss_increase = "off".'
+            )
 
 
 def get_loss(metrics: LabelMetrics) -> float | None:

@@ -20,7 +20,7 @@ def get_marker_name(model_digest: object) -> str:
     return f"model-{compute_checksum(str(model_digest).encode())}.rolled-back"
 
 
-def describe_replacement(url: str, model_digest: str, commit_time: float) -> str | None:
+def describe_replacement(url: str, model_digest: str | None, commit_time: float) -> str | None:
     """Return why a job must leave the published export in place, or None if it may publish.
 
     `commit_time` is the Unix time of the job's last commit.

@@ -1,10 +1,11 @@
 """The events of an agent and their log. docs/operations.md describes them."""
 
+import contextlib
 import logging
 import re
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -120,6 +121,7 @@ class EvaluatedEvent(Event, frozen=True):
     sample_count: int
     metrics: dict[str, LabelMetrics]
     host_index: int = 0
+    seconds: float = 0.0
 
 
 class RowSkippedEvent(Event, frozen=True):
@@ -183,3 +185,10 @@ class EventLog:
                     listener(event)
         except OSError as error:
             logger.warning("Cannot append %s to %s: %s", type(event).__name__, self._path, error)
+
+    def read_evaluations(self) -> Iterator[EvaluatedEvent]:
+        with contextlib.suppress(OSError), self._path.open("rb") as lines:
+            for line in lines:
+                if b'"evaluated"' in line:
+                    with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+                        yield msgspec.json.decode(line, type=EvaluatedEvent)

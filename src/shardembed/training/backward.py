@@ -38,7 +38,7 @@ class GradientState(NamedTuple):
     sums: GradientSums
     compiled_model: CompiledModelNodes | None
     redo_flag: int
-    snapshot_flag: int
+    pause_flag: int
 
 
 class StepOutcome(NamedTuple):
@@ -143,7 +143,8 @@ class AttemptNodes:
                 f"step {step_input.step}: the model returned other gradients for the same input"
             )
         is_snapshot_due = not must_redo and self._decide_snapshot(step_input, summary)
-        task.set_flag(state.redo_flag * must_redo | state.snapshot_flag * is_snapshot_due)
+        must_pause = is_snapshot_due or (step_input.is_evaluation_scheduled and not must_redo)
+        task.set_flag(state.redo_flag * must_redo | state.pause_flag * must_pause)
         requires_stop = summary.commit_flags.requires_stop
         return StepOutcome(summary.loss_sum, exponents, must_redo, is_snapshot_due, requires_stop)
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+from collections.abc import Callable
 from typing import NamedTuple
 
 from shardembed.config.job import Job
@@ -18,11 +19,12 @@ from shardembed.exchange.graph import ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.routing import Routing
 from shardembed.models.layout import DenseLayout
-from shardembed.models.metrics import EvaluationResult, MetricAccumulator
+from shardembed.models.metrics import EvaluationResult
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import ShardStore
 from shardembed.system.arena import GrowingBuffer, Scope
 from shardembed.training import evaluation, step_graph
+from shardembed.training.evaluator import Evaluator
 from shardembed.training.hooks import StepHooks
 from shardembed.training.indexing import OPEN_STEP_COUNT
 from shardembed.training.loop import TrainingLoop
@@ -39,7 +41,7 @@ class Activity(NamedTuple):
 
 
 class HostTrainer:
-    """All hosts of a generation call `train` once, and then `evaluate` equally often."""
+    """All hosts of a generation make the same calls, of which one is `train`."""
 
     def __init__(
         self,
@@ -63,13 +65,24 @@ class HostTrainer:
         self._waiting_for = "the first step"
         self._is_aborted = False
 
+    def start_engine(self, progress: TrainingProgress) -> Engine:
+        """Make `evaluate` available before `train`. Later calls return the same engine."""
+        if (engine := self._engine) is None:
+            engine = self._create_engine(progress)
+            self._replicas.fill_replicas(engine)
+        return engine
+
     def train(
         self,
         listing: Listing,
         progress: TrainingProgress,
         skipped_samples: SkippedSampleQueue | None = None,
+        evaluate_model: Callable[[TrainingProgress], object] = lambda _: None,
     ) -> TrainingProgress:
-        """Run steps until the last one or an agreed stop, and take a snapshot after it."""
+        """Run steps until the last one or an agreed stop, and take a snapshot after it.
+
+        `evaluate_model` is called at `evaluation.interval_steps`, and may call `evaluate`.
+        """
         job, host = self._job, (self._mesh.host_index, self._mesh.host_count)
         steps = range(progress.step, StepSchedule(job, listing, "train").step_count)
         is_interleaved = self._pool.describe_model().is_interleaved
@@ -85,8 +98,7 @@ class HostTrainer:
             host_weights=self._routing.plan.micro_batch_counts,
         )
         with contextlib.closing(loader):
-            engine = self._start_engine(progress)
-            self._replicas.fill_replicas(engine)  # The first step begins once it has samples.
+            engine = self.start_engine(progress)  # The first step begins once it has samples.
             interval_steps = job.commit.interval_steps
             forwarder = SampleForwarder(
                 engine, step_graph.SAMPLE_QUEUE, loader, steps, interval_steps
@@ -95,7 +107,9 @@ class HostTrainer:
             if not steps:
                 return progress
             verify = functools.partial(self._replicas.verify_replicas, engine, self._gather)
-            self._loop = TrainingLoop(engine, self._steps, forwarder, self._hooks, verify, progress)
+            self._loop = TrainingLoop(
+                engine, self._steps, forwarder, self._hooks, verify, evaluate_model, progress
+            )
             try:
                 return self._loop.run_steps(steps.stop)
             finally:
@@ -110,8 +124,6 @@ class HostTrainer:
         assert engine
         self._waiting_for = "evaluation"
         is_interleaved = self._pool.describe_model().interleaves_predictions
-        labels = (self._job.data.label_names, self._dense_layout.raw_labels)
-        own_metrics, metrics = MetricAccumulator(*labels), MetricAccumulator(*labels)
         loader = SampleLoader(
             self._job,
             listing,
@@ -126,12 +138,7 @@ class HostTrainer:
         with contextlib.closing(loader):
             steps = range(loader.schedule.step_count)
             self._forwarders.append(SampleForwarder(engine, evaluation.SAMPLE_QUEUE, loader, steps))
-            for batch, logits in self._evaluation.iterate_logits(engine, len(steps)):
-                own_metrics.add(logits, batch.labels, batch.sample_weights)
-        own_metrics.unseen_id_count = loader.unseen_id_count
-        for content in self._gather.gather_values(engine, own_metrics.encode()):
-            metrics.merge(content)
-        return metrics.get_result()
+            return self._evaluator.compute_metrics(loader)
 
     def stop_workers(self, timeout_seconds: float) -> None:
         """After the last evaluation, end the moves that were planned for steps that never run."""
@@ -151,6 +158,7 @@ class HostTrainer:
         if engine is None or engine.has_failed:
             return Activity(0, waiting_for, 0.0)
         task_count = engine.monitor.get_counters().finished_task_count
+        task_count += self._evaluator.activity_counter
         return Activity(task_count, waiting_for, engine.monitor.get_longest_task_seconds())
 
     def get_counters(self) -> EngineCounters | None:
@@ -172,7 +180,7 @@ class HostTrainer:
         self._pool.end_call()
         self._scope.free()
 
-    def _start_engine(self, progress: TrainingProgress) -> Engine:
+    def _create_engine(self, progress: TrainingProgress) -> Engine:
         job, scope, vectors = self._job, self._scope, GrowingBuffer(self._scope)
         steps, scoring, replicas = graphs = [
             ExchangeGraph(count, self._routing, self._mesh, self._pool.worker_count, scope)
@@ -182,9 +190,12 @@ class HostTrainer:
         self._steps = step_graph.StepGraph(
             steps, job, self._dense_layout, progress, vectors, locations
         )
-        self._evaluation = evaluation.EvaluationGraph(scoring, job, vectors, locations)
+        evaluation_graph = evaluation.EvaluationGraph(scoring, job, vectors, locations)
         self._replicas = ReplicaGraph(replicas)
-        self._engine = Engine([*graphs, self._gather.graph], self._pool, self._mesh, scope)
+        engine = Engine([*graphs, self._gather.graph], self._pool, self._mesh, scope)
+        raw_labels = self._dense_layout.raw_labels
+        self._evaluator = Evaluator(engine, evaluation_graph, self._gather, raw_labels)
+        self._engine = engine
         if self._is_aborted:
             self.abort()
         return self._engine

@@ -22,15 +22,18 @@ class TrainingLoop:
         forwarder: SampleForwarder,
         hooks: StepHooks,
         verify_replicas: Callable[[int], None],
+        evaluate_model: Callable[[TrainingProgress], object],
         progress: TrainingProgress,
     ) -> None:
+        self._evaluate_model = evaluate_model
         self._engine, self._nodes, self._forwarder, self._hooks = engine, nodes, forwarder, hooks
         self._verify_replicas, self._progress = verify_replicas, progress
         self._routing = routing = nodes.graph.routing
         shards, dense_index = routing.owned_shards, len(routing.plan.tables) - 1
         self._is_counted = (shards["column_start"] == 0) & (shards["table_index"] < dense_index)
         self._step_start_time = time.monotonic()
-        self._busy_seconds = self._read_seconds = self._commit_wait_seconds = 0.0
+        self._busy_seconds = engine.monitor.get_busy_seconds()
+        self._read_seconds = self._commit_wait_seconds = 0.0
         self._owner: OwnerIndex
         self._marked_time = 0.0
         self.waiting_for = "the first step"
@@ -71,14 +74,25 @@ class TrainingLoop:
         )
         reach_fault_point("step.applied", step=step_input.step, replicas=self._routing.replicas)
         end_time = request.release_time
+        # It precedes the snapshot, so that no recovery skips it.
+        evaluation_seconds = self._run_evaluation() if step_input.is_evaluation_scheduled else 0.0
         if outcome.is_snapshot_due:
             self.waiting_for = "replica checksums"
             self._verify_replicas(step_input.step)
             self.waiting_for = "the running commit"
             self._hooks.take_snapshot(self._progress)
-            end_time = time.monotonic()
+            end_time = time.monotonic() - evaluation_seconds
         self._report_step(request, step_input.sample_count, end_time)
+        self._step_start_time += evaluation_seconds
         return outcome
+
+    def _run_evaluation(self) -> float:
+        """Return its duration, which is not part of any step."""
+        monitor, start_time, self.waiting_for = self._engine.monitor, time.monotonic(), "evaluation"
+        busy_seconds = monitor.get_busy_seconds()
+        self._evaluate_model(self._progress)
+        self._busy_seconds += monitor.get_busy_seconds() - busy_seconds
+        return time.monotonic() - start_time
 
     def _report_step(self, request: Request, sample_count: int, end_time: float) -> None:
         engine, nodes, iteration = self._engine, self._nodes, request.iteration

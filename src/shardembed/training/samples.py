@@ -18,6 +18,7 @@ class StepInput(NamedTuple):
     step: int
     sample_count: int  # Of the global batch.
     is_snapshot_scheduled: bool  # After this step.
+    is_evaluation_scheduled: bool  # After this step, which is not the last.
     rate_factor: float  # Of the learning rates.
     share: HostShare
     source_count: int  # The hosts that have samples for this one.
@@ -61,10 +62,12 @@ class SampleForwarder:
             ranges.offsets[host] = request.scope.arena.get_offset(copy)
             ranges.lengths[host] = len(copy)
         interval = self._commit_interval_steps or self._steps.stop
+        evaluation_interval = loader.job.evaluation.interval_steps or self._steps.stop
         return StepInput(
             step=step,
             sample_count=loader.schedule.get_sample_count(step),
             is_snapshot_scheduled=step + 1 == self._steps.stop or (step + 1) % interval == 0,
+            is_evaluation_scheduled=step + 1 in range(0, self._steps.stop, evaluation_interval),
             rate_factor=compute_rate_factor(loader.job.training, step, self._steps.stop),
             share=loader.get_share(step),
             source_count=len(loader.get_source_hosts(step)),

@@ -25,7 +25,7 @@ STEP_QUEUE = "training steps"
 
 
 class StepGraph:
-    """The agent serves `marked` and `finished`. The next step waits for it only at a snapshot."""
+    """The agent serves `marked` and `finished`. Steps pause for a snapshot or an evaluation."""
 
     def __init__(
         self,
@@ -81,7 +81,7 @@ class StepGraph:
             compiled_model=compiled_model,
             sums=sums,
             redo_flag=graph.create_flag(),
-            snapshot_flag=graph.create_flag(),
+            pause_flag=graph.create_flag(),
         )
         first = AttemptNodes(graph, state, index.indexed, self._add_model_inputs(job))
         self.model_finished.add_dependencies(first.model_finished)
@@ -97,8 +97,8 @@ class StepGraph:
         )
         self.finished.add_dependencies(updates.updated, updates.replicas_installed)
         self._ended.add_dependencies(
-            updates.updated.get_branch(state.snapshot_flag, False),
-            self.finished.get_branch(state.snapshot_flag, True),
+            updates.updated.get_branch(state.pause_flag, False),
+            self.finished.get_branch(state.pause_flag, True),
         )
 
     def _add_model_inputs(self, job: Job) -> list[Dependencies]:

@@ -38,6 +38,7 @@ from shardembed.cluster.common.messages import (
 from shardembed.cluster.common.rpc import start_task
 from shardembed.cluster.coordinator.agent_registry import lengthen_switch_interval
 from shardembed.config.job import Route
+from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.errors import AbortedError, WorkerError
 from shardembed.exchange.routing import list_routes
@@ -47,6 +48,7 @@ from shardembed.export.writer import write_part
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import LinkDescription
 from shardembed.telemetry.events import (
+    EvaluatedEvent,
     ShardsRestoredEvent,
     TrainingPausedEvent,
     TrainingStartedEvent,
@@ -228,12 +230,8 @@ class GenerationExecutor:
                 prepared = self._prepared.sort_files(command.progress.file_order)
                 self._host.prepared = self._prepared = prepared
                 return self._train_steps(command)
-            case Evaluate():
-                self.has_unfinished_work = True
-                assert self.trainer
-                skipped = SkippedSampleQueue(self._host.job)
-                result = self.trainer.evaluate(self._prepared.eval_listing, skipped)
-                return EvaluationPart(None if self.host_index else result, skipped.take_samples())
+            case Evaluate(progress):
+                return self._evaluate_model(progress)
             case ReturnRows(segments):
                 self.has_unfinished_work = True
                 assert self.trainer
@@ -334,7 +332,10 @@ class GenerationExecutor:
         )
         try:
             progress = trainer.train(
-                self._prepared.listing, command.progress, self._skipped_samples
+                self._prepared.listing,
+                command.progress,
+                self._skipped_samples,
+                self._evaluate_model,
             )
         finally:
             if counters := trainer.get_counters():
@@ -342,6 +343,23 @@ class GenerationExecutor:
                 host.recorder.totals.message_count += counters.sent_message_count
         host.checkpointer.remove_rate_limit()
         return TrainResult(progress, self.hooks.commit_count)
+
+    def _evaluate_model(self, progress: TrainingProgress) -> EvaluationPart:
+        self.has_unfinished_work = True
+        assert self.trainer
+        self.trainer.start_engine(progress)
+        skipped, start_time = SkippedSampleQueue(self._host.job), time.monotonic()
+        result = self.trainer.evaluate(self._prepared.eval_listing, skipped)
+        self._host.recorder.record_evaluation(
+            EvaluatedEvent(
+                progress.step,
+                result.sample_count,
+                result.labels,
+                self.host_index,
+                time.monotonic() - start_time,
+            )
+        )
+        return EvaluationPart(None if self.host_index else result, skipped.take_samples())
 
     def _end_training(self) -> None:
         """The last step that ran is committed."""

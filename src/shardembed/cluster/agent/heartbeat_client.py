@@ -136,6 +136,7 @@ class HeartbeatClient:
             has_unfinished_work=executor.has_unfinished_work,
             samples_per_second=recorder.get_samples_per_second(),
             times=recorder.get_recent_times(),
+            evaluations=recorder.evaluations if executor.host_index == 0 else (),
         )
 
     def _send_heartbeats(self, coordinator: MemberRecord, due: threading.Event) -> None:

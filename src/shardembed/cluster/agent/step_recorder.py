@@ -9,12 +9,13 @@ import numpy as np
 
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.config.progress import TrainingProgress
-from shardembed.telemetry.events import EventLog, FirstStepFinishedEvent
+from shardembed.telemetry.events import EvaluatedEvent, EventLog, FirstStepFinishedEvent
 from shardembed.telemetry.status import StepTimes
 from shardembed.telemetry.summary import HostTotals
 from shardembed.training.hooks import StepReport
 
 RECENT_STEP_COUNT = 32
+RECENT_EVALUATION_COUNT = 8
 
 
 class StepRecorder:
@@ -25,6 +26,13 @@ class StepRecorder:
         self._recent_reports: deque[StepReport] = deque(maxlen=RECENT_STEP_COUNT)
         self._step_durations = array("f")
         self._start: tuple[float, int] | None = None
+        self.evaluations: tuple[EvaluatedEvent, ...] = ()
+        for event in events.read_evaluations():
+            self._retain_evaluation(event)
+
+    def record_evaluation(self, event: EvaluatedEvent) -> None:
+        self._events.append(event)
+        self._retain_evaluation(event)
 
     def begin_training(self, progress: TrainingProgress) -> None:
         self.progress = progress
@@ -74,3 +82,7 @@ class StepRecorder:
         return msgspec.structs.replace(
             self.totals, commit_bytes=commit_bytes, step_seconds_p50=median, step_seconds_p99=tail
         )
+
+    def _retain_evaluation(self, event: EvaluatedEvent) -> None:
+        earlier = (each for each in self.evaluations if each.step < event.step)
+        self.evaluations = (*earlier, event)[-RECENT_EVALUATION_COUNT:]

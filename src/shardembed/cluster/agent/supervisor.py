@@ -1,7 +1,7 @@
 """The main loop of an agent. It connects the host, its membership and its coordinator."""
 
 import contextlib
-import functools
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -12,7 +12,7 @@ import msgspec
 
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.watchdog import Watchdog
-from shardembed.cluster.common.host import Host
+from shardembed.cluster.common.host import Host, PreparedJob
 from shardembed.cluster.common.job_metadata import (
     RETRY_SECONDS,
     JobMetadata,
@@ -28,6 +28,7 @@ from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.errors import JobStoppedError, PeerError, RecoverableError
 from shardembed.export.inspection import has_model
+from shardembed.export.rollback import describe_replacement
 from shardembed.metadata.store import MetadataUnavailableError
 from shardembed.telemetry.events import ProgressEvent
 from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome, build_error_outcome
@@ -157,26 +158,28 @@ class Supervisor:
         state = self._read_initial_state()
         if state.is_stop_requested and not host.settings.local_agent_count:
             raise JobStoppedError(f"The job {host.settings.job_id!r} is stopped. {RESUME_ADVICE}")
-        previous = state.outcome
-        self._membership.start(previous)
+        self._membership.start(state.outcome)
         if preparation is None:
             return
-        prepared, output = preparation.result(), host.settings.output
-        if (
-            previous
-            and previous.summary
-            and previous.completed_fingerprint == prepared.completed_fingerprint
-            and (
-                output is None
-                or host.retry_storage(
-                    functools.partial(has_model, output, previous.summary.model_digest)
-                )
-            )
-        ):
-            self._set_outcome(previous)
+        prepared = preparation.result()
+        if outcome := host.retry_storage(lambda: self._find_final_outcome(state, prepared)):
+            self._set_outcome(outcome)
         else:
             host.prepared = prepared
             self._heartbeat_client.request_heartbeat()
+
+    def _find_final_outcome(self, state: JobState, prepared: PreparedJob) -> Outcome | None:
+        """Return the stored outcome if the job is unchanged and has nothing left to publish."""
+        outcome, output = state.outcome, self._host.settings.output
+        if not outcome or outcome.completed_fingerprint != prepared.completed_fingerprint:
+            return None
+        digest = outcome.summary.model_digest if outcome.summary else None
+        if outcome.exit_status or output is None:
+            return outcome
+        if has_model(output, digest):
+            return msgspec.structs.replace(outcome, message="")
+        refusal = describe_replacement(output, digest, state.head.time if state.head else math.inf)
+        return msgspec.structs.replace(outcome, message=refusal) if refusal else None
 
     def _set_outcome(self, outcome: Outcome) -> None:
         coordinator = self._coordinator
@@ -282,8 +285,13 @@ class Supervisor:
         return msgspec.structs.replace(
             status,
             time=time.time(),
-            phase="finished" if outcome.exit_status == 0 else "waiting",
-            waiting_for=f"a restart. {outcome.message}" if outcome.exit_status else "",
+            phase=outcome.phase,
+            waiting_for=outcome.message,
+            evaluations=max(
+                self._host.recorder.evaluations,
+                status.evaluations,
+                key=lambda events: events[-1].step if events else -1,
+            ),
             step=status.committed_step or 0,
             remaining_seconds=None,
         )

@@ -27,6 +27,7 @@ from shardembed.config.deadline import parse_deadline
 from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
 from shardembed.config.tables import TableLayout, build_table_layouts
+from shardembed.data.groups import check_group_column
 from shardembed.data.kernel_loading import load_input_kernels
 from shardembed.data.listing import Listing, sort_listing
 from shardembed.data.schedule import StepSchedule
@@ -136,6 +137,11 @@ class Host:
         model = self._wait_for_kernels(start_task("workers", workers.describe_model))
         self._wait_for_kernels(kernels)
         self._wait_for_kernels(input_kernels)
+        self.retry_storage(lambda: check_group_column(job, listings.eval))
+        if job.evaluation.interval_steps:
+            from shardembed.telemetry.tensorboard import TensorBoardLog
+
+            self.events.listeners.append(TensorBoardLog(self.directory).write_event)
         layouts = build_table_layouts(job, model.layout.row_count)
         identity = build_identity(job, listing, listings.eval, model.fingerprint, settings.output)
         return PreparedJob(

@@ -237,7 +237,7 @@ class JobMetadata:
             return True
         check_coordinator(state, coordinator)
         # A stop request outlives the run, unless the job has finished.
-        deletes = () if outcome.exit_status else ("stop",)
+        deletes = ("stop",) if outcome.has_finished_training else ()
         return self._attempt("outcome", state, ("coordinator",), {"outcome": outcome}, deletes)
 
     def _read_settled_state(self, aborted: threading.Event) -> JobState:

@@ -12,6 +12,7 @@ from shardembed.models.metrics import EvaluationResult
 from shardembed.planner.cluster import HostDescription
 from shardembed.planner.drift import TrafficCounters
 from shardembed.storage.plan import Plan
+from shardembed.telemetry.events import EvaluatedEvent
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import JobStatus, StepTimes
 
@@ -55,6 +56,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     has_unfinished_work: bool = False
     samples_per_second: float = 0.0
     times: StepTimes = StepTimes()
+    evaluations: tuple[EvaluatedEvent, ...] = ()  # Only host 0 sends them.
 
 
 class AgedHeartbeat(NamedTuple):
@@ -156,7 +158,7 @@ class TrainResult(Struct, frozen=True):
 
 
 class Evaluate(Struct, frozen=True, tag=True):
-    pass
+    progress: TrainingProgress
 
 
 class EvaluationPart(Struct, frozen=True):

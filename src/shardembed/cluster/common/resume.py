@@ -92,3 +92,5 @@ def check_commit(
         check_same_definition(manifest.dense_layout, prepared.dense_layout)
     check_same_warm_start(manifest.job, attachment.warm_start_id, job)
     check_step_count(manifest, job, prepared.step_count)
+    if attachment.baseline:
+        attachment.baseline.check_listing(job, prepared.eval_listing.fingerprint)

@@ -44,8 +44,10 @@ from shardembed.cluster.coordinator.planning import (
 from shardembed.cluster.coordinator.result_collector import ResultCollector
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
-from shardembed.errors import InvalidJobError, PeerError
+from shardembed.errors import InvalidJobError, PeerError, QualityGateError
 from shardembed.export.index import PartInfo
+from shardembed.export.quality_gate import Baseline, describe_regression
+from shardembed.export.rollback import describe_replacement
 from shardembed.export.writer import publish_export
 from shardembed.faults import reach_fault_point
 from shardembed.storage.slots import has_relocation
@@ -144,6 +146,10 @@ class GenerationDriver:
         if manifest:
             commits.check_digests([result.digest for result in results])
         progress = manifest.progress if manifest else build_initial_progress(results)
+        baseline = attachment.baseline if attachment else self._evaluate_warm_start(progress)
+        self._update_state(baseline=baseline)
+        if self._state.head and progress.step == prepared.step_count:
+            self._update_state(finish_time=self._state.head.time)
 
         # The next recovery keeps the shards of the latest manifest's plan where they are.
         is_unchanged = (
@@ -163,6 +169,7 @@ class GenerationDriver:
             kernel_times=hardware.kernel_times,
             correction=placement.hardware.correction,
             warm_start_id=(attachment or results[0]).warm_start_id,
+            baseline=baseline,
         )
         self._update_state(warm_start_report=attachment.warm_start_report)
         progress = self._commit_snapshots(commits, attachment)
@@ -309,6 +316,13 @@ class GenerationDriver:
                 self._host.events.append(RowSkippedEvent(reason=sample.message))
         return skipped_rows
 
+    def _evaluate_warm_start(self, progress: TrainingProgress) -> Baseline | None:
+        listing = self._host.get_prepared_job().eval_listing
+        if not self._host.job.warm_start or not listing.sample_count:
+            return None
+        parts = self._run_command(Evaluate(progress), EvaluationPart)
+        return Baseline(parts[0].result, listing.fingerprint)
+
     def _finish_job(
         self, commits: CommitCoordinator, progress: TrainingProgress, stop_reason: StopReason
     ) -> Outcome:
@@ -316,13 +330,15 @@ class GenerationDriver:
         evaluation = None
         if prepared.eval_listing.sample_count:
             self._enter_phase("evaluating")
-            results = self._run_command(Evaluate(), EvaluationPart)
+            results = self._run_command(Evaluate(progress), EvaluationPart)
             self._update_state(skipped_rows=self._add_skipped_samples(results))
-            skipped_count = sum(len(part.skipped_samples) for part in results)
-            sample_count = results[0].result.sample_count - skipped_count
-            evaluation = msgspec.structs.replace(results[0].result, sample_count=sample_count)
+            evaluation = results[0].result
         summary = self._state.build_summary(stop_reason, evaluation)
-        if output := host.settings.output:
+        output, refusal = host.settings.output, describe_regression(host.job, summary)
+        exit_status = QualityGateError.exit_status if refusal else 0
+        if output and not refusal:
+            refusal = describe_replacement(output, summary.model_digest, self._state.finish_time)
+        if output and not refusal:
             self._enter_phase("exporting")
             if commits.manifest and has_relocation(commits.manifest.plan):
                 commits.check_digests(self._run_command(ReturnRows(commits.manifest.segments), int))
@@ -336,7 +352,12 @@ class GenerationDriver:
             )
         self._enter_phase("finished")
         fingerprint = prepared.completed_fingerprint if stop_reason != "deadline" else ""
-        return Outcome(exit_status=0, summary=summary, completed_fingerprint=fingerprint)
+        return Outcome(
+            exit_status=exit_status,
+            message=refusal or "",
+            summary=summary,
+            completed_fingerprint=fingerprint,
+        )
 
 
 def build_initial_progress(results: Sequence[RestoreResult]) -> TrainingProgress:

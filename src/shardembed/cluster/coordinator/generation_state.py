@@ -1,5 +1,6 @@
 """What the script of a generation reports to the control loop."""
 
+import math
 import time
 
 import msgspec
@@ -10,6 +11,7 @@ from shardembed.cluster.common.job_metadata import GenerationRecord
 from shardembed.cluster.common.summary import build_summary
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
+from shardembed.export.quality_gate import Baseline
 from shardembed.models.metrics import EvaluationResult
 from shardembed.telemetry.status import Phase
 from shardembed.telemetry.summary import HostTotals, StopReason, Summary
@@ -32,6 +34,9 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     # The `time.monotonic()` at which the running call of the metadata store began.
     store_call_time: float | None = None
     skipped_rows: SkippedRows | None = None  # None until the manifest has been read.
+    baseline: Baseline | None = None
+    # If this generation runs no step, the Unix time of the job's last commit.
+    finish_time: float = math.inf
     warm_start_report: tuple[str, ...] = ()
     # Set when training has stopped.
     progress: TrainingProgress | None = None
@@ -57,4 +62,5 @@ class GenerationState(Struct, frozen=True, kw_only=True):
             warm_start_report=list(self.warm_start_report) or msgspec.UNSET,
         )
         summary = summary.add_skipped_rows(self.skipped_rows)
-        return summary.add_evaluation(evaluation).add_host_totals(self.totals)
+        baseline = self.baseline.result if self.baseline else None
+        return summary.add_evaluation(evaluation, baseline).add_host_totals(self.totals)

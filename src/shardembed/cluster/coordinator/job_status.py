@@ -50,6 +50,8 @@ def build_job_status(
     step_seconds = latest.times.step_seconds if latest else 0.0
     if monitor and monitor.state.is_waiting_for_store and not waiting_for:
         waiting_for = "the metadata store"
+    request = monitor.driver.request if monitor else None
+    evaluations = [heartbeat.evaluations for heartbeat in connected if heartbeat.evaluations]
     return JobStatus(
         job_id=host.settings.job_id,
         time=time.time(),
@@ -70,6 +72,8 @@ def build_job_status(
         commit_time=head.time if head else None,
         model_digest=head.model_digest if head else None,
         recovery_count=generation.recovery_count if generation else 0,
+        recovery_reason=request.pause_reason if request and request.is_recovery else "",
+        evaluations=max(evaluations, key=lambda events: events[-1].time, default=()),
         slow_hosts=find_slow_hosts(hosts),
         hosts=tuple(hosts),
     )

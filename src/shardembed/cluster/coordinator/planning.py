@@ -28,6 +28,7 @@ from shardembed.cluster.coordinator.plan_reviewer import PlanReviewer
 from shardembed.cluster.coordinator.plan_search import PlanSearch, needs_process
 from shardembed.config.identity import describe_arithmetic
 from shardembed.data.invalid_rows import SkippedRows
+from shardembed.export.quality_gate import Baseline
 from shardembed.planner.cluster import ClusterDescription, KernelTimes, LinkDescription
 from shardembed.planner.correction import Correction, Measurement, correct_cluster
 from shardembed.planner.search import PlanResult, create_plan, retain_plan
@@ -58,6 +59,7 @@ class ClusterState(Struct, frozen=True):
     kernel_times: dict[str, KernelTimes] = {}  # By disk ID.
     warm_start_id: str | None = None  # The `export_id` of the export that step 0 loaded.
     skipped_rows: SkippedRows = SkippedRows()
+    baseline: Baseline | None = None
     correction: Correction = Correction()
 
 

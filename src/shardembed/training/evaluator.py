@@ -1,0 +1,67 @@
+"""The agent's part in an evaluation: it feeds the graph, and merges the metrics of all hosts."""
+
+import functools
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.data.groups import GroupReader
+from shardembed.data.sample_loader import SampleLoader
+from shardembed.engine.engine import Engine
+from shardembed.engine.gather import GatherGraph
+from shardembed.faults import reach_fault_point
+from shardembed.models.evaluation_result import EvaluationResult
+from shardembed.models.grouped_auc import GroupedScores
+from shardembed.models.metrics import MetricAccumulator
+from shardembed.training.evaluation import EvaluationGraph
+
+
+class Evaluator:
+    def __init__(
+        self,
+        engine: Engine,
+        graph: EvaluationGraph,
+        gather: GatherGraph,
+        raw_labels: tuple[str, ...],
+    ) -> None:
+        self._engine, self._graph, self._raw_labels = engine, graph, raw_labels
+        self._gather_values = functools.partial(gather.gather_values, engine)
+        self._groups: GroupedScores | None = None
+
+    @property
+    def activity_counter(self) -> int:
+        """Rises while group keys are read, when no task runs."""
+        return self._groups.read_batch_count if self._groups else 0
+
+    def compute_metrics(self, loader: SampleLoader) -> EvaluationResult:
+        """Score the samples of `loader`, which a forwarder passes to the graph."""
+        job, schedule, label_names = loader.job, loader.schedule, loader.job.data.label_names
+        if job.evaluation.group_column and self._groups is None:
+            reader, host = (
+                GroupReader(job, schedule.listing),
+                (loader.host_index, loader.host_count),
+            )
+            self._groups = GroupedScores(reader, len(label_names), *host, self._gather_values)
+        own_metrics, metrics = (MetricAccumulator(label_names, self._raw_labels) for _ in range(2))
+        results = self._graph.iterate_logits(self._engine, schedule.step_count)
+        for step, (batch, logits) in enumerate(results):
+            reach_fault_point("evaluation.scored", step=step, host_index=loader.host_index)
+            scores = (logits, batch.labels, batch.sample_weights)
+            own_metrics.add(*scores)
+            if self._groups and batch.sample_count:
+                self._groups.add_scores(list_positions(loader, step), *scores)
+        if self._groups:
+            self._groups.flush_scores(own_metrics)
+        own_metrics.sample_count -= loader.skipped_samples.row_count
+        own_metrics.unseen_id_count = loader.unseen_id_count
+        for content in self._gather_values(own_metrics.encode()):
+            metrics.merge(content)
+        return metrics.get_result()
+
+
+def list_positions(loader: SampleLoader, step: int) -> NDArray[np.int64]:
+    """Return the index in the listing of each of this host's samples of `step`."""
+    start, stop, _ = loader.get_share(step)
+    is_interleaved = loader.is_interleaved
+    indices = loader.compute_order(step, start, stop) if is_interleaved else np.arange(start, stop)
+    return loader.schedule.count_samples_before(step) + indices
