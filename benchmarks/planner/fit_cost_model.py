@@ -22,7 +22,7 @@ from shardembed.planner.exchange_settings import build_cost_model
 FITTED_SUFFIXES = ("_factor", "_operations", "_exponent")
 # Patterns for the names of the spans in each part of a step. The other spans count as indexing.
 PART_PATTERNS = {
-    "model": MODEL_SPAN,
+    "model": f"{MODEL_SPAN}|sum_dense_gradients",
     "encode": "(send|receive)_(replies|gradients|moves)|install_rows",
     "update": "update|block_s",
     "dense_update": "dense|replicas",

@@ -47,7 +47,9 @@ def test_an_exact_prediction_keeps_the_plan():
     assert review.correction == Correction()
 
 
-@pytest.mark.parametrize("error", [SLOW_MESSAGES, Correction(2, 3, 1), Correction(1, 0.2, 1)])
+@pytest.mark.parametrize(
+    "error", [SLOW_MESSAGES, Correction(2, 3, 1), Correction(1, 0.2, 1), Correction(4, 5, 1)]
+)
 def test_reviews_end_with_a_fast_plan_and_its_step_time(error):
     profile, plan = plan_job()
     actual = correct_profile(profile, error)

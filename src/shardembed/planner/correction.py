@@ -19,13 +19,13 @@ from shardembed.storage.plan import Plan
 
 # Standard deviations of logarithms: of the link probe's two results, and of a step time that is
 # predicted from exact ones.
-BYTE_DEVIATION = 0.5
-MESSAGE_DEVIATION = 1.0
+BYTE_DEVIATION = 0.8
+MESSAGE_DEVIATION = 0.8
 STEP_DEVIATION = 0.08
 # A step time has a Student's t distribution, so one disturbed measurement does not decide the fit.
 DEGREES_OF_FREEDOM = 30
 # The explanations, in standard deviations.
-BYTE_SCORES, MESSAGE_SCORES = np.mgrid[-6:6:97j, -4:4:49j].reshape(2, -1)
+BYTE_SCORES, MESSAGE_SCORES = np.mgrid[-4:4:129j, -4:4:65j].reshape(2, -1)
 BYTE_FACTORS = np.exp(BYTE_DEVIATION * BYTE_SCORES)
 MESSAGE_FACTORS = np.exp(MESSAGE_DEVIATION * MESSAGE_SCORES)
 

@@ -60,8 +60,8 @@ IMBALANCE_WEIGHT = 0.3
 MAX_IMBALANCE_PENALTY = 0.1
 # Of two plans with nearly the same step time, the one with less traffic disturbs commits less.
 TRAFFIC_EXPONENT = 0.1
-# Relocation must pay for its memory and for the error of its prediction.
-MIN_RELOCATION_SPEEDUP = 1.12
+# Relocation must pay for its memory and its longer recoveries.
+MIN_RELOCATION_SPEEDUP = 1.03
 # Survivors move a few shards only for the first gain, and almost all of them only for the second.
 MAX_UNMOVED_SLOWDOWN = 1.05
 MAX_INCREMENTAL_SLOWDOWN = 1.2

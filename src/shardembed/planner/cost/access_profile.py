@@ -292,6 +292,12 @@ class AccessProfile:
         """The fraction of each table's rows that the whole job updates."""
         return self.compute_changed_fractions(self.step_count * self.batch_size)
 
+    @cached_property
+    def repeated_update_fractions(self) -> FloatArray:
+        """The fraction of each table's rows in a step that were also in the previous step."""
+        pair_counts = self.estimate_distinct_rows(np.full(self.table_count, 2.0 * self.batch_size))
+        return np.clip(2 - pair_counts / np.maximum(self.access_counts[:, UPDATES], 1e-30), 0, 1)
+
     def count_moved_rows(self, tables: Sequence[TablePlan]) -> float:
         """Return the most rows of one relocation class that arrive at a host in a step."""
         counts = defaultdict[object, float](float)

@@ -159,7 +159,6 @@ class CostModel(TimeModel):
         for phase in self.phases:
             phase_bytes[phase.name] += self.compute_link_bytes(phase, round_count)
         sent_bytes, received_bytes = np.sum(list(phase_bytes.values()), axis=0)
-        relocated_bytes = self.loads.relocated_bytes.sum() * profile.sample_shares
         sizes = self.estimate_memory()
         committed_bytes = self.sum_table_fractions(memory.compute_committed_fractions(profile))
         columns = {
@@ -171,8 +170,8 @@ class CostModel(TimeModel):
             ),
             "sent_bytes": sent_bytes,
             "received_bytes": received_bytes,
-            "reply_bytes": phase_bytes["replies"][0] + relocated_bytes / 2,
-            "gradient_bytes": phase_bytes["gradients"][1] + relocated_bytes / 2,
+            "reply_bytes": phase_bytes["replies"][0] + self.relocation_bytes / 2,
+            "gradient_bytes": phase_bytes["gradients"][1] + self.relocation_bytes / 2,
             "commit_bytes": commit_bytes,
             "embedding_seconds": self.embedding_seconds,
             "dense_seconds": compute_dense_seconds(profile),

@@ -76,6 +76,10 @@ class ShardLoads(NamedTuple):
     block_sum_bytes: FloatArray  # Sent to the owners of the other column blocks together.
     # All traffic between hosts for rows that move. It is spread like the samples.
     relocated_bytes: FloatArray
+    # Its parts that cannot precede the step: replies and gradients of rows that several hosts need,
+    # and moves of rows that the previous step updates.
+    shared_row_bytes: FloatArray
+    late_move_bytes: FloatArray
     # The CPU time of the owner.
     owner_index_seconds: FloatArray
     reply_seconds: FloatArray
@@ -189,12 +193,12 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     moving = shapes.relocated_fractions
     shared_count = np.maximum(row_requests - updates, 0)
     move_count = np.maximum(updates - row_requests / profile.host_count, 0)
-    relocated_bytes = moving * (
-        shared_count * (weight + gradient)
-        + np.minimum(remote_share**2 * repeated_requests, shared_count) * (gradient_sum - gradient)
-        + move_count * (moved_weight + MOVED_STATE_BYTES + ID_BYTES)
-        + row_requests * remote_share * LOCATION_BYTES
+    shared_sum_count = np.minimum(remote_share**2 * repeated_requests, shared_count)
+    shared_row_bytes = moving * (
+        shared_count * (weight + gradient) + shared_sum_count * (gradient_sum - gradient)
     )
+    move_bytes = moving * move_count * (moved_weight + MOVED_STATE_BYTES + ID_BYTES)
+    location_bytes = moving * row_requests * remote_share * LOCATION_BYTES
     # The work for a row that moves is spread like the samples, apart from the directory.
     moved_seconds = (shared_count * 2 + move_count) * encode + move_count * (decode + read)
     gradient_seconds += moving * (constants.move_factor * moved_seconds - gradient_seconds)
@@ -219,7 +223,9 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
         id_bytes=ID_BYTES * requested_rows + REQUEST_BYTES * request_counts,
         replica_update_bytes=replica_updates * (REPLICA_HEADER_BYTES + 4 * columns),
         block_sum_bytes=block_sum_bytes,
-        relocated_bytes=relocated_bytes,
+        relocated_bytes=shared_row_bytes + move_bytes + location_bytes,
+        shared_row_bytes=shared_row_bytes,
+        late_move_bytes=move_bytes * profile.repeated_update_fractions[tables],
         owner_index_seconds=owner_index_seconds,
         reply_seconds=constants.encode_factor * reply_seconds * (1 - moving),
         update_seconds=constants.update_factor * update_seconds * (1 - moving),

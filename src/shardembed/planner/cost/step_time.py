@@ -13,8 +13,9 @@ from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, Float
 from shardembed.planner.cost.traffic import Phase, TrafficModel
 
 # The indices of `StepCosts.byte_seconds`. Phases that are not listed run ahead of their step.
-REPLIES, GRADIENTS, FINAL, BACKGROUND = range(4)
+MOVES, REPLIES, GRADIENTS, FINAL, BACKGROUND = range(5)
 PHASE_GROUPS = {
+    "late_moves": MOVES,
     "replies": REPLIES,
     "gradients": GRADIENTS,
     "dense_gradients": FINAL,
@@ -69,7 +70,7 @@ class StepCosts(NamedTuple):
         Workers run whichever task is ready, so the time is that of the busiest resource or of the
         longest chain of dependent parts.
         """
-        replies, gradients, final, background = self.compute_link_seconds(
+        moves, replies, gradients, final, background = self.compute_link_seconds(
             byte_factor, message_factor
         )
         constants, round_share, slowdown = (
@@ -81,13 +82,14 @@ class StepCosts(NamedTuple):
         encode, update = slowdown * self.exchange_seconds / 2, slowdown * self.update_seconds
         # The rows of the last round are updated between its gradients and the next replies.
         link_gap = constants.tail_factor * round_share * (update + encode) + overhead
-        link_path = replies + gradients + final + np.maximum(background, link_gap)
+        link_path = moves + replies + gradients + final + np.maximum(background, link_gap)
         # No row is updated before the last micro-batch of all hosts has finished.
         last_round = np.maximum(
             final + round_share * (gradients + update), round_share * encode + update
         )
         worker_path = (
-            np.maximum(round_share * replies, encode)
+            moves
+            + np.maximum(round_share * replies, encode)
             + slowdown * (self.model_seconds + self.dense_update_seconds)
             + (1 - round_share) * encode
             + last_round
@@ -180,7 +182,7 @@ class TimeModel(TrafficModel):
             byte_counts[group] += self.compute_link_bytes(phase, round_count)
             message_counts[group] += self.count_messages(phase, round_count)
             hop_counts[group] += 2 if phase.route == "grid" else 1
-        hop_count = max(hop_counts[REPLIES] + hop_counts[GRADIENTS], hop_counts[FINAL])
+        hop_count = max(hop_counts[:FINAL].sum(), hop_counts[FINAL])
 
         parallel_counts = np.minimum(profile.worker_counts, profile.core_counts)
         exchange_seconds = work.encode + self.compute_socket_seconds(round_count)

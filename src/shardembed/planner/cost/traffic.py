@@ -24,7 +24,6 @@ from shardembed.storage.plan import Plan
 # Interface bytes per payload byte: TCP/IP headers and acknowledgements.
 LINK_OVERHEAD_FACTOR = 1.005
 MESSAGE_HEADER_BYTES = 200
-RELOCATION_EXCHANGE_COUNT = 2
 
 
 class Phase(NamedTuple):
@@ -89,10 +88,23 @@ class TrafficModel:
             owner_ids, requester_ids = self.split_by_direction(loads.id_bytes * mask)
             owner_replies, requester_replies = self.split_by_direction(loads.reply_bytes * mask)
             owner_sums, requester_sums = self.split_by_direction(loads.gradient_bytes * mask)
+            shared = (loads.shared_row_bytes @ mask) / 2 * self.profile.sample_shares
             phases += [
                 Phase("ids", route, requester_ids, owner_ids),
-                Phase("replies", route, owner_replies, requester_replies, has_rounds=True),
-                Phase("gradients", route, requester_sums, owner_sums, has_rounds=True),
+                Phase(
+                    "replies",
+                    route,
+                    owner_replies + shared,
+                    requester_replies + shared,
+                    has_rounds=True,
+                ),
+                Phase(
+                    "gradients",
+                    route,
+                    requester_sums + shared,
+                    owner_sums + shared,
+                    has_rounds=True,
+                ),
             ]
         return phases
 
@@ -102,6 +114,12 @@ class TrafficModel:
         row_counts = np.zeros(self.profile.host_count)
         row_counts[list(table.hosts)] = np.diff(table.position_boundaries)
         return row_counts
+
+    @property
+    def relocation_bytes(self) -> FloatArray:
+        """The moves and locations that each host sends, and equally receives."""
+        total_bytes = (self.loads.relocated_bytes - self.loads.shared_row_bytes).sum()
+        return total_bytes * self.profile.sample_shares
 
     def list_control_phases(self) -> list[Phase]:
         profile, route = self.profile, self.plan.control_route
@@ -128,12 +146,13 @@ class TrafficModel:
             block_sums = self.sum_by_host(self.loads.block_sum_bytes)
             phases.append(Phase("block_sums", route, block_sums, block_sums))
         if self.plan.relocation_pool_row_count:
-            moved = self.loads.relocated_bytes.sum() * profile.sample_shares
             is_relocated = self.shapes.relocated_fractions > 0
             query_count = profile.remote_share * self.loads.request_counts[is_relocated].sum()
             located = LOCATION_BYTES * query_count * profile.sample_shares
             phases.append(Phase("row_locations", route, located, located))
-            moved = np.maximum(moved - located, 0)
+            late = self.loads.late_move_bytes.sum() * profile.sample_shares
+            phases.append(Phase("late_moves", self.plan.relocation_route, late, late))
+            moved = np.maximum(self.relocation_bytes - located - late, 0)
             phases.append(Phase("relocated_rows", self.plan.relocation_route, moved, moved))
         return phases
 
@@ -148,8 +167,8 @@ class TrafficModel:
 
     def count_exchanges(self, phase: Phase, round_count: int) -> int:
         """Return the all-to-alls of `phase`."""
-        if phase.name in ("row_locations", "relocated_rows"):
-            return RELOCATION_EXCHANGE_COUNT
+        if phase.name == "row_locations":
+            return 2  # Queries and their results.
         return round_count if phase.has_rounds else 1
 
     def compute_link_bytes(self, phase: Phase, round_count: int) -> tuple[FloatArray, FloatArray]:
