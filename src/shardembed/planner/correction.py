@@ -17,17 +17,15 @@ from shardembed.planner.cost.step_time import StepCosts
 from shardembed.planner.exchange_settings import build_cost_model
 from shardembed.storage.plan import Plan
 
-# Standard deviations of logarithms: of the link probe's two results, and of a step time that is
-# predicted from exact ones.
-BYTE_DEVIATION = 0.8
-MESSAGE_DEVIATION = 0.8
+# The logarithms of the link probe's two results have errors with a Student's t distribution: most
+# are small, but one of them can be large.
+PROBE_ERROR_SCALE = 0.3
+DEGREES_OF_FREEDOM = 2
+# The standard deviation of the logarithm of a step time that is predicted from exact results.
 STEP_DEVIATION = 0.08
-# A step time has a Student's t distribution, so one disturbed measurement does not decide the fit.
-DEGREES_OF_FREEDOM = 30
-# The explanations, in standard deviations.
-BYTE_SCORES, MESSAGE_SCORES = np.mgrid[-4:4:129j, -4:4:65j].reshape(2, -1)
-BYTE_FACTORS = np.exp(BYTE_DEVIATION * BYTE_SCORES)
-MESSAGE_FACTORS = np.exp(MESSAGE_DEVIATION * MESSAGE_SCORES)
+# The explanations.
+LOG_FACTORS = np.mgrid[-3:3:121j, -3:3:61j].reshape(2, -1)
+BYTE_FACTORS, MESSAGE_FACTORS = np.exp(LOG_FACTORS)
 
 
 class Correction(Struct, frozen=True):
@@ -97,8 +95,9 @@ class CorrectedModel:
         self.profile = correct_profile(profile, Correction(cpu_factor))
         self._scales = np.ones(len(BYTE_FACTORS))
         errors = np.log([self.predict_plan(each.plan) / each.step_seconds for each in measurements])
-        misfits = np.log1p((errors / STEP_DEVIATION) ** 2 / DEGREES_OF_FREEDOM).sum(axis=0)
-        losses = (BYTE_SCORES**2 + MESSAGE_SCORES**2 + (DEGREES_OF_FREEDOM + 1) * misfits) / 2
+        priors = np.log1p((LOG_FACTORS / PROBE_ERROR_SCALE) ** 2 / DEGREES_OF_FREEDOM).sum(axis=0)
+        misfits = ((errors / STEP_DEVIATION) ** 2).sum(axis=0)
+        losses = ((DEGREES_OF_FREEDOM + 1) * priors + misfits) / 2
         self.weights = np.exp(losses.min() - losses)
         self.weights /= self.weights.sum()
         # The error that an explanation leaves is assumed for all plans.

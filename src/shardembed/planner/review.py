@@ -28,6 +28,8 @@ from shardembed.storage.plan import Plan
 
 # Smaller gains are within the errors of the cost model and of a measurement.
 MIN_RELATIVE_GAIN = 0.05
+# The probability of that gain which a plan needs to be tried.
+MIN_TRIAL_PROBABILITY = 0.25
 GENERATION_CHANGE_SECONDS = 2.0
 # The conditions may change again, so the time saved must be this multiple of the time spent.
 MIN_PAYOFF_FACTOR = 2.0
@@ -94,15 +96,20 @@ def review_plan(
         move_seconds = max(moved_bytes) / corrected_profile.cluster.link.bytes_per_second
         pause = MIN_PAYOFF_FACTOR * (GENERATION_CHANGE_SECONDS + commit_seconds + move_seconds)
         if plan in measured_seconds:
-            seconds = measured_seconds[plan] * remaining_step_count
-        else:
-            trial_loss = TRIAL_SECONDS * np.maximum(1 - best_seconds / predictions[plan], 0)
-            returned = best_seconds * remaining_step_count + trial_loss + pause
-            seconds = model.weights @ np.minimum(predictions[plan] * remaining_step_count, returned)
-            # A trial must also gain enough over the best measured plan, if that is another one.
-            seconds /= 1 - MIN_RELATIVE_GAIN * (best_seconds < running.step_seconds)
-        return seconds / (1 - MIN_RELATIVE_GAIN) + pause
+            return pause + measured_seconds[plan] * remaining_step_count
+        trial_loss = TRIAL_SECONDS * np.maximum(1 - best_seconds / predictions[plan], 0)
+        returned = best_seconds * remaining_step_count + trial_loss + pause
+        kept = predictions[plan] * remaining_step_count
+        return pause + model.weights @ np.minimum(kept, returned)
 
-    promising = [plan for plan, seconds in predictions.items() if seconds.min() < best_seconds]
-    plan = min([running.plan, *measured_seconds, *promising], key=compute_total_seconds)
+    candidates = [
+        plan
+        for plan, seconds in measured_seconds.items()
+        if seconds < (1 - MIN_RELATIVE_GAIN) * running.step_seconds
+    ]
+    for plan, step_times in predictions.items():
+        is_faster = step_times < (1 - MIN_RELATIVE_GAIN) * best_seconds
+        if plan not in measured_seconds and model.weights @ is_faster >= MIN_TRIAL_PROBABILITY:
+            candidates.append(plan)
+    plan = min([running.plan, *candidates], key=compute_total_seconds)
     return Review(PlanResult(plan, estimate_plan(corrected_profile, plan)), model.correction)

@@ -71,10 +71,11 @@ def compute_score(result: PlanResult) -> float:
     """Return the step time, with small penalties for imbalance and for traffic. Lower is better."""
     estimate = result.estimate
     row_counts = [sum(getattr(host, name) for name in COUNTER_NAMES) for host in estimate.hosts]
+    link_excess = max(estimate.reply_imbalance, estimate.gradient_imbalance) - 1
+    link_utilization = min(estimate.link_seconds / estimate.step_seconds, 1)
     imbalance = max(
         estimate.work_imbalance,
-        estimate.reply_imbalance,
-        estimate.gradient_imbalance,
+        1 + link_excess * link_utilization**2,
         compute_imbalance(np.array(row_counts)),
     )
     excess = IMBALANCE_WEIGHT * max(imbalance - ACCEPTED_IMBALANCE, 0)

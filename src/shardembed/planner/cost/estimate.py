@@ -120,7 +120,7 @@ class CostModel(TimeModel):
         profile, loads, shares = self.profile, self.loads, self.profile.sample_shares
         is_trained = ~profile.is_frozen[self.shapes.table_indices]
         dense_rows = self.dense_row_counts
-        local_dense_rows = (shares > 0) * dense_rows * (profile.worker_counts - 1)
+        local_dense_rows = (shares > 0) * dense_rows * (profile.dense_sum_counts - 1)
         is_first_column = np.array(
             [
                 index % table.column_block_count == 0

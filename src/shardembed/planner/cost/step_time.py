@@ -133,9 +133,9 @@ class TimeModel(TrafficModel):
     def host_work(self) -> HostWork:
         profile, loads, none = self.profile, self.loads, np.zeros(len(self.shard_hosts))
         times, constants = profile.kernel_times.wide, profile.cluster.constants
-        row_count, worker_counts = profile.layouts[-1].row_count, profile.worker_counts
-        # A worker's sums are float64, and are read once and cleared once.
-        sum_seconds = constants.dense_sum_factor * times.read_seconds * worker_counts
+        row_count = profile.layouts[-1].row_count
+        # The sums are float64, and are read once and cleared once.
+        sum_seconds = constants.dense_sum_factor * times.read_seconds * profile.dense_sum_counts
         dense_seconds = row_count * (sum_seconds + profile.remote_share * times.encode_seconds)
         dense_seconds += self.dense_row_counts * (
             profile.host_count * times.decode_seconds
