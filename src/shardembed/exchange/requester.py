@@ -81,8 +81,9 @@ class RequestBuilder:
     routing: Routing
     micro_batch_size: int
     vector_buffer: GrowingBuffer
-    dense_accumulators: NDArray[np.int64]  # One arena offset per worker.
+    dense_accumulators: NDArray[np.int64]  # The arena offset of each array of sums.
     trained_dense_row_count: int
+    worker_count: int = 1  # The direct route deduplicates for each separately.
 
     def build_index(
         self, batch: SampleBatch, is_training: bool, queries: RowQueries, scope: Scope
@@ -141,7 +142,7 @@ class RequestBuilder:
         scope: Scope,
         temporary: Scope,
     ) -> tuple[list[MicroBatchInput], SumList, NDArray[np.int64], RequestList]:
-        routing, worker_count = self.routing, len(self.dense_accumulators)
+        routing, accumulator_count = self.routing, len(self.dense_accumulators)
         count = -(-batch.sample_count // self.micro_batch_size)
         float_counts = np.empty((count, len(routing.features.widths)), np.int64)
         input_slice_counts, source_counts = np.zeros((2, count), np.int64)
@@ -166,7 +167,9 @@ class RequestBuilder:
         input_slices = create_sum_list(scope, int(input_slice_counts.sum()) + count, source_count)
         source_ranges = np.tile(get_starts(source_counts), (2, 1))
         has_dense_gradients = is_training and count > 0
-        capacity = source_count + has_dense_gradients * self.trained_dense_row_count * worker_count
+        capacity = (
+            source_count + has_dense_gradients * self.trained_dense_row_count * accumulator_count
+        )
         request_list = RequestList(
             temporary.create_array(REQUEST, capacity),
             temporary.create_array(np.int32, 2 * capacity),
@@ -182,7 +185,7 @@ class RequestBuilder:
             batch.ids,
             *shape,
             rounds,
-            np.arange(count) % worker_count,
+            np.arange(count) % self.worker_count,
             self.vector_buffer.offset,
             is_training,
             queries.lookup_queries,

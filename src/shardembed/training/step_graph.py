@@ -55,6 +55,7 @@ class StepGraph:
             vectors,
             np.array([scope.arena.get_offset(worker_sums) for worker_sums in sums.dense_sums]),
             dense_layout.constant_row_start,
+            worker_count,
         )
         self.index = index = IndexNodes(
             graph, job, builder, SAMPLE_QUEUE, locations, is_training=True
