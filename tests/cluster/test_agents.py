@@ -68,6 +68,18 @@ def test_first_start_waits_for_min_hosts_and_a_latecomer_gets_the_result(harness
     assert (status["phase"], status["committed_step"]) == ("finished", 24)
 
 
+def test_restarted_agent_does_not_undo_a_rollback(harness, etcd):
+    harness.write_job(4)
+    output = harness.output_directory
+    arguments = ("reference", harness.job_path, "--set=seed=2", "--output", output)
+    expected_digest = harness.start_command(*arguments).get_summary()["model_digest"]
+    harness.check_result(harness.start_agent("a", etcd, 1))
+    harness.start_command("rollback", output).wait_for_exit()
+    assert "rolled back" in harness.start_agent("a", etcd, 1).wait_for_exit().stderr
+    assert len(harness.read_events("training_started")) == 1
+    assert expected_digest in (output / "model.json").read_text()
+
+
 def test_spare_replaces_a_destroyed_coordinator_or_member(harness, etcd):
     options = ("--max-hosts", 3, "--host-timeout", 4)
     agents = start_slow_job(harness, etcd, 4, *options, min_host_count=3)
