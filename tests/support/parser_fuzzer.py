@@ -164,7 +164,7 @@ class ParserFixture:
             list_queries(self.sender, self.batch, self.scope),
             GrowingBuffer(self.scope),
         )
-        builder = RequestBuilder(self.sender, 8, buffer, np.zeros(1, np.int64), 1)
+        builder = RequestBuilder(self.sender, 8, buffer, 1, 0, 1)
         start, stop = builder.build_index(self.batch, True, queries, self.scope).message_ranges[0]
 
         def parse_requests(message, scope):

@@ -15,10 +15,12 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.tables import DENSE_ROW_WIDTH, TableLayout, build_embedding_layout
 from shardembed.exchange import sums
+from shardembed.jit.atomics import LOCK_BYTES
 from shardembed.numerics import gradient_exponents, optimizers
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.planner.cluster import NARROW_WIDTH, REFERENCE_WIDTH, KernelTimes, RowTimes
 from shardembed.system.arena import Arena, Scope
+from shardembed.system.locks import initialize_locks
 from shardembed.training.micro_batches import GradientSums, WorkerContext, compute_gradients
 from shardembed.workers.pool import WorkerPool
 
@@ -130,7 +132,8 @@ def build_model_probe(context: WorkerContext, vector_rates: Sequence[float]) -> 
     dense_shape = (runner.layout.constant_row_start, DENSE_ROW_WIDTH)
     row_count = context.worker_index + 1
     output = GradientSums(
-        np.zeros((row_count, *dense_shape)),
+        np.zeros(dense_shape),
+        initialize_locks(np.zeros((1, LOCK_BYTES), np.uint8)),
         np.zeros((row_count, len(exponents))),
         np.zeros(row_count),
     )

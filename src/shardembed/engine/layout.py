@@ -1,6 +1,5 @@
 """Compiles graphs into the records of `engine.kernels.state`."""
 
-import ctypes
 from collections.abc import Sequence
 from typing import Any
 
@@ -15,7 +14,8 @@ from shardembed.engine.kernels.heap import SIZE_CLASS_COUNT
 from shardembed.engine.kernels.polling import EPOLL_EVENT, EVENT_COUNT
 from shardembed.engine.kernels.state import SLOT_COUNT
 from shardembed.jit.atomics import LOCK_BYTES
-from shardembed.system.arena import GrowingBuffer, Scope, libc
+from shardembed.system.arena import GrowingBuffer, Scope
+from shardembed.system.locks import initialize_locks
 from shardembed.transport.mesh import Mesh
 
 RETIRE_NODE_NAME = "retire_iteration"
@@ -66,9 +66,7 @@ class EngineLayout:
 
     def _create_locks(self, count: int) -> NDArray[np.int64]:
         locks = self.create_zeros(np.uint8, count, LOCK_BYTES)
-        for lock in locks:
-            libc.sem_init(ctypes.c_void_p(lock.ctypes.data), True, 1)
-        return self._locate_rows(locks)
+        return self._locate_rows(initialize_locks(locks))
 
     def _write_engine(self, mesh: Mesh) -> None:
         engine, heap = self.engine, GrowingBuffer(self._scope)

@@ -81,9 +81,9 @@ class RequestBuilder:
     routing: Routing
     micro_batch_size: int
     vector_buffer: GrowingBuffer
-    dense_accumulators: NDArray[np.int64]  # The arena offset of each array of sums.
+    worker_count: int
+    dense_sums: int  # An arena offset.
     trained_dense_row_count: int
-    worker_count: int = 1  # The direct route deduplicates for each separately.
 
     def build_index(
         self, batch: SampleBatch, is_training: bool, queries: RowQueries, scope: Scope
@@ -142,7 +142,7 @@ class RequestBuilder:
         scope: Scope,
         temporary: Scope,
     ) -> tuple[list[MicroBatchInput], SumList, NDArray[np.int64], RequestList]:
-        routing, accumulator_count = self.routing, len(self.dense_accumulators)
+        routing = self.routing
         count = -(-batch.sample_count // self.micro_batch_size)
         float_counts = np.empty((count, len(routing.features.widths)), np.int64)
         input_slice_counts, source_counts = np.zeros((2, count), np.int64)
@@ -167,9 +167,7 @@ class RequestBuilder:
         input_slices = create_sum_list(scope, int(input_slice_counts.sum()) + count, source_count)
         source_ranges = np.tile(get_starts(source_counts), (2, 1))
         has_dense_gradients = is_training and count > 0
-        capacity = (
-            source_count + has_dense_gradients * self.trained_dense_row_count * accumulator_count
-        )
+        capacity = source_count + has_dense_gradients * self.trained_dense_row_count
         request_list = RequestList(
             temporary.create_array(REQUEST, capacity),
             temporary.create_array(np.int32, 2 * capacity),
@@ -201,7 +199,7 @@ class RequestBuilder:
             requester_kernels.append_dense_requests(
                 routing.routes,
                 self.trained_dense_row_count,
-                self.dense_accumulators,
+                self.dense_sums,
                 routing.round_count,
                 request_list,
             )

@@ -352,11 +352,11 @@ def list_embedding_requests(
 def append_dense_requests(
     routes: Routes,
     trained_row_count: int,
-    accumulators: NDArray[np.int64],
+    dense_sums: int,
     gradient_round: int,
     output: RequestList,
 ) -> None:
-    """Append requests that carry each dense row's gradient from the workers' `accumulators`."""
+    """Append requests that carry each dense row's gradient from the offset `dense_sums`."""
     requests, rows, use_requests, use_gradients, counts = output
     request_count, row_count, use_count = counts[0], counts[1], counts[2]
     table = routes.tables[-1]
@@ -365,15 +365,12 @@ def append_dense_requests(
         start = routes.positions[table.boundary_start + row_block]
         stop = routes.positions[table.boundary_start + row_block + 1]
         for position in range(start, min(stop, trained_row_count)):
-            for worker in range(len(accumulators)):
-                if worker == 0 or routes.shards[shard].weights >= 0:  # One use per local request.
-                    start_request(requests[request_count], shard, NO_ROUND, gradient_round)
-                    requests[request_count].row_count = 1
-                    rows[2 * row_count], rows[2 * row_count + 1] = request_count, position - start
-                    request_count, row_count = request_count + 1, row_count + 1
-                requests[request_count - 1].use_count += 1
-                address = accumulators[worker] + 8 * position * table.width
-                use_requests[use_count] = request_count - 1
-                use_gradients[use_count] = address << HEADER_BITS | FLOAT64_HEADER
-                use_count += 1
+            request = requests[request_count]
+            start_request(request, shard, NO_ROUND, gradient_round)
+            request.row_count = request.use_count = 1
+            rows[2 * row_count], rows[2 * row_count + 1] = request_count, position - start
+            address = dense_sums + 8 * position * table.width
+            use_requests[use_count] = request_count
+            use_gradients[use_count] = address << HEADER_BITS | FLOAT64_HEADER
+            request_count, row_count, use_count = request_count + 1, row_count + 1, use_count + 1
     counts[0], counts[1], counts[2] = request_count, row_count, use_count

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.models.kernels.deepfm import VISIT, add_group_vectors, start_group_sums
+from shardembed.models.kernels.gradients import add_rounded_values
 from shardembed.models.kernels.network import MASK_BITS, MicroBatch, set_inputs
 from shardembed.models.kernels.passes import backpropagate_logits, compute_logits
 from shardembed.models.kernels.weight_gradients import add_weight_gradients
@@ -48,6 +49,15 @@ class WeightGradient(NamedTuple):
 
 
 DenseGradient = Floats | WeightGradient
+
+
+def add_rounded_gradient(
+    gradient: DenseGradient, exponent: int, sums: NDArray[np.float64]
+) -> float:
+    """Do as `add_rounded_values`."""
+    if isinstance(gradient, WeightGradient):
+        return gradient.add_rounded(exponent, sums)
+    return add_rounded_values(gradient, exponent, sums)
 
 
 def compute_gradient_values(gradient: DenseGradient) -> Floats:

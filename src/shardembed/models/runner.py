@@ -1,6 +1,6 @@
 """Runs the dense model on one micro-batch at a time, with bits that no worker or host affects."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,10 +12,9 @@ from torch import Tensor
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.models.code_description import build_stored_layout
-from shardembed.models.compiled import CompiledModel, DenseGradient, WeightGradient
+from shardembed.models.compiled import CompiledModel, DenseGradient, add_rounded_gradient
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_module
-from shardembed.models.kernels.gradients import add_rounded_values
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
@@ -138,6 +137,7 @@ class DenseRunner:
         exponents: Sequence[int] | NDArray[np.integer],
         sums: NDArray[np.float64],
         magnitudes: NDArray[np.float64],
+        add_gradient: Callable[[DenseGradient, int, NDArray], float] = add_rounded_gradient,
     ) -> None:
         """Add tensor i's gradient or buffer change to `sums`, rounded to `2**exponents[i]`.
 
@@ -146,10 +146,7 @@ class DenseRunner:
         for index, gradient in enumerate(result.dense_gradients):
             tensor = self.layout.tensors[index]
             rows = sums[tensor.row_start : tensor.row_stop].reshape(-1)
-            if isinstance(gradient, WeightGradient):
-                magnitude = gradient.add_rounded(int(exponents[index]), rows)
-            else:
-                magnitude = add_rounded_values(gradient, int(exponents[index]), rows)
+            magnitude = add_gradient(gradient, int(exponents[index]), rows)
             magnitudes[index] = max(magnitudes[index], magnitude)
 
     def predict_logits(

@@ -111,7 +111,12 @@ class AttemptNodes:
         )
 
     def _clear_dense_sums(self, task: Task) -> None:
-        self._state.sums.dense_sums[task.index].view(np.uint8).fill(0)
+        sums = self._state.sums
+        start, stop = (
+            len(sums.dense_sums) * part // len(sums.loss_sums)
+            for part in (task.index, task.index + 1)
+        )
+        sums.dense_sums[start:stop].view(np.uint8).fill(0)
 
     def _send_summary(self, task: Task) -> None:
         sums = self._state.sums

@@ -90,7 +90,9 @@ class CompiledModelNodes:
             exponents=exponents,
             feature_count=len(job.features),
             has_pooling_weights=spec.has_pooling_weights,
-            **sums._asdict(),
+            dense_sums=sums.dense_sums,
+            magnitudes=sums.magnitudes,
+            loss_sums=sums.loss_sums,
             **{
                 name: scope.copy_array(value) if isinstance(value, np.ndarray) else value
                 for name, value in constants.items()

@@ -31,9 +31,8 @@ class EvaluationGraph:
         locations: RowLocationTable | None,
     ) -> None:
         self._label_count = len(job.data.label_names)
-        no_accumulators = np.zeros(graph.worker_count, np.int64)
         size = job.training.micro_batch_size
-        builder = RequestBuilder(graph.routing, size, vectors, no_accumulators, 0)
+        builder = RequestBuilder(graph.routing, size, vectors, graph.worker_count, 0, 0)
         self._index = index = IndexNodes(
             graph, job, builder, SAMPLE_QUEUE, locations, is_training=False
         )

@@ -74,7 +74,7 @@ def load_index_kernels() -> None:
         codec.encode_sample_range(batch, 0, 1, 0),
     )
     batch = share.assemble_batch(codec, [content], scope.create_array)
-    builder = RequestBuilder(routing, 1, GrowingBuffer(scope), np.zeros(1, np.int64), 1)
+    builder = RequestBuilder(routing, 1, GrowingBuffer(scope), 1, 0, 1)
     queries, no_messages = list_queries(routing, batch, scope), np.zeros(2, np.int64)
     assert routing.slots
     locations = RowLocationTable(routing.slots, scope)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from shardembed.numerics.codec import allocate_scratch
 from shardembed.numerics.gradient_exponents import round_loss
 from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.system.arena import Arena
+from shardembed.training.dense_sums import add_shared_gradient
 
 if TYPE_CHECKING:  # The agent imports this module, but not torch.
     from shardembed.models.runner import DenseRunner
@@ -30,9 +32,10 @@ class WorkerContext:
 
 
 class GradientSums(NamedTuple):
-    """What the micro-batches of a step add up. Each array has one row per worker."""
+    """What the micro-batches of a step add up. The last two arrays have one row per worker."""
 
     dense_sums: NDArray[np.float64]
+    locks: NDArray[np.uint8]  # Of parts of `dense_sums`.
     magnitudes: NDArray[np.float64]
     loss_sums: NDArray[np.float64]
 
@@ -56,7 +59,8 @@ def compute_gradients(
         vectors, batch.offsets, batch.sample_count, features, exponent, result.vector_magnitudes
     )
     magnitudes[0] = max(magnitudes[0], magnitude)
+    add_gradient = functools.partial(add_shared_gradient, sums.locks)
     runner.accumulate_dense_gradients(
-        result, exponents[1:], sums.dense_sums[context.worker_index], magnitudes[1:]
+        result, exponents[1:], sums.dense_sums, magnitudes[1:], add_gradient
     )
     sums.loss_sums[context.worker_index] += round_loss(result.loss_sum)

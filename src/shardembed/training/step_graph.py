@@ -9,11 +9,14 @@ from shardembed.engine.graph import Dependency, Node
 from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
+from shardembed.jit.atomics import LOCK_BYTES
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.gradient_exponents import get_initial_exponents
 from shardembed.system.arena import GrowingBuffer
+from shardembed.system.locks import initialize_locks
 from shardembed.training.backward import AttemptNodes, GradientState
 from shardembed.training.compiled_nodes import CompiledModelNodes, has_compiled_tasks
+from shardembed.training.dense_sums import LOCK_COUNT
 from shardembed.training.early_replies import EarlyReplyNodes
 from shardembed.training.forward import add_replies
 from shardembed.training.indexing import IndexNodes
@@ -39,13 +42,9 @@ class StepGraph:
         self.graph, scope, worker_count = graph, graph.scope, graph.worker_count
         initial = progress.gradient_exponents or get_initial_exponents(len(dense_layout.tensors))
         exponents, is_compiled = scope.copy_array(np.array(initial)), has_compiled_tasks(job)
-        dense_shape = (
-            1 if is_compiled else worker_count,
-            dense_layout.constant_row_start,
-            DENSE_ROW_WIDTH,
-        )
         sums = GradientSums(
-            scope.create_zeros(np.float64, *dense_shape),
+            scope.create_zeros(np.float64, dense_layout.constant_row_start, DENSE_ROW_WIDTH),
+            initialize_locks(scope.create_zeros(np.uint8, LOCK_COUNT, LOCK_BYTES)),
             scope.create_zeros(np.float64, worker_count, len(exponents)),
             scope.create_zeros(np.float64, worker_count),
         )
@@ -53,9 +52,9 @@ class StepGraph:
             graph.routing,
             job.training.micro_batch_size,
             vectors,
-            np.array([scope.arena.get_offset(worker_sums) for worker_sums in sums.dense_sums]),
-            dense_layout.constant_row_start,
             worker_count,
+            scope.arena.get_offset(sums.dense_sums),
+            dense_layout.constant_row_start,
         )
         self.index = index = IndexNodes(
             graph, job, builder, SAMPLE_QUEUE, locations, is_training=True

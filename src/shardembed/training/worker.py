@@ -18,7 +18,8 @@ from shardembed.jit.compilation import load_kernel
 from shardembed.models.fast_products import install_fast_products
 from shardembed.models.runner import DenseRunner
 from shardembed.system.arena import Arena
-from shardembed.training.compiled_nodes import load_compiled_tasks
+from shardembed.training.compiled_nodes import has_compiled_tasks, load_compiled_tasks
+from shardembed.training.dense_sums import load_shared_sum_kernels
 from shardembed.training.kernel_loading import (
     MINIMAL_JOB,
     TASK_KERNELS,
@@ -57,6 +58,8 @@ def load_template_kernels(job: Job) -> None:
     def load_kernels() -> None:
         load_worker_kernels()
         load_compiled_tasks(job)
+        if not has_compiled_tasks(job):
+            load_shared_sum_kernels(job)
 
     if load_cached_kernels(load_kernels):
         return

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
+from shardembed.numerics.codec import STREAM_PREFETCH_BYTES, prefetch_range
 from shardembed.numerics.optimizers import FLOAT32_INFINITY_BITS
 
 # The sigmoid of a logit beyond this limit rounds to 0 or 1 in float32.
@@ -57,6 +58,8 @@ def add_rounded_values(
         count = len(values) - start
         vector = simd.load_prefix(simd.get_address(values) + 4 * start, np.float32, count)
         address = simd.get_address(sums) + 8 * start
+        simd.prefetch(simd.get_address(values) + 4 * start + STREAM_PREFETCH_BYTES)
+        prefetch_range(address + STREAM_PREFETCH_BYTES, 8 * LANE_COUNT)
         bits = add_rounded_vector(vector, shift, address, address, count)
         largest = simd.maximum(largest, bits)
     return decode_magnitude(simd.reduce_maximum(largest))
