@@ -18,6 +18,7 @@ from tests.support.models import compute_gradients, create_runner, draw_micro_ba
 @pytest.fixture
 def replace_products():
     replacements = []
+    find_chain_length.cache_clear()
 
     def replace():
         replacements.append(FastProducts())
@@ -25,6 +26,7 @@ def replace_products():
 
     yield replace
     replacements.clear()
+    find_chain_length.cache_clear()
 
 
 @pytest.mark.parametrize("seed", range(16))

@@ -92,6 +92,7 @@ def draw_operands(layout: ProductLayout, seed: int) -> tuple[Tensor | None, Tens
     )
 
 
+@functools.cache
 def find_chain_length(layout: ProductLayout) -> int | None:
     """Return the `chain_length` with which `multiply_matrices` gives PyTorch's bits, if any."""
     lengths = {MAX_CHAIN_LENGTH, min(-(-layout.shape[1] // 2), MAX_CHAIN_LENGTH)}
@@ -104,6 +105,12 @@ def find_chain_length(layout: ProductLayout) -> int | None:
             if multiply_in_kernel(layout, length, *operands).view(torch.int32).equal(expected)
         }
     return max(lengths, default=None)
+
+
+def is_single_chain(left: Tensor, right: Tensor) -> bool:
+    """Return whether PyTorch computes each value of `left @ right` as one chain."""
+    layout = get_layout(None, left, right)
+    return layout is not None and (find_chain_length(layout) or 0) >= len(right)
 
 
 class FastProducts:

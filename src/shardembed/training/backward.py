@@ -5,6 +5,7 @@ dense gradients overtake the queued embedding gradients. From the summaries all 
 the step's sums are exact, before any row is written.
 """
 
+import contextlib
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +20,7 @@ from shardembed.models.layout import DenseLayout
 from shardembed.numerics.gradient_exponents import adapt_exponents
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import CompiledModelNodes
+from shardembed.training.deferred_products import DeferredProducts
 from shardembed.training.forward import ModelNodes
 from shardembed.training.indexing import IndexNodes
 from shardembed.training.micro_batches import GradientSums, compute_gradients
@@ -37,6 +39,7 @@ class GradientState(NamedTuple):
     exponents: NDArray[np.int64]  # For the next attempt.
     sums: GradientSums
     compiled_model: CompiledModelNodes | None
+    deferred_products: DeferredProducts | None
     redo_flag: int
     pause_flag: int
 
@@ -97,6 +100,8 @@ class AttemptNodes:
             state.vector_buffer,
             inputs,
         ).rounds
+        if state.deferred_products:
+            return rounds, state.deferred_products.add_dense_sums(graph, rounds[-1])
         return rounds, rounds[-1]
 
     def _train_micro_batch(
@@ -104,11 +109,14 @@ class AttemptNodes:
     ) -> None:
         state = self._state
         step_input: StepInput = task.get_result(state.indexing.input)
+        products = state.deferred_products
+        deferral = products.defer_products(task, index) if products else contextlib.nullcontext()
         index += step_input.share.start // state.micro_batch_size
         exponents = state.exponents.tolist()
-        compute_gradients(
-            task.context, batch, vectors, step_input.step, index, exponents, state.sums
-        )
+        with deferral:
+            compute_gradients(
+                task.context, batch, vectors, step_input.step, index, exponents, state.sums
+            )
 
     def _clear_dense_sums(self, task: Task) -> None:
         sums = self._state.sums

@@ -18,7 +18,7 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.requester import RequesterIndex
 from shardembed.faults import has_fault_handlers, reach_fault_point
 from shardembed.jit.compilation import load_kernel
-from shardembed.models.network import Network
+from shardembed.models.network import Network, NetworkRecords
 from shardembed.models.specification import ModelSpec
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training import compiled_tasks, priorities
@@ -41,6 +41,11 @@ def has_compiled_tasks(job: Job) -> bool:
 def load_compiled_tasks(job: Job) -> None:
     for function in MICRO_BATCH_KERNELS + DENSE_KERNELS if has_compiled_tasks(job) else ():
         load_kernel(function, 0)
+
+
+def count_weight_tasks(network: NetworkRecords, worker_count: int) -> int:
+    count = sum(network.panel_row_counts) // (PANEL_ROWS_PER_TASK * worker_count)
+    return worker_count * min(max(count, MIN_TASKS_PER_WORKER), MAX_TASKS_PER_WORKER)
 
 
 def build_task_error(iteration: int, detail: int) -> Exception:
@@ -67,8 +72,6 @@ class CompiledModelNodes:
         size = min(job.training.micro_batch_size, job.training.batch_size)
         self._micro_batch_bytes = self._network.count_activation_bytes(size)
         gradient_bytes = self._network.count_gradient_bytes(size) + CHUNK_BYTES
-        task_count = self._network.panel_row_count // (PANEL_ROWS_PER_TASK * graph.worker_count)
-        task_count = min(max(task_count, MIN_TASKS_PER_WORKER), MAX_TASKS_PER_WORKER)
         constants: dict[str, Any] = graph.routing.features._asdict() | {
             "network": self._network.records,
             "is_weighted": spec.columns.is_weighted,
@@ -79,7 +82,7 @@ class CompiledModelNodes:
             scope,
             MODEL_SETTINGS,
             argument=self._argument,
-            weight_task_count=task_count * graph.worker_count,
+            weight_task_count=count_weight_tasks(self._network, graph.worker_count),
             micro_batch_size=size,
             parameters=graph.routing.replica_offset,
             vectors=vector_buffer,

@@ -72,3 +72,5 @@ def load_shared_sum_kernels(job: Job) -> None:
     load_kernel(add_shared_values, np.empty(0, np.float32), *rest)
     if job.model.is_compiled:
         load_kernel(add_shared_product, MicroBatch(0, 0, 0, 0, 0), 0, *rest)
+    elif job.model.factory is None:  # For `deferred_products`.
+        load_kernel(add_weight_gradients, MicroBatch(0, 0, 0, 0, 0), *[0] * 6, False)

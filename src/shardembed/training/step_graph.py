@@ -16,6 +16,7 @@ from shardembed.system.arena import GrowingBuffer
 from shardembed.system.locks import initialize_locks
 from shardembed.training.backward import AttemptNodes, GradientState
 from shardembed.training.compiled_nodes import CompiledModelNodes, has_compiled_tasks
+from shardembed.training.deferred_products import DeferredProducts, select_deferred_tensors
 from shardembed.training.dense_sums import LOCK_COUNT
 from shardembed.training.early_replies import EarlyReplyNodes
 from shardembed.training.forward import add_replies
@@ -68,9 +69,11 @@ class StepGraph:
             "mark_rows", [index.indexed, self.finished.get_earlier()], STEP_QUEUE
         )
         index.limit_lookahead(self._ended)
-        compiled_model = None
+        compiled_model = products = None
         if is_compiled:
             compiled_model = CompiledModelNodes(graph, job, index, vectors.offset, exponents, sums)
+        elif select_deferred_tensors(job, dense_layout):
+            products = DeferredProducts(graph, job, dense_layout, index.requester, exponents, sums)
         state = GradientState(
             indexing=index,
             marked=self.marked,
@@ -79,6 +82,7 @@ class StepGraph:
             vector_buffer=vectors.offset,
             exponents=exponents,
             compiled_model=compiled_model,
+            deferred_products=products,
             sums=sums,
             redo_flag=graph.create_flag(),
             pause_flag=graph.create_flag(),

@@ -1,0 +1,137 @@
+"""Sums the large weight gradients of `dcn_v2` and `dlrm` after a host's last micro-batch.
+
+A micro-batch stores the two operands of each product, which are much smaller than the product. The
+kernel of the compiled models then sums them without leaving the L2 cache. It is used only where it
+gives PyTorch's bits. See journal/pytorch-products.md.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.engine.graph import Node
+from shardembed.engine.task import Task
+from shardembed.exchange.graph import ExchangeGraph
+from shardembed.models.kernels.network import BLOCK_ROWS, MASK_BITS, MicroBatch
+from shardembed.models.kernels.weight_gradients import add_weight_gradients
+from shardembed.models.layout import DenseLayout
+from shardembed.models.network import SeparateLayers
+from shardembed.system.arena import GrowingBuffer
+from shardembed.training import priorities
+from shardembed.training.compiled_nodes import count_weight_tasks
+from shardembed.training.dense_sums import add_shared_values
+from shardembed.training.micro_batches import GradientSums
+
+# Together, these limit the stored operands to 8 bytes per parameter and worker.
+MIN_WEIGHTS_PER_OPERAND_COLUMN = 256
+MAX_SAMPLES_PER_WORKER = 512
+
+
+def select_deferred_tensors(job: Job, layout: DenseLayout) -> list[int]:
+    """A user's model may use a weight in any way, so only built-in models have such tensors."""
+    if job.model.factory or job.model.is_compiled:
+        return []
+    return [
+        index
+        for index, shape in enumerate(tensor.shape for tensor in layout.tensors)
+        if len(shape) == 2 and shape[0] * shape[1] >= MIN_WEIGHTS_PER_OPERAND_COLUMN * sum(shape)
+    ]
+
+
+class DeferredProducts:
+    def __init__(
+        self,
+        graph: ExchangeGraph,
+        job: Job,
+        layout: DenseLayout,
+        requester: Node,
+        exponents: NDArray[np.int64],
+        sums: GradientSums,
+    ) -> None:
+        self._requester, self._exponents, self._sums = requester, exponents, sums
+        self._indices = select_deferred_tensors(job, layout)
+        self._tensors = [layout.tensors[index] for index in self._indices]
+        self._network = network = SeparateLayers([tensor.shape for tensor in self._tensors])
+        self._sample_count = size = min(job.training.micro_batch_size, job.training.batch_size)
+        self._micro_batch_bytes = network.count_activation_bytes(size)
+        self._micro_batch_limit = MAX_SAMPLES_PER_WORKER * graph.worker_count // size
+        self._task_count = count_weight_tasks(network, graph.worker_count)
+        self._records = graph.scope.copy_array(network.records)
+        self._activations = GrowingBuffer(graph.scope)
+        shape = (graph.worker_count, network.count_gradient_bytes(size))
+        self._scratch = graph.scope.create_array(np.uint8, *shape)
+
+    def add_dense_sums(self, graph: ExchangeGraph, model_finished: Node) -> Node:
+        return graph.add_node(
+            "sum_dense_gradients",
+            [model_finished],
+            self._sum_dense_gradients,
+            priority=priorities.DENSE_SUMS,
+            task_count=self._task_count,
+        )
+
+    @contextlib.contextmanager
+    def defer_products(self, task: Task, micro_batch_index: int) -> Iterator[None]:
+        """Enclose the passes of one of the host's micro-batches."""
+        # The agent imports this module, but not torch.
+        from shardembed.models.fast_products import is_single_chain
+        from shardembed.models.linear_operands import record_operands
+
+        if micro_batch_index >= self._micro_batch_limit:
+            yield
+            return
+        names = [tensor.name for tensor in self._tensors]
+        with record_operands(task.context.runner.module, names) as operands:
+            yield
+        self._activations.grow((micro_batch_index + 1) * self._micro_batch_bytes)
+        offset = self._activations.offset + micro_batch_index * self._micro_batch_bytes
+        tiles = task.arena.get_array(offset, np.uint8, self._micro_batch_bytes)
+        tiles = tiles.reshape(-1, self._network.tile_bytes)
+        tiles[:, : len(names) * BLOCK_ROWS.itemsize] = 0
+        for layer, (gradients, inputs) in operands.items():
+            if len(inputs) == self._sample_count and is_single_chain(gradients, inputs):
+                self._store_operands(tiles, layer, gradients.numpy(), inputs.numpy())
+                continue
+            index, sums = 1 + self._indices[layer], self._get_tensor_sums(layer)
+            values, exponent = gradients.mm(inputs).numpy().ravel(), int(self._exponents[index])
+            magnitude = add_shared_values(values, exponent, sums, self._sums.locks)
+            self._record_magnitude(task, index, magnitude)
+
+    def _store_operands(
+        self, tiles: NDArray[np.uint8], layer: int, gradients: NDArray[Any], inputs: NDArray[Any]
+    ) -> None:
+        gradient_offset = self._network.layers[layer]["transposed_gradients"]
+        for start, tile in zip(range(0, len(inputs), MASK_BITS), tiles, strict=True):
+            rows = inputs[start : start + MASK_BITS]
+            values = np.ndarray(rows.shape, np.float32, tile, self._network.input_offsets[layer])
+            transposed = np.ndarray((len(gradients), MASK_BITS), np.float32, tile, gradient_offset)
+            values[:], transposed[:, : len(rows)] = rows, gradients[:, start : start + MASK_BITS]
+            sample_mask = np.uint64(2 ** len(rows) - 1).view(np.int64)
+            np.ndarray(layer + 1, BLOCK_ROWS, tile)[layer] = values.ctypes.data, 0, sample_mask
+
+    def _sum_dense_gradients(self, task: Task) -> None:
+        network, scratch = self._network, self._scratch[task.context.worker_index].ctypes.data
+        count = min(len(task.get_result(self._requester).micro_batches), self._micro_batch_limit)
+        tile_count = count * self._micro_batch_bytes // network.tile_bytes
+        activations = task.arena.address + self._activations.offset
+        batch = MicroBatch(self._records.ctypes.data, 0, activations, scratch, self._sample_count)
+        total = sum(network.panel_row_counts)
+        start, stop = (total * part // self._task_count for part in (task.index, task.index + 1))
+        for layer, row_count in enumerate(network.panel_row_counts):
+            index, sums = 1 + self._indices[layer], self._get_tensor_sums(layer).ctypes.data
+            rows = (layer, start, stop, int(self._exponents[index]), sums)
+            self._record_magnitude(
+                task, index, add_weight_gradients(batch, tile_count, *rows, False)
+            )
+            start, stop = start - row_count, stop - row_count
+
+    def _get_tensor_sums(self, layer: int) -> NDArray[np.float64]:
+        return self._sums.dense_sums[self._tensors[layer].row_start :].reshape(-1)
+
+    def _record_magnitude(self, task: Task, index: int, magnitude: float) -> None:
+        magnitudes = self._sums.magnitudes[task.context.worker_index]
+        magnitudes[index] = max(magnitudes[index], magnitude)
