@@ -13,6 +13,7 @@ from rich.console import Console
 from shardembed.cli.rendering import ProgressDisplay, render_status
 from shardembed.errors import InvalidJobError
 from shardembed.telemetry.monitoring import MonitoringServer
+from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes
 
 SLOW_NAME = '[bold]"slow\\'
@@ -41,6 +42,7 @@ def create_status(**fields):
         committed_step=1000,
         commit_time=now - 7200,
         slow_hosts=(SLOW_NAME,),
+        stragglers=(Straggler(agent_id="1", name=SLOW_NAME, resource="link", slowdown=9.5),),
         hosts=hosts,
     )
     return msgspec.structs.replace(status, **fields)
@@ -69,7 +71,7 @@ def test_progress_display(monkeypatch, is_terminal):
         for step in (1200, 1201):
             display.update(create_status(step=step))
     text = console.file.getvalue()
-    assert "2 more hosts" in text and f"slow: {SLOW_NAME}" in text
+    assert "2 more hosts" in text and f"slow: {SLOW_NAME} (link, 9.5 times slower)" in text
     assert "step 1,200/5,000 | committed 1,000 | loss 0.4568 | 20,480 samples/s" in text
     assert ("1,201" in text) == ("\x1b" in text) == is_terminal
 

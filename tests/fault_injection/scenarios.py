@@ -392,6 +392,39 @@ class Scenarios(FaultInjector):
             time.sleep(SLOW_HOST_SLICE_SECONDS)
         self.require_no_recovery(start_time)
 
+    def lose_packets(self):
+        (host,) = self.choose_members(1)
+        host.drop_random_packets(percent=20)
+        self.require_link_straggler(host)
+        host.drop_packets_from([])
+        self.restart_straggler(host)
+
+    def throttle_coordinator_link(self):
+        host = self.testbed.get_coordinator()
+        host.limit_link("2mbit")
+        self.require_link_straggler(host)
+        host.limit_link("100gbit")
+        self.restart_straggler(host)
+
+    def require_link_straggler(self, host):
+        """The job names only the link of `host`, and continues without it."""
+        fault_time = self.record_fault("degrade_link", host)
+
+        def list_findings():
+            events = self.testbed.record.list_events("straggler_found")
+            return [event for event in events if event["time"] > fault_time]
+
+        self.testbed.wait_until(lambda: any(e["expiry_time"] for e in list_findings()), "a penalty")
+        self.testbed.wait_for_recovery(fault_time, [host])
+        named = {(event["name"], event["resource"]) for event in list_findings()}
+        if named != {(host.name, "link")}:
+            raise ViolationError(Violation("stragglers", f"expected {host.name}, named {named}"))
+
+    def restart_straggler(self, host):
+        self.testbed.kill_nodes([host])
+        self.testbed.start_agents([host])
+        self.testbed.wait_for_members(self.testbed.hosts, time.time())
+
     def run_without_faults(self, seconds):
         start_time = time.time()
         self.testbed.sleep(seconds)

@@ -104,6 +104,13 @@ class Node:
         """Cut this node off in both directions at one moment. It can still reach itself."""
         self._set_rules({"input": "iif != lo drop\n", "output": "oif != lo drop\n"})
 
+    def drop_random_packets(self, percent):
+        self._set_rules({"input": f"iif != lo numgen random mod 100 < {percent} drop\n"})
+
+    def limit_link(self, rate):
+        command = f"tc qdisc replace dev eth0 root tbf rate {rate} burst 128kb limit 64kb"
+        run_command(*self.network_prefix, *command.split())
+
     def _set_rules(self, rules_by_hook):
         chains = "".join(
             f"chain {hook} {{\ntype filter hook {hook} priority 0\n{rules}}}\n"

@@ -60,8 +60,12 @@ def format_progress_line(status: JobStatus) -> str:
             format_deadline(status),
         ]
     if is_training and status.slow_hosts:
-        fields.append(f"slow: {', '.join(status.slow_hosts[:3])}")
+        fields.append(f"slow: {', '.join(describe_slow_hosts(status)[:3])}")
     return " | ".join(field for field in fields if isinstance(field, str))
+
+
+def describe_slow_hosts(status: JobStatus) -> list[str]:
+    return [each.describe_slowdown() for each in status.stragglers if each.is_degraded]
 
 
 def describe_status(status: JobStatus, now: float) -> dict[str, str]:
@@ -92,7 +96,7 @@ def describe_status(status: JobStatus, now: float) -> dict[str, str]:
         if status.commit_time is not None:
             rows["Last commit"] += f", {format_duration(now - status.commit_time)} ago"
     if status.slow_hosts:
-        rows["Slow hosts"] = ", ".join(status.slow_hosts)
+        rows["Slow hosts"] = ", ".join(describe_slow_hosts(status))
     return rows
 
 

@@ -146,6 +146,13 @@ class CommitCostEvent(Event, frozen=True):
     longest_idle_step_seconds: float
 
 
+class StragglerFoundEvent(Event, frozen=True):
+    name: str
+    resource: str
+    slowdown: float
+    expiry_time: float | None
+
+
 class StopRequestedEvent(Event, frozen=True):
     reason: str
 

@@ -59,8 +59,12 @@ class StatusCollector(Collector):
         yield self.create_gauge(
             "host_step_seconds", "Recent mean time per step.", ("host", "part"), step_seconds
         )
-        is_slow = {(host.name,): host.name in status.slow_hosts for host in hosts}
-        yield self.create_gauge("host_slow", "1 if other hosts wait for it.", ("host",), is_slow)
+        is_slow = {(host.name,): host.name in status.slow_hosts for host in status.hosts}
+        yield self.create_gauge("host_slow", "1 if a resource is degraded.", ("host",), is_slow)
+        slowdowns = {(each.name, each.resource): each.slowdown for each in status.stragglers}
+        yield self.create_gauge(
+            "host_slowdown", "Relative to the median host.", ("host", "resource"), slowdowns
+        )
 
     def create_gauge(
         self, name: str, description: str, label_names: tuple[str, ...], samples: dict

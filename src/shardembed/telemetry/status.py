@@ -1,7 +1,6 @@
 """The live state of a job, as shown by `status`, the progress display and /metrics."""
 
-import statistics
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
@@ -10,13 +9,9 @@ from msgspec import Struct
 
 from shardembed.config.redaction import encode_redacted_json
 from shardembed.telemetry.events import EvaluatedEvent
+from shardembed.telemetry.resource_usage import Straggler
 
 STATUS_FILE_NAME = "status.json"
-
-# A host is slow if its own work takes this multiple of the median of the other hosts, and the
-# excess is at least MIN_SLOW_STEP_FRACTION of a step.
-SLOW_HOST_RATIO = 1.5
-MIN_SLOW_STEP_FRACTION = 0.15
 
 Phase = Literal[
     "waiting",
@@ -82,29 +77,14 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     recovery_reason: str = ""
     evaluations: tuple[EvaluatedEvent, ...] = ()  # The latest ones, by step.
     slow_hosts: tuple[str, ...] = ()
+    # The resource of each slow host, and the healthy hosts that get less work.
+    stragglers: tuple[Straggler, ...] = ()
     # All hosts on the coordinator. Other agents have only the hosts with the longest own time.
     hosts: tuple[HostStatus, ...] = ()
 
     @property
     def has_ended(self) -> bool:
         return self.phase in ("finished", "stopped", "failed")
-
-
-def find_slow_hosts(hosts: Sequence[HostStatus]) -> tuple[str, ...]:
-    """Return the names of the training hosts that the others wait for, slowest first."""
-    measured = sorted(
-        (host for host in hosts if host.times.step_seconds), key=lambda h: -h.times.own_seconds
-    )
-    if len(measured) < 2:
-        return ()
-    typical_seconds = statistics.median(host.times.own_seconds for host in measured[1:])
-    return tuple(
-        host.name
-        for host in measured
-        if host.times.own_seconds > SLOW_HOST_RATIO * typical_seconds
-        and host.times.own_seconds - typical_seconds
-        > MIN_SLOW_STEP_FRACTION * host.times.step_seconds
-    )
 
 
 def write_status(directory: Path, status: JobStatus) -> None:

@@ -14,6 +14,7 @@ import msgspec
 from shardembed.calibration.kernels import measure_kernels
 from shardembed.calibration.links import measure_link
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
+from shardembed.cluster.agent.resource_meter import ResourceMeter
 from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host, PreparedJob
 from shardembed.cluster.common.messages import (
@@ -53,6 +54,7 @@ from shardembed.telemetry.events import (
     TrainingPausedEvent,
     TrainingStartedEvent,
 )
+from shardembed.telemetry.resource_usage import ResourceUsage
 from shardembed.training.host_trainer import HostTrainer
 from shardembed.transport.mesh import Mesh
 
@@ -82,6 +84,7 @@ class GenerationExecutor:
         self._is_replacing_workers = False
         self._owns_resources = False
         self._completed_work_count = 0
+        self._meter: ResourceMeter | None = None
         self._skipped_samples = SkippedSampleQueue(host.job)
         self.generation = begin.generation
         self.addresses = begin.addresses
@@ -124,6 +127,12 @@ class GenerationExecutor:
         if self.command_name != "Train":
             counter += self._host.checkpointer.get_activity_counter()
         return counter
+
+    def measure_usage(self) -> ResourceUsage:
+        meter, trainer = self._meter, self.trainer
+        if meter is None or trainer is None:
+            return ResourceUsage()
+        return meter.measure_usage(trainer.get_task_seconds())
 
     def list_pending_peers(self) -> list[int]:
         """Return the hosts whose connection, message or receive window this host waits for."""
@@ -318,6 +327,8 @@ class GenerationExecutor:
         sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
         if self._coordinator_address == host.member.address:
             lengthen_switch_interval(len(self.addresses))
+        assert self.mesh
+        self._meter = ResourceMeter(self.mesh, host.settings.worker_count)
         host.recorder.begin_training(command.progress)
         self.has_started_training = self.has_unfinished_work = True
         if command.starts_with_commit:

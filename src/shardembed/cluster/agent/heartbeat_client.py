@@ -136,6 +136,7 @@ class HeartbeatClient:
             has_unfinished_work=executor.has_unfinished_work,
             samples_per_second=recorder.get_samples_per_second(),
             times=recorder.get_recent_times(),
+            usage=executor.measure_usage(),
             evaluations=recorder.evaluations if executor.host_index == 0 else (),
         )
 

@@ -197,7 +197,12 @@ class Supervisor:
                 self._coordinator.close()
         elif self._coordinator is None or self._coordinator.is_closed:
             self._coordinator = Coordinator(
-                self._host, self._metadata, self._membership, self._planning, self._set_outcome
+                self._host,
+                self._metadata,
+                self._membership,
+                self._planning,
+                self._set_outcome,
+                self.get_status().stragglers,
             )
         self._heartbeat_client.follow_coordinator(member)
 

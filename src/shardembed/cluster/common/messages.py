@@ -14,6 +14,7 @@ from shardembed.planner.drift import TrafficCounters
 from shardembed.storage.plan import Plan
 from shardembed.telemetry.events import EvaluatedEvent
 from shardembed.telemetry.outcome import Outcome
+from shardembed.telemetry.resource_usage import ResourceUsage
 from shardembed.telemetry.status import JobStatus, StepTimes
 
 # "host" is a fault of the reporting host. "unavailable" repeats until other hosts join, and "fatal"
@@ -56,6 +57,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     has_unfinished_work: bool = False
     samples_per_second: float = 0.0
     times: StepTimes = StepTimes()
+    usage: ResourceUsage = ResourceUsage()
     evaluations: tuple[EvaluatedEvent, ...] = ()  # Only host 0 sends them.
 
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.observation import AgentView, ProbeResult
+from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
 
 MIN_BACKOFF_SECONDS = 1.0
 MAX_BACKOFF_SECONDS = 30.0
@@ -51,6 +52,7 @@ class AgentRegistry:
         self.unreachable_ids: set[str] = set()
         # Agents on whose disk a commit has failed.
         self.failed_disk_ids: set[str] = set()
+        self.stragglers = StragglerTracker()
 
     @property
     def agent_count(self) -> int:
@@ -75,6 +77,10 @@ class AgentRegistry:
 
     def get_heartbeats(self, agent_ids: Iterable[str]) -> tuple[Heartbeat, ...]:
         return tuple(map(self.get_heartbeat, agent_ids))
+
+    def describe_members(self, agent_ids: Iterable[str]) -> tuple[Heartbeat, ...]:
+        """Return heartbeats whose descriptions have the speed to plan with."""
+        return tuple(map(self.stragglers.add_speed_factor, self.get_heartbeats(agent_ids)))
 
     def has_any_head(self) -> bool:
         return any(contact.heartbeat.has_head for contact in self._contacts.values())
@@ -111,6 +117,7 @@ class AgentRegistry:
                 has_trained=heartbeat.generation is not None,
                 is_commit_member=member.disk_id in committed_disk_ids,
                 has_failed_disk=member.agent_id in self.failed_disk_ids,
+                straggler=self.stragglers.penalized.get(member.agent_id),
                 waiting_for=heartbeat.waiting_for,
                 is_backing_off=bool(
                     failure_record and now < failure_record.time + failure_record.backoff_seconds

@@ -48,8 +48,11 @@ from shardembed.cluster.coordinator.state import (
     ResultReceived,
 )
 from shardembed.cluster.coordinator.store_watcher import StoreWatcher
+from shardembed.cluster.coordinator.straggler_monitor import StragglerMonitor
+from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
+from shardembed.planner.search import InfeasiblePlanError
 from shardembed.telemetry.events import (
     CoordinatorElectedEvent,
     CoordinatorResignedEvent,
@@ -57,6 +60,7 @@ from shardembed.telemetry.events import (
     WaitingEvent,
 )
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
+from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.summary import StopReason, Summary
 
 # A worker may crash this often between two commits before its host backs off.
@@ -81,6 +85,7 @@ class Coordinator:
         membership: Membership,
         planning: Planning,
         on_outcome: Callable[[Outcome], None],
+        stragglers: tuple[Straggler, ...] = (),
     ) -> None:
         self._host = host
         self._metadata = metadata
@@ -92,7 +97,9 @@ class Coordinator:
         self.tick_time = now = host.clock.get_time()
         self._state = CoordinatorState(AgentRegistry(host.clock), now, now)
         self.is_announcing = False
-        self.status = build_job_status(host, (), None, None, None, "")
+        self._stragglers = self._state.registry.stragglers = StragglerTracker(stragglers)
+        self._straggler_monitor = StragglerMonitor(self._stragglers, host.events)
+        self.status = build_job_status(host, (), None, None, None, "", stragglers)
         self._responses = ResponseTable(HeartbeatResponse(status=self.status))
         self._watcher = StoreWatcher(metadata, self._events.put)
         host.events.append(CoordinatorElectedEvent())
@@ -163,6 +170,8 @@ class Coordinator:
             self._membership.request_election()
         if state.snapshot.state.head is None:
             self._planning.start_statistics()
+        self._stragglers.remove_expired(time.time())
+        self._straggler_monitor.check_generation(state.monitor, self.tick_time)
         # Heartbeats that arrived after `tick_time` are still in the queue.
         observation = state.observe_cluster(host.member.agent_id, self.tick_time)
         policy = build_policy(host.job, host.settings, observation)
@@ -202,7 +211,7 @@ class Coordinator:
                 self._start_probe(agent_ids, policy.timeouts.probe)
                 return
             case decisions.Plan(agent_ids):
-                self._planning.start_search(registry.get_heartbeats(agent_ids))
+                self._search_plan(agent_ids)
                 return
             case decisions.Preload(agent_ids):
                 assert state.monitor
@@ -233,6 +242,14 @@ class Coordinator:
                 state.outcome = Outcome(exit_status=exit_status, message=message, summary=summary)
         self._events.put(None)
 
+    def _search_plan(self, agent_ids: tuple[str, ...]) -> None:
+        monitor = self._state.monitor
+        search = self._planning.start_search(self._state.registry.describe_members(agent_ids))
+        if search and search.done() and isinstance(search.exception(), InfeasiblePlanError):
+            self._stragglers.mark_required()
+        elif monitor and (search is None or search.done()):
+            monitor.planned_ids = agent_ids
+
     def _start_probe(self, agent_ids: tuple[str, ...], timeout: float) -> None:
         state, registry = self._state, self._state.registry
         if state.probe is None:
@@ -245,7 +262,7 @@ class Coordinator:
         self, decision: decisions.Start, connected: tuple[Heartbeat, ...], policy: Policy
     ) -> None:
         state, registry = self._state, self._state.registry
-        members, member_ids = registry.get_heartbeats(decision.agent_ids), set(decision.agent_ids)
+        members, member_ids = registry.describe_members(decision.agent_ids), set(decision.agent_ids)
         previous = state.last_monitor
         for agent_id in set(previous.driver.agent_ids if previous else ()) - member_ids:
             registry.count_failure(agent_id, tolerated_failure_count=1)
@@ -254,7 +271,10 @@ class Coordinator:
         # Reads from an agent that some member cannot reach time out, so it is the last resort.
         failure = state.history.last_failure
         needs_all_files = failure is not None and failure.kind == "unavailable"
-        omitted_ids = member_ids if needs_all_files else member_ids | registry.unreachable_ids
+        slow_ids = {key for key, each in self._stragglers.penalized.items() if each.delays_commits}
+        omitted_ids = member_ids | (
+            set() if needs_all_files else registry.unreachable_ids | slow_ids
+        )
         request = GenerationRequest(
             members=members,
             spares=tuple(beat for beat in connected if beat.member.agent_id not in omitted_ids),
@@ -294,6 +314,8 @@ class Coordinator:
         state.history.record_failure(failure, monitor.get_step(), state.available_ids, now)
         for agent_id in decision.failed_host_ids:
             registry.count_failure(agent_id, FREE_WORKER_FAULT_COUNT)
+        if failure.kind == "unavailable" and failure.exit_status == InfeasiblePlanError.exit_status:
+            self._stragglers.mark_required()
         if failure.disk_address:
             registry.failed_disk_ids.add(
                 driver.agent_ids[driver.addresses.index(failure.disk_address)]
@@ -324,7 +346,13 @@ class Coordinator:
         if not waiting_for and state.history.is_storage_blocked:
             waiting_for = state.history.describe_failure()
         self.status = build_job_status(
-            self._host, connected, monitor, generation, self._get_head(), waiting_for
+            self._host,
+            connected,
+            monitor,
+            generation,
+            self._get_head(),
+            waiting_for,
+            self._stragglers.list_stragglers(),
         )
         # A leaving host serves its files until the others have committed without it.
         required_ids = frozenset[str]() if is_blocked else None

@@ -18,6 +18,7 @@ from shardembed.cluster.coordinator.observation import (
     select_ready,
     select_starting,
 )
+from shardembed.cluster.coordinator.straggler_policy import count_useful_hosts, is_commit_overdue
 from shardembed.telemetry.summary import StopReason
 
 MAX_LISTED_NAME_COUNT = 5
@@ -166,10 +167,11 @@ def select_members(
     running_ids = set(observation.generation.agent_ids if observation.generation else ())
     candidates = [a for a in ready if not a.is_backing_off or a.agent_id in running_ids]
     dedicated_id = observation.coordinator_id if policy.coordinator_host_count else None
-    # Members hold shards, so spares only fill vacancies and replace failed disks.
+    # Members hold shards, so spares only fill vacancies and replace stragglers and failed disks.
     ranked = sorted(
         candidates,
         key=lambda agent: (
+            agent.is_replaceable,
             agent.agent_id == dedicated_id,
             agent.agent_id not in running_ids,
             agent.has_failed_disk,
@@ -183,6 +185,8 @@ def select_members(
         sum(agent.is_commit_member and agent.agent_id != dedicated_id for agent in candidates),
         policy.required_host_count,
     )
+    stragglers = [agent.straggler for agent in candidates]
+    host_count = min(host_count, count_useful_hosts(stragglers, policy.required_host_count))
     selected_ids = {agent.agent_id for agent in ranked[:host_count][: policy.max_host_count]}
     return tuple(agent.agent_id for agent in candidates if agent.agent_id in selected_ids)
 
@@ -250,6 +254,28 @@ def find_fault(
     return None
 
 
+def handle_stragglers(
+    observation: Observation, generation: GenerationView, policy: Policy, ready: Sequence[AgentView]
+) -> Plan | Stop | Pause | None:
+    """Training continues until the plan without the stragglers, or with their speeds, is known."""
+    if not generation.has_outdated_speeds and not any(agent.straggler for agent in ready):
+        return None
+    agent_ids = select_members(observation, policy, ready)
+    removed_ids = set(generation.agent_ids) - set(agent_ids)
+    removed = [a.straggler for a in ready if a.straggler and a.agent_id in removed_ids]
+    description = "the speed of a host has changed"
+    if removed:
+        description = f"{removed[0].describe_slowdown()} is degraded"
+    elif not generation.has_outdated_speeds:
+        return None
+    if not generation.is_stopping:
+        return Stop(description) if generation.planned_ids == agent_ids else Plan(agent_ids)
+    is_overdue = is_commit_overdue(generation.stopping_seconds, generation.uncommitted_seconds)
+    if is_overdue and any(straggler.delays_commits for straggler in removed):
+        return Pause(Failure(kind="peer", message=description))
+    return None
+
+
 def decide_during_generation(
     observation: Observation, generation: GenerationView, policy: Policy
 ) -> Decision:
@@ -259,6 +285,12 @@ def decide_during_generation(
     ready = select_ready(connected)
     if refusal := find_refusal(ready):
         return refusal
+    # A requested stop commits every step, however long that takes.
+    is_ending = observation.is_stop_requested or generation.is_deadline_due
+    is_ending = is_ending or any(agent.is_leaving for agent in connected)
+    is_running = generation.phase == "training" and not is_ending
+    if is_running and (change := handle_stragglers(observation, generation, policy, ready)):
+        return change
     if generation.is_stopping or generation.phase not in ("planning", "restoring", "training"):
         return Continue()
     member_ids = set(generation.agent_ids)
@@ -282,7 +314,9 @@ def decide_during_generation(
     agent_ids = select_members(observation, policy, ready)
     if not member_ids.issubset(agent.agent_id for agent in connected):
         return Plan(agent_ids) if agent_ids else Continue()  # A member's timeout is running.
-    if generation.has_proposal:
+    if generation.has_proposal and not any(
+        a.delays_commits for a in ready if a.agent_id in member_ids
+    ):
         return Stop("another plan may be faster")
     joining_ids = set(agent_ids) - member_ids
     if len(agent_ids) <= len(member_ids):
@@ -386,5 +420,9 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
             return Wait(retry_state.message)
 
     agent_ids = select_members(observation, policy, ready)
+    if observation.coordinator_id not in agent_ids and any(
+        agent.delays_commits for agent in ready if agent.agent_id == observation.coordinator_id
+    ):
+        return Resign("its link or disk is degraded")
     check = verify_connectivity(observation, agent_ids, [observation.coordinator_id])
     return check or Start(agent_ids, is_restart)

@@ -134,6 +134,7 @@ class GenerationDriver:
             members, hardware, manifest, attachment, self._cancellation
         )
         plan = placement.result.plan
+        self._update_state(estimate=placement.result.estimate)
         self._host.events.append(PlanChosenEvent(), placement.describe_prediction())
         if manifest is None or manifest.plan != plan:
             release_heap_memory()

@@ -1,5 +1,6 @@
 """Observes a running generation for the coordinator's control loop."""
 
+import math
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future
@@ -39,10 +40,12 @@ class GenerationMonitor:
         self.state = GenerationState()
         self.error: Exception | None = None
         self.is_stopping = False
+        self.planned_ids: tuple[str, ...] = ()
+        self._stop_time = math.inf
         self.task: Future[Outcome | None] = start_task("generation", driver.run)
 
     def request_stop(self, stop_reason: StopReason | None) -> None:
-        self.is_stopping = True
+        self.is_stopping, self._stop_time = True, self._host.clock.get_time()
         if stop_reason == "deadline":
             self.driver.deadline_reached.set()
 
@@ -99,13 +102,24 @@ class GenerationMonitor:
             phase=self.state.phase,
             failures=tuple(failures),
             stalled_seconds=self._measure_stall(heartbeats),
+            planned_ids=self.planned_ids,
             is_stopping=self.is_stopping,
+            stopping_seconds=max(self._host.clock.get_time() - self._stop_time, 0.0),
+            uncommitted_seconds=self._estimate_uncommitted_seconds() if self.is_stopping else 0.0,
+            has_outdated_speeds=self._registry.stragglers.has_other_speeds(
+                self.driver.request.members
+            ),
             is_repairing=self.state.starts_with_commit and not self.state.commit_count,
             has_proposal=self.state.phase == "training" and self._planning.has_proposal(),
             age_seconds=self._host.clock.get_time() - self._start_time,
             preloaded_ids=self._preloaded_ids,
             is_deadline_due=self._is_deadline_due(heartbeats),
         )
+
+    def _estimate_uncommitted_seconds(self) -> float:
+        head, estimate = self.state.head, self.state.estimate
+        step_count = (self.get_step() or 0) - (head.step if head else 0)
+        return step_count * estimate.step_seconds if estimate else 0.0
 
     def _classify_driver_error(self, error: Exception) -> Failure:
         is_first_start = self.driver.request.is_restart and self.state.head is None

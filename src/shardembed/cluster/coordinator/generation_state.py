@@ -13,6 +13,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.export.quality_gate import Baseline
 from shardembed.models.metrics import EvaluationResult
+from shardembed.planner.cost.estimate import Estimate
 from shardembed.telemetry.status import Phase
 from shardembed.telemetry.summary import HostTotals, StopReason, Summary
 
@@ -28,6 +29,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     confirmed_manifest: Manifest | None = None
     # Of the members of the latest commit. Empty until its manifest has been read.
     committed_disk_ids: frozenset[str] = frozenset()
+    estimate: Estimate | None = None  # Of the plan.
     start_step: int = 0
     starts_with_commit: bool = True
     commit_count: int = 0

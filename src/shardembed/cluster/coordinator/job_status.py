@@ -11,7 +11,8 @@ from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import GenerationRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
-from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes, find_slow_hosts
+from shardembed.telemetry.resource_usage import Straggler
+from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes
 
 MAX_SHARED_HOST_COUNT = 16
 
@@ -23,6 +24,7 @@ def build_job_status(
     generation: GenerationRecord | None,
     head: CommitHead | None,
     waiting_for: str,
+    stragglers: tuple[Straggler, ...],
 ) -> JobStatus:
     """`monitor` has the running generation. `generation` is the latest one, running or not."""
     agent_ids = monitor.driver.agent_ids if monitor else ()
@@ -74,7 +76,8 @@ def build_job_status(
         recovery_count=generation.recovery_count if generation else 0,
         recovery_reason=request.pause_reason if request and request.is_recovery else "",
         evaluations=max(evaluations, key=lambda events: events[-1].time, default=()),
-        slow_hosts=find_slow_hosts(hosts),
+        slow_hosts=tuple(each.name for each in stragglers if each.is_degraded),
+        stragglers=stragglers,
         hosts=tuple(hosts),
     )
 
@@ -85,4 +88,9 @@ def shorten_status(status: JobStatus) -> JobStatus:
         return status
     hosts = heapq.nlargest(MAX_SHARED_HOST_COUNT, status.hosts, lambda h: h.times.own_seconds)
     slow_hosts = status.slow_hosts[:MAX_SHARED_HOST_COUNT]
-    return msgspec.structs.replace(status, hosts=tuple(hosts), slow_hosts=slow_hosts)
+    return msgspec.structs.replace(
+        status,
+        hosts=tuple(hosts),
+        slow_hosts=slow_hosts,
+        stragglers=status.stragglers[:MAX_SHARED_HOST_COUNT],
+    )

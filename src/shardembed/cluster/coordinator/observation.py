@@ -8,6 +8,7 @@ from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.common.settings import AgentSettings, Timeouts
 from shardembed.config.job import Job
 from shardembed.planner.cost.memory import HOSTS_PER_COORDINATOR_HOST
+from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.status import Phase
 
 MAX_COORDINATOR_HOST_COUNT = 3
@@ -32,7 +33,18 @@ class AgentView:
     is_commit_member: bool = False
     is_backing_off: bool = False
     has_failed_disk: bool = False
+    straggler: Straggler | None = None  # Set while it is penalized.
     waiting_for: str = ""
+
+    @property
+    def is_replaceable(self) -> bool:
+        return bool(
+            self.straggler and self.straggler.is_degraded and not self.straggler.is_required
+        )
+
+    @property
+    def delays_commits(self) -> bool:
+        return bool(self.straggler and self.straggler.delays_commits)
 
 
 @dataclass(frozen=True)
@@ -42,7 +54,14 @@ class GenerationView:
     # With the ID of the agent that reported it, or None if the coordinator found it.
     failures: tuple[tuple[str | None, Failure], ...] = ()
     stalled_seconds: float = 0.0
+    # The agents for which a background search has found the next plan.
+    planned_ids: tuple[str, ...] = ()
     is_stopping: bool = False
+    stopping_seconds: float = 0.0
+    # The predicted time of the steps after the last commit.
+    uncommitted_seconds: float = 0.0
+    # Whether the speed of a member differs from the one that the plan assumes.
+    has_outdated_speeds: bool = False
     is_deadline_due: bool = False
     # Whether the commit that restores redundancy after a change of members is running.
     is_repairing: bool = False

@@ -82,11 +82,17 @@ class MemberKey(NamedTuple):
     disk_id: str
     worker_count: int
     memory_bytes: int
+    speed_factor: float
 
 
 def list_member_keys(members: Sequence[Heartbeat]) -> tuple[MemberKey, ...]:
     return tuple(
-        MemberKey(beat.member.disk_id, beat.worker_count, beat.description.memory_bytes)
+        MemberKey(
+            beat.member.disk_id,
+            beat.worker_count,
+            beat.description.memory_bytes,
+            beat.description.speed_factor,
+        )
         for beat in members
         if beat.description
     )
@@ -278,7 +284,13 @@ class Planning:
         search = functools.partial(create_plan, *inputs, previous_plan, previous_indices)
         # Only the coordinator has changed. A restarted agent may have other resources.
         has_same_members = previous_indices == list(indices.values())
-        if previous_plan and has_same_members and all(beat.progress for beat in members):
+        if (
+            previous_plan
+            and has_same_members
+            and all(beat.progress for beat in members)
+            and all(host.speed_factor == 1 for host in descriptions)
+            and not previous_plan.micro_batch_counts
+        ):
             search = functools.partial(retain_plan, *inputs, previous_plan)
         uses_process = search.func is create_plan and needs_process(len(members))
         self._cancel_search()

@@ -1,0 +1,82 @@
+"""Samples one host's counters during a generation, for the detection of stragglers."""
+
+import math
+import time
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from shardembed.system.disk_meter import disk_meter
+from shardembed.telemetry.resource_usage import ResourceUsage
+from shardembed.transport.mesh import Mesh
+
+SAMPLE_INTERVAL_SECONDS = 0.35
+HOST_AVERAGE_SECONDS = 1.0
+# Packet loss stalls one connection at a time, and the median must include several stalls.
+LINK_AVERAGE_SECONDS = 4.0
+MAX_CONNECTION_COUNT = 16
+# With small messages, delayed acknowledgements make healthy connections look almost as slow as one
+# that waits for retransmissions. The rate of a connection therefore also falls with its loss.
+LOSS_PENALTY = 20
+MIN_BUSY_FRACTION = 1e-9
+
+
+class RateAverage:
+    """The exponential moving average of the rates at which some counters rise."""
+
+    def __init__(self, time_constant_seconds: float, counters: ArrayLike) -> None:
+        self._time_constant_seconds = time_constant_seconds
+        self._counters = np.array(counters, np.float64)
+        self._increases, self._seconds = np.zeros_like(self._counters), 0.0
+
+    def update_rates(self, counters: ArrayLike, elapsed_seconds: float) -> NDArray[np.float64]:
+        previous, self._counters = self._counters, np.array(counters, np.float64)
+        decay = math.exp(-elapsed_seconds / self._time_constant_seconds)
+        self._increases = decay * self._increases + np.maximum(self._counters - previous, 0)
+        self._seconds = decay * self._seconds + elapsed_seconds
+        return self._increases / self._seconds
+
+
+class ResourceMeter:
+    def __init__(self, mesh: Mesh, worker_count: int) -> None:
+        self._mesh, self._worker_count = mesh, worker_count
+        send_counters = mesh.read_send_counters(MAX_CONNECTION_COUNT)
+        self._peers = list(send_counters)
+        self._sample_time, self._usage = time.monotonic(), ResourceUsage()
+        self._host_rates = RateAverage(HOST_AVERAGE_SECONDS, self._read_host_counters(0.0))
+        self._link_rates = RateAverage(LINK_AVERAGE_SECONDS, list(send_counters.values()))
+
+    def measure_usage(self, task_seconds: float) -> ResourceUsage:
+        """`task_seconds` is the time of all workers in the tasks of this generation."""
+        elapsed_seconds = time.monotonic() - self._sample_time
+        if elapsed_seconds < SAMPLE_INTERVAL_SECONDS:
+            return self._usage
+        self._sample_time += elapsed_seconds
+        send_counters = list(self._mesh.read_send_counters(MAX_CONNECTION_COUNT).values())
+        if not send_counters:  # There is one host, or the mesh is closed.
+            return self._usage
+        host_counters = self._read_host_counters(task_seconds)
+        host_rates = self._host_rates.update_rates(host_counters, elapsed_seconds)
+        task_fraction, agent_cpu_fraction, disk_fraction, written_bytes = host_rates.tolist()
+        link_rates = self._link_rates.update_rates(send_counters, elapsed_seconds)
+        busy_fractions, sent_bytes, segment_counts, retransmission_counts = link_rates.T
+        send_rates = sent_bytes / np.maximum(busy_fractions, MIN_BUSY_FRACTION)
+        send_rates /= 1 + LOSS_PENALTY * retransmission_counts / np.maximum(segment_counts, 1)
+        *_, total_disk_seconds, total_written_bytes = host_counters
+        self._usage = ResourceUsage(
+            task_fraction=task_fraction,
+            agent_cpu_fraction=agent_cpu_fraction,
+            disk_fraction=disk_fraction,
+            disk_bytes_per_second=written_bytes / max(disk_fraction, MIN_BUSY_FRACTION),
+            usual_disk_bytes_per_second=total_written_bytes / (total_disk_seconds or math.inf),
+            connection_count=len(self._peers),
+            link_fraction=float(busy_fractions.sum()),
+            median_bytes_per_second=float(np.sort(send_rates)[len(send_rates) // 2]),
+            slowest_bytes_per_second=float(send_rates.min()),
+            slowest_fraction=float(busy_fractions[send_rates.argmin()]),
+            slowest_peer=self._peers[send_rates.argmin()],
+        )
+        return self._usage
+
+    def _read_host_counters(self, task_seconds: float) -> tuple[float, ...]:
+        return task_seconds / self._worker_count, time.process_time(), *disk_meter.get_totals()
