@@ -31,7 +31,7 @@ PART_PATTERNS = {
 }
 # Of the logarithmic errors of the parts of a step, and of the distance from the current constants.
 PART_WEIGHT = 0.3
-PRIOR_WEIGHT = 0.04
+PRIOR_WEIGHT = 0.1
 ITERATION_COUNT = 8
 MAX_LOG_STEP = 0.7
 DIFFERENCE_STEP = 0.02

@@ -77,11 +77,11 @@ def test_a_job_returns_from_a_trial_that_loses():
     assert review.result.plan == first_plan
 
 
-@pytest.mark.parametrize(("step_count", "commit_seconds"), [(10, 1.0), (1000, 200.0)])
+@pytest.mark.parametrize(("step_count", "commit_seconds"), [(100, 1.0), (STEP_COUNT, 5000.0)])
 def test_no_change_is_proposed_if_its_pause_costs_more_than_it_gains(step_count, commit_seconds):
     profile, plan = plan_job()
     measurements = [simulate_measurement(correct_profile(profile, SLOW_MESSAGES), plan)]
-    assert review_plan(profile, measurements, 1000, 1.0).result.plan != plan
+    assert review_plan(profile, measurements, STEP_COUNT, 1.0).result.plan != plan
     assert review_plan(profile, measurements, step_count, commit_seconds).result.plan == plan
 
 

@@ -73,35 +73,35 @@ class ModelConstants(Struct, frozen=True):
     """
 
     # A step's rows, messages and parameters are cached less often than those of the measurement.
-    encode_factor: float = 1.77
-    pooling_factor: float = 2.18
-    update_factor: float = 1.32
-    model_factor: float = 1.25
-    move_factor: float = 1.5
-    cached_read_factor: float = 0.479  # Of a row's later lookups in a step, relative to the first.
-    addend_factor: float = 0.449  # Of a row's further gradients, relative to decoding a vector.
-    socket_factor: float = 1.0
-    dense_sum_factor: float = 6.6  # Per worker and dense row, relative to a read.
-    dense_update_factor: float = 0.064  # Relative to the update of an embedding row.
+    encode_factor: float = 1.37
+    pooling_factor: float = 1.58
+    update_factor: float = 1.26
+    model_factor: float = 0.842
+    move_factor: float = 2.16
+    cached_read_factor: float = 0.565  # Of a row's later lookups in a step, relative to the first.
+    addend_factor: float = 0.434  # Of a row's further gradients, relative to decoding a vector.
+    socket_factor: float = 0.968
+    dense_sum_factor: float = 13.4  # Per worker and dense row, relative to a read.
+    dense_update_factor: float = 0.0645  # Relative to the update of an embedding row.
     # Indexing, by the requester and by the owner.
-    lookup_operations: float = 0.283
-    request_operations: float = 2.56
-    owner_index_operations: float = 0.673  # Per requested row.
-    relocation_operations: float = 2.48  # Per request for a row of a relocated table.
-    input_id_operations: float = 0.1  # Decode and forward one ID.
-    input_bag_operations: float = 0.13
-    mark_operations: float = 0.15  # Per updated row, for the next commit.
-    step_operations: float = 50000.0  # Of the agent.
-    message_operations: float = 726.0  # Send and receive one.
+    lookup_operations: float = 0.395
+    request_operations: float = 2.48
+    owner_index_operations: float = 0.612  # Per requested row.
+    relocation_operations: float = 2.06  # Per request for a row of a relocated table.
+    input_id_operations: float = 0.0931  # Decode and forward one ID.
+    input_bag_operations: float = 0.21
+    mark_operations: float = 0.191  # Per updated row, for the next commit.
+    step_operations: float = 78700.0  # Of the agent.
+    message_operations: float = 647.0  # Send and receive one.
     # The delays on the longest path.
-    step_delay_operations: float = 11300.0
-    straggler_factor: float = 0.0222  # Per square root of the logarithm of the host count.
+    step_delay_operations: float = 11400.0
+    straggler_factor: float = 0.0226  # Per square root of the logarithm of the host count.
     # The share of the work for later steps that delays this one, since no task is preempted.
-    blocking_factor: float = 0.564
+    blocking_factor: float = 0.996
     # The link's idle time between two steps, relative to the CPU time of the last round's rows.
-    tail_factor: float = 0.58
+    tail_factor: float = 0.526
     # The link and the workers together take the p-norm of their times, with this p.
-    overlap_exponent: float = 4.98
+    overlap_exponent: float = 7.38
     # The estimate for a dense model that was not measured.
     model_vector_seconds: float = 140e-9  # Per vector of REFERENCE_WIDTH that it receives.
     model_parameter_seconds: float = 60e-12  # Per parameter and sample.

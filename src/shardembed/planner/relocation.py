@@ -21,6 +21,7 @@ from shardembed.storage.plan import MAX_POOL_ROW_COUNT, TablePlan
 
 # The share of a table's traffic that relocation must save, to pay for tracking its rows.
 MIN_TABLE_GAIN = 0.08
+MIN_LINK_UTILIZATION = 0.65
 MAX_POOL_MEMORY_FRACTION = 0.8
 # The number of a manager's rows on a host varies at random. Pools cover this many deviations.
 OCCUPANCY_DEVIATION_COUNT = 3
@@ -55,7 +56,8 @@ def is_relocation_promising(profile: AccessProfile, result: PlanResult) -> bool:
     segment_bytes = SEGMENT_RECORD_BYTES * profile.host_count + INDEX_ENTRY_BYTES * shard_count
     metadata_bytes = SEGMENTS_PER_HOST * profile.host_count * segment_bytes
     max_metadata_bytes = MAX_RECOVERY_METADATA_SECONDS * profile.cluster.link.bytes_per_second
-    return estimate.link_seconds > estimate.compute_seconds and metadata_bytes <= max_metadata_bytes
+    is_link_busy = estimate.link_seconds > MIN_LINK_UTILIZATION * estimate.step_seconds
+    return is_link_busy and metadata_bytes <= max_metadata_bytes
 
 
 def mark_relocated_tables(profile: AccessProfile, result: PlanResult) -> list[TablePlan]:

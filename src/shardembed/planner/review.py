@@ -28,15 +28,16 @@ from shardembed.storage.plan import Plan
 
 # Smaller gains are within the errors of the cost model and of a measurement.
 MIN_RELATIVE_GAIN = 0.05
-# The probability of that gain which a plan needs to be tried.
-MIN_TRIAL_PROBABILITY = 0.25
+# The probability of that gain which a plan needs to be tried: normally, and after a large error.
+MIN_TRIAL_PROBABILITY = 0.3
+MIN_TRIAL_PROBABILITY_AFTER_ERROR = 0.03
 GENERATION_CHANGE_SECONDS = 2.0
 # The conditions may change again, so the time saved must be this multiple of the time spent.
 MIN_PAYOFF_FACTOR = 2.0
 # About the time until a new plan has been measured, and is replaced if it is slower.
 TRIAL_SECONDS = 30.0
-# Shards are placed anew only if the calibration mispredicts the running plan by this factor.
-MIN_SEARCH_ERROR_FACTOR = 1.3
+# If the calibration mispredicts the running plan by this factor, other placements are searched too.
+LARGE_ERROR_FACTOR = 1.3
 
 
 class Review(NamedTuple):
@@ -82,8 +83,11 @@ def review_plan(
     running, model = measurements[-1], CorrectedModel(profile, measurements)
     corrected_profile = correct_profile(profile, model.correction)
     predictions = dict(iterate_exchange_variants(model, running.plan))
-    error = np.log(estimate_plan(profile, running.plan).step_seconds / running.step_seconds)
-    if has_new_statistics or abs(error) > np.log(MIN_SEARCH_ERROR_FACTOR):
+    estimate = estimate_plan(profile, running.plan)
+    error = np.log((estimate.step_seconds - estimate.commit_seconds) / running.step_seconds)
+    is_error_large = abs(error) > np.log(LARGE_ERROR_FACTOR)
+    min_probability = MIN_TRIAL_PROBABILITY_AFTER_ERROR if is_error_large else MIN_TRIAL_PROBABILITY
+    if has_new_statistics or is_error_large:
         for plan in search_placements(corrected_profile, running.plan):
             predictions[plan] = model.predict_plan(plan)
     measured_seconds = {each.plan: each.step_seconds for each in measurements}
@@ -109,7 +113,7 @@ def review_plan(
     ]
     for plan, step_times in predictions.items():
         is_faster = step_times < (1 - MIN_RELATIVE_GAIN) * best_seconds
-        if plan not in measured_seconds and model.weights @ is_faster >= MIN_TRIAL_PROBABILITY:
+        if plan not in measured_seconds and model.weights @ is_faster >= min_probability:
             candidates.append(plan)
     plan = min([running.plan, *candidates], key=compute_total_seconds)
     return Review(PlanResult(plan, estimate_plan(corrected_profile, plan)), model.correction)

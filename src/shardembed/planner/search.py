@@ -59,9 +59,11 @@ ACCEPTED_IMBALANCE = 1.03
 IMBALANCE_WEIGHT = 0.3
 MAX_IMBALANCE_PENALTY = 0.1
 # Of two plans with nearly the same step time, the one with less traffic disturbs commits less.
-TRAFFIC_EXPONENT = 0.1
-# Relocation must pay for its memory and its longer recoveries.
-MIN_RELOCATION_SPEEDUP = 1.03
+TRAFFIC_EXPONENT = 0.3
+# Relocation must shorten the link time enough to pay for its longer recoveries. That prediction is
+# exact and the one of its CPU time is not, so a step may be predicted to be slightly slower.
+MIN_RELOCATION_LINK_SPEEDUP = 1.04
+MAX_RELOCATION_SLOWDOWN = 1.02
 # Survivors move a few shards only for the first gain, and almost all of them only for the second.
 MAX_UNMOVED_SLOWDOWN = 1.05
 MAX_INCREMENTAL_SLOWDOWN = 1.2
@@ -141,8 +143,11 @@ def add_relocation(
     relocated = choose_exchange_settings(profile, tables, pool_row_count)
     if max(relocated.plan.count_relocated_rows()) > MAX_RELOCATED_ROW_COUNT:
         return result
-    speedup = result.estimate.step_seconds / relocated.estimate.step_seconds
-    is_preferred = profile.job.plan.relocation is True or speedup > MIN_RELOCATION_SPEEDUP
+    old, new = result.estimate, relocated.estimate
+    is_preferred = profile.job.plan.relocation is True or (
+        old.link_seconds > MIN_RELOCATION_LINK_SPEEDUP * new.link_seconds
+        and new.step_seconds < MAX_RELOCATION_SLOWDOWN * old.step_seconds
+    )
     return (
         relocated if is_preferred and not find_disk_error(profile, relocated.estimate) else result
     )

@@ -73,12 +73,6 @@ class AccessProfile:
         return self.job.model.is_compiled
 
     @property
-    def dense_sum_counts(self) -> IntArray:
-        """Each host's arrays of dense gradient sums. Workers share one unless they use PyTorch."""
-        is_shared = self.has_compiled_model and self.job.model.loss is None
-        return np.where(is_shared, 1, self.worker_counts)
-
-    @property
     def table_count(self) -> int:
         return len(self.job.tables)
 

@@ -120,7 +120,6 @@ class CostModel(TimeModel):
         profile, loads, shares = self.profile, self.loads, self.profile.sample_shares
         is_trained = ~profile.is_frozen[self.shapes.table_indices]
         dense_rows = self.dense_row_counts
-        local_dense_rows = (shares > 0) * dense_rows * (profile.dense_sum_counts - 1)
         is_first_column = np.array(
             [
                 index % table.column_block_count == 0
@@ -132,12 +131,10 @@ class CostModel(TimeModel):
             "lookup_count": profile.access_counts[:, LOOKUPS].sum() * shares,
             "request_count": self.split_by_direction(loads.request_counts)[1]
             + self.sum_by_host(loads.local_request_counts) * shares
-            + (shares > 0) * dense_rows.sum()
-            + local_dense_rows,
+            + (shares > 0) * dense_rows.sum(),
             "served_row_count": self.split_by_direction(loads.served_row_counts)[0]
             + self.sum_by_host(loads.lookup_counts * is_trained) * shares
-            + (shares > 0).sum() * dense_rows
-            + local_dense_rows,
+            + (shares > 0).sum() * dense_rows,
             "updated_row_count": self.sum_by_host(loads.updated_row_counts * is_first_column),
         }
 

@@ -26,7 +26,7 @@ WORKER_PARAMETER_BYTES = 16
 HOST_PARAMETER_BYTES = 106
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
 LINK_BUFFER_FACTOR = 2.2
-RELOCATION_BUFFER_FACTOR = 7.8
+RELOCATION_BUFFER_FACTOR = 3.0
 VECTOR_BUFFER_FACTOR = 1.9
 # The input and the indices that are prepared ahead, per lookup and per served row of one step.
 REQUESTER_INDEX_BYTES = 200

@@ -97,8 +97,8 @@ class StepCosts(NamedTuple):
             + overhead
         )
         worker_path = np.maximum(worker_path, slowdown * self.compute_seconds)
-        exponent = constants.overlap_exponent
-        return (link_path**exponent + worker_path**exponent) ** (1 / exponent)
+        # Both vary from step to step, so their expected maximum is larger than either.
+        return np.linalg.norm([link_path, worker_path], constants.overlap_exponent, axis=0)
 
 
 def compute_dense_seconds(profile: AccessProfile) -> FloatArray:
@@ -135,7 +135,7 @@ class TimeModel(TrafficModel):
         times, constants = profile.kernel_times.wide, profile.cluster.constants
         row_count = profile.layouts[-1].row_count
         # The sums are float64, and are read once and cleared once.
-        sum_seconds = constants.dense_sum_factor * times.read_seconds * profile.dense_sum_counts
+        sum_seconds = constants.dense_sum_factor * times.read_seconds
         dense_seconds = row_count * (sum_seconds + profile.remote_share * times.encode_seconds)
         dense_seconds += self.dense_row_counts * (
             profile.host_count * times.decode_seconds
