@@ -137,7 +137,7 @@ class TimeModel(TrafficModel):
         # The sums are float64, and are read once and cleared once.
         sum_seconds = constants.dense_sum_factor * times.read_seconds
         dense_seconds = row_count * (sum_seconds + profile.remote_share * times.encode_seconds)
-        dense_seconds += self.dense_row_counts * (
+        owner_seconds = self.dense_row_counts * (
             profile.host_count * times.decode_seconds
             + constants.dense_update_factor * times.update_seconds
         )
@@ -150,7 +150,7 @@ class TimeModel(TrafficModel):
             self.get_host_seconds(loads.reply_seconds, loads.gradient_seconds),
             self.get_host_seconds(none, loads.pooling_seconds) + compute_dense_seconds(profile),
             self.get_host_seconds(loads.update_seconds, loads.relocated_row_update_seconds),
-            dense_seconds / profile.cpu_speeds,
+            (dense_seconds + owner_seconds) / profile.cpu_speeds,
             self.get_host_seconds(loads.owner_index_seconds, loads.requester_index_seconds),
             agent_operations * profile.kernel_times.operation_seconds / profile.cpu_speeds,
         )
