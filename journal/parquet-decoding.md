@@ -28,7 +28,7 @@ One kernel walks the structs of the Arrow C data interface, so no Python runs pe
 row group: Arrow 66 ms, this kernel 4.8, export of the structs 0.9, dense features 0.7, schema
 comparison 0.5, and 5 ms per file for the footer.
 
-## A decoder of our own: built, measured, removed
+## A decoder of our own: built, removed, restored
 
 Numba kernels read the Thrift footer and page headers, decompressed Snappy, expanded the levels and
 wrote offsets and IDs directly. They handled plain and dictionary integers in version 1 and 2 pages,
@@ -45,6 +45,47 @@ It saves 8 to 10 of 266 us (about 4%) on `marketplace`, and 4 of 123 (3%) on `mu
 when the link is the bottleneck. That does not pay for 640 lines that parse untrusted files through
 raw addresses and duplicate a library. It is in the history as "Decode integer ID columns directly
 from Parquet pages". The target of 7 us is met for `multihot` and missed for `marketplace`.
+
+It was restored for the task graph, where cores are no longer idle and a sample has less CPU time.
+Reading a whole file with Arrow is no faster than reading row groups (14.1 against 13.2 us), so no
+setting could close the gap. One thread, best of 5; a later run under more load was up to 1.5 times
+slower:
+
+| us per sample | `marketplace` | `multihot` | `long_bags` |
+|---|---|---|---|
+| Reading and conversion: Arrow; page decoder | 14.6; 3.1 | 4.2; 1.9 | 19.4; 7.5 |
+| Packing (unchanged code) | 1.7; 1.2 | 0.26; 0.21 | 1.0; 0.8 |
+| Unpacking: before; with a table of prefix sums for 1-bit lengths | 0.96; 0.45 | 0.23; 0.20 | 0.8; 0.6 |
+
+The decoder reports no errors. It declines a row group, and Arrow reads that again. The first test
+only required valid IDs from a damaged file. Comparing with Arrow showed that the decoder returned
+wrong samples for damage that Arrow refuses:
+
+- a repetition level that continues an empty list;
+- plain values or runs that do not end with their page, and runs that are longer than it;
+- a repeated dictionary index with bits beyond its width.
+
+It also took a negative page checksum for an absent one. After these fixes, 12,000 files with one
+random byte replaced gave Arrow's samples, Arrow's error, or the samples of the intact file.
+
+Strings, Zstandard, page checksums and large row groups stay with Arrow. Only files that PyArrow
+wrote were tested. Decoding a large row group in windows would need a saved position inside a page
+of every column, and was not built.
+
+## Threads
+
+A host's threads take its segments in turn, each with its own reader and 32 MiB of lookahead. With
+one shared limit, a thread that works on a distant segment would take all of it. Skipped rows are
+counted when a step is read, so the row that exceeds `max_invalid_rows` does not depend on timing.
+One host of 16 workers trained `multihot` at 166,000 to 185,000 samples/s without waiting for input.
+
+Threads gain nothing on a segment that exceeds their lookahead. There Arrow decodes the columns in
+parallel: 69,000 to 128,000 samples/s (medians of 4) for 25% more CPU time. With no core free it
+was slower: 88,000 to 68,000.
+
+The threads keep the agent's priority. A lower one had already been rejected in step-pipeline.md,
+because a preempted thread holds the GIL. A decoding process would avoid that, but costs about 1.5 s
+of CPU at launch and its own libraries in memory, and was not built.
 
 ## Pieces
 

@@ -16,9 +16,21 @@ jobs shared the machine; when idle, the tuned program reaches 11,700 and 45,000 
 | `marketplace` | 10,671; 10,481 | 144.6; 144.7 | 0.6100; 0.6086 | 14.6 (a later run); 16.2 |
 | `multihot` | 36,024; 34,240 | 23.1; 23.2 | 0.6317; 0.6311 | 12.4; 14.0 |
 
-The initial weights differ, so the losses are close but not equal. The tuned program compiles its
-head with `torch.compile`. Ours sums groups with `embedding_bag` and needs no compiler. It gets its
-batches from the project's reader, so both systems see the same samples.
+The initial weights differ, so the losses are close but not equal. Ours gets its batches from the
+project's reader, so both systems see the same samples.
+
+Three alternating pairs on a machine that ran only these two workloads, in samples/s:
+
+| | Ours | Tuned |
+|---|---|---|
+| `marketplace` | 10,084; 10,619; 10,283 | 10,799; 10,702; 10,566 |
+| `multihot` | 21,658; 22,410; 22,070 | 21,843; 21,248; 22,300 |
+
+Ours was 4% slower on `marketplace`. It summed the padded features with `embedding_bag`, which takes
+8.9 ms per step with its backward pass. With `torch.compile` it takes 3.6 ms. One pair after that
+change gave 10,551 against 10,492.
+
+Without a link limit, TorchRec used the bridge and shardembed used loopback. Both now use loopback.
 
 ## Measuring memory
 

@@ -83,7 +83,7 @@ def list_systems(
 def warm_kernel_cache(checkout: Path, model_name: str | None, overrides: tuple[str, ...]) -> None:
     """Train a small job with the same model, so that no measured run compiles kernels."""
     with tempfile.TemporaryDirectory() as directory:
-        job_path = generate_workload("demo", directory, files=1, samples_per_file=1024)
+        job_path = generate_workload("demo", directory, files=1, samples_per_file=4096)
         overrides += (f"model.name={model_name}",) if model_name else ()
         options = ["--hosts=2", "--workers-per-host=1", f"--state-dir={directory}/state"]
         options += [f"--output={directory}/model", *(f"--set={item}" for item in overrides)]

@@ -1,0 +1,52 @@
+# Launch time and the kernel cache
+
+## A cold cache
+
+The kernels of a `marketplace` job took 110 s of CPU to compile: 67 in the worker template, 16 in
+the agent, 15 for the model and 10 for the input. The slowest single kernel took 15 s. The page
+decoder adds 8 to 24 s. Every local host compiled all of them, one after the other.
+
+| Option | Outcome |
+|---|---|
+| A list of kernels and signatures in the repository | Not built: every edit of a kernel could make it stale |
+| One lock for the whole cache | Not built: compiles once, but on one core |
+| **One lock per kernel, and one fork of the template per core** | Chosen. Every fork runs the same loader functions. It skips a `load_kernel` whose lock is held, and leaves a sequence of dependent calls to the process that is ahead in it |
+
+| Cold start of a small job | Seconds to the first step |
+|---|---|
+| Before: 2 hosts, 16 cores with about 3 busy processes each. Includes a reference run and an evaluation | 146 |
+| After: 2 hosts, the same cores, two runs | 21, 42 |
+| After: 4 pinned hosts of 4 workers, 16 free cores | 28 |
+
+The locks are POSIX byte-range locks on one file. A fork would inherit an `flock`, and so would keep
+it after its owner's death. A waiter compiles for itself after 120 s, because the owner may have been
+stopped. Loads take a shared lock: Numba writes its index before the code, so an unlocked reader
+could load the file of an earlier version.
+
+Model and input kernels are compiled only if the job uses them. Those of relocation and clipping,
+about 12 s of CPU, are compiled for every job. `tests.support.warm_kernel_cache` takes 138 s on two
+shared cores.
+
+## A warm cache
+
+| Change | CPU seconds |
+|---|---|
+| Rare garbage collection during the template's imports (medians of 3) | 2.97 to 2.38 |
+| The planner's sample uses the page decoder, and one reader per thread instead of 16 | 2.5 to 1.0 |
+
+Seconds from launch to the first step:
+
+| Job | Runs |
+|---|---|
+| `marketplace`, 4 hosts of 4 workers | 6.3, 6.2, 6.3. On a shared machine 9.4, 6.4 |
+| `marketplace`, one host of 16 workers | 7.2, 6.7, 7.4 |
+| `marketplace`, one worker that may use 16 cores | 7.3, 9.0 |
+| `marketplace`, one worker pinned to one core | 14.4, 13.6, 15.7 |
+| 1,024 `demo` samples, one worker | 3.6, 4.2, 4.2. Release 0.2.0: 3.1, 2.5, 3.7 |
+
+The pinned worker misses the target of 10 s. Its agent and template take 6 s on their one core, and
+initializing 8 GB of rows took 5 to 12 s more. Only initializing rows on first use would remove that.
+
+The small job is still about 1 s slower than in 0.2.0. We guessed that loading the kernels after
+importing PyTorch was the main cost, but it takes 0.6 s, against 1.4 s for that import and 1.1 s for
+the other imports. All of these are mostly Python code, so threads were not tried.
