@@ -190,6 +190,14 @@ def test_training_continues_during_a_preload_and_after_its_failure(harness, etcd
     assert finish_job(harness, agents)["recovery_count"] == 0
 
 
+def test_worker_that_stops_before_its_first_task_is_replaced(harness, etcd):
+    harness.faults.add_rule("stop", "worker.task", "pause", task="run_engine", worker_index=1)
+    agents = start_slow_job(harness, etcd, 1, "--workers", 2, "--host-timeout", 4)
+    pid = harness.wait_for_fault("stop")
+    assert f"{pid} has been stopped" in harness.wait_for_event("training_paused")["reason"]
+    assert finish_job(harness, agents)["recovery_count"] == 1
+
+
 def test_loss_of_the_etcd_leader_causes_no_recovery(harness, tmp_path):
     if not shutil.which("etcd"):
         pytest.skip("etcd is not installed")

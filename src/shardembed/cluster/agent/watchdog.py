@@ -26,18 +26,31 @@ class Watchdog:
         # Doubles while tasks are declared hung at one step, since they may wait for something.
         self._hung_task_multiplier = 1
         self._hung_step: int | None = None
+        self._stop_times: dict[tuple[int, int], float] = {}
 
     def check_executor(self, executor: GenerationExecutor) -> None:
         """Abort `executor` if it cannot continue. This may block for a probe timeout."""
         now = self._host.clock.get_time()
         activity = (executor, executor.get_activity_counter())
-        if activity != self._activity or executor.command_name is None:
+        if stopped := self._find_stopped_worker(executor, now):
+            executor.abort(stopped.message, stopped)
+        elif activity != self._activity or executor.command_name is None:
             self._activity, self._activity_time, self._cpu_sample = activity, now, None
         elif now - self._activity_time >= self._host.timeouts.host / 4:
             self._activity_time = now
             failure = self._find_hung_worker(executor, now) or self._find_unreachable_peer(executor)
             if failure and executor.get_activity_counter() == activity[1]:
                 executor.abort(failure.message, failure)
+
+    def _find_stopped_worker(self, executor: GenerationExecutor, now: float) -> Failure | None:
+        """A worker that stops between tasks blocks no step, but its core stays unused."""
+        workers = self._workers.list_stopped_workers() if executor.command_name else []
+        self._stop_times = {worker: self._stop_times.get(worker, now) for worker in workers}
+        for (pid, _), stop_time in self._stop_times.items():
+            if now - stop_time > self._host.timeouts.host:
+                message = f"worker process {pid} has been stopped for {now - stop_time:.1f} s"
+                return Failure(kind="host", message=message)
+        return None
 
     def _find_hung_worker(self, executor: GenerationExecutor, now: float) -> Failure | None:
         trainer = executor.trainer

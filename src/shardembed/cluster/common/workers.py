@@ -38,3 +38,12 @@ class Workers:
                 times = psutil.Process(pid).cpu_times()
                 total_seconds += times.user + times.system
         return total_seconds
+
+    def list_stopped_workers(self) -> list[tuple[int, int]]:
+        """Return the PID and the context switch count of each worker that a signal has stopped."""
+        workers = []
+        for pid in self.pool.get_worker_pids():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if (process := psutil.Process(pid)).status() == psutil.STATUS_STOPPED:
+                    workers.append((pid, sum(process.num_ctx_switches())))
+        return workers
