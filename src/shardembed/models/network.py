@@ -24,7 +24,21 @@ from shardembed.models.kernels.tiles import TILE_WIDTH
 from shardembed.models.layout import count_rows
 from shardembed.system.arena import round_up
 
+# A micro-batch takes a whole tile of 64 samples, so many tiny ones would waste too much memory.
+MIN_MICRO_BATCH_SIZE = 8
+MAX_SMALL_BATCH_SIZE = 256
+
 InputBlock = tuple[int, int, int]  # The last three fields of BLOCK.
+
+
+def has_compiled_tasks(job: Job) -> bool:
+    """Return whether a cluster keeps the activations of all of a step's micro-batches."""
+    if (
+        job.training.micro_batch_size < MIN_MICRO_BATCH_SIZE
+        and job.training.batch_size > MAX_SMALL_BATCH_SIZE
+    ):
+        return False
+    return job.model.is_compiled and job.model.loss is None
 
 
 def iterate_panels(widths: list[int], first_block: int) -> Iterator[tuple[int, int, int, int]]:

@@ -18,7 +18,7 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.requester import RequesterIndex
 from shardembed.faults import has_fault_handlers, reach_fault_point
 from shardembed.jit.compilation import load_kernel
-from shardembed.models.network import Network, NetworkRecords
+from shardembed.models.network import Network, NetworkRecords, has_compiled_tasks
 from shardembed.models.specification import ModelSpec
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training import compiled_tasks, priorities
@@ -32,10 +32,6 @@ DENSE_KERNELS = (compiled_tasks.sum_dense_gradients, compiled_tasks.count_dense_
 # Each task of the dense gradients copies its panels, which fewer panel rows would not repay.
 PANEL_ROWS_PER_TASK = 192
 MIN_TASKS_PER_WORKER, MAX_TASKS_PER_WORKER = 2, 32
-
-
-def has_compiled_tasks(job: Job) -> bool:
-    return job.model.is_compiled and job.model.loss is None
 
 
 def load_compiled_tasks(job: Job) -> None:

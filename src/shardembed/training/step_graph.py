@@ -11,11 +11,12 @@ from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.jit.atomics import LOCK_BYTES
 from shardembed.models.layout import DenseLayout
+from shardembed.models.network import has_compiled_tasks
 from shardembed.numerics.gradient_exponents import get_initial_exponents
 from shardembed.system.arena import GrowingBuffer
 from shardembed.system.locks import initialize_locks
 from shardembed.training.backward import AttemptNodes, GradientState
-from shardembed.training.compiled_nodes import CompiledModelNodes, has_compiled_tasks
+from shardembed.training.compiled_nodes import CompiledModelNodes
 from shardembed.training.deferred_products import DeferredProducts, select_deferred_tensors
 from shardembed.training.dense_sums import LOCK_COUNT
 from shardembed.training.early_replies import EarlyReplyNodes

@@ -16,9 +16,10 @@ from shardembed.engine.worker import load_engine_kernels
 from shardembed.errors import ShardembedError
 from shardembed.jit.compilation import load_kernel
 from shardembed.models.fast_products import install_fast_products
+from shardembed.models.network import has_compiled_tasks
 from shardembed.models.runner import DenseRunner
 from shardembed.system.arena import Arena
-from shardembed.training.compiled_nodes import has_compiled_tasks, load_compiled_tasks
+from shardembed.training.compiled_nodes import load_compiled_tasks
 from shardembed.training.dense_sums import load_shared_sum_kernels
 from shardembed.training.kernel_loading import (
     MINIMAL_JOB,

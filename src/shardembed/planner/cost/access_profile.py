@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job, TableConfig
 from shardembed.config.tables import TableLayout, get_relocation_class
+from shardembed.models.network import Network, has_compiled_tasks
 from shardembed.planner.cluster import (
     NARROW_WIDTH,
     REFERENCE_WIDTH,
@@ -71,6 +72,15 @@ class AccessProfile:
     @property
     def has_compiled_model(self) -> bool:
         return self.job.model.is_compiled
+
+    @cached_property
+    def activation_bytes(self) -> float:
+        """What all hosts keep of a step's micro-batches for the weight gradients."""
+        if not has_compiled_tasks(self.job):
+            return 0.0
+        network, size = Network(self.job), min(self.job.training.micro_batch_size, self.batch_size)
+        vector_bytes = 4 * float(self.vector_counts @ self.widths) * network.retains_vectors
+        return vector_bytes + network.count_activation_bytes(size) * self.batch_size / size
 
     @property
     def table_count(self) -> int:

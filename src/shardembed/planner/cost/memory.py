@@ -66,6 +66,7 @@ def compute_process_bytes(profile: AccessProfile) -> FloatArray:
         + COORDINATOR_BYTES * min(profile.host_count, HOSTS_PER_COORDINATOR_HOST)
         + min(READER_BYTES * lookup_rate, MAX_READER_BYTES) * thread_counts
         + HOST_PARAMETER_BYTES * parameter_count
+        + profile.activation_bytes * profile.sample_shares
         + profile.worker_counts.astype(np.float64) * worker_bytes
     )
 
