@@ -75,3 +75,105 @@ Measured warm, prefetching looked useless. Unpaired runs varied by a factor of 2
   to 35 us under a load at which it otherwise took about 24.
 - Start-up is 1.0 s of imports and 0.3 s for `describe_model`. The first run on a machine compiles
   these kernels for 8 s.
+
+## Whole micro-batches as compiled tasks
+
+The sections above describe release 0.2.0. Inside a step of 4 hosts of 4 workers, its micro-batch
+took 84 us per sample on `marketplace` and 44 on `multihot`, including pooling. That was a third of
+all core time. `mlp` took 1,112. Digests had to stay the same, which fixes every summation order.
+
+The figures below come from a machine whose other 16 cores ran compilers and tests. Separate runs
+differ by up to 30%, so only the rows that say "paired" resolve smaller differences.
+
+### Roofline
+
+| Limit of one core | Measured in C | `deepfm` on `marketplace`, us per sample |
+|---|---|---|
+| Dense register tile, data in L1 | 220 GFLOP/s at best, 185 median | 9.7 for 1.79 MFLOP |
+| Random rows of 512 bytes from 2 GB | 56 to 69 ns | up to 18 for 300 lookups |
+| Consecutive rows | 23 to 28 ns | 4 for each pass over 168 vectors |
+
+With two passes that is about 36 us. Prefetching random rows further ahead, into L2, or
+non-temporally gained nothing.
+
+### Design
+
+- A micro-batch is one task kernel, from pooling to the bound of its gradients. Records describe
+  the network, so the reference calls the same kernels from Python.
+- Micro-batches keep their activations. After the last one, each task sums a range of the weight
+  gradients over all of them, in L2, and writes it once. Nothing is cleared.
+- ReLU makes 41% to 54% of the output gradients zero in the first 120 steps. A zero factor does not
+  change a chain, so both backward products skip it. One row of 128 columns is then in registers,
+  and each multiply-add needs a load.
+- Narrow blocks share panels of 128 columns in the backward products. The forward product must keep
+  one chain per block, but transposes the weights of neighbouring blocks together.
+- A large `deepfm` micro-batch is pooled in group order into a chunk in L2. The pass that sums the
+  groups writes the vectors with non-temporal stores.
+
+### Result
+
+Microseconds per sample in a step, one run each, before the last change of the list:
+
+| | Micro-batch and clearing, before | Micro-batch + weight gradients, after |
+|---|---|---|
+| `marketplace` | 84.9 | 60.6 + 5.7 |
+| `multihot` | 45.2 | 22.4 + 6.0 |
+| `marketplace` with `mlp` | 1,130 | 493 + 124 |
+
+Describing the samples to the kernels is a new Python task of 0.9 us. With one accumulator, `mlp`
+encodes its gradients in 42 us instead of 87, and indexes in 34 instead of 58.
+
+The kernels alone, warm, one micro-batch at a time, best of 3 alternating runs:
+
+| us per sample | Forward | Input and vector gradients | Weight gradients | Rounding | All |
+|---|---|---|---|---|---|
+| `multihot` | 3.8 to 3.6 | 4.0 to 3.3 | 4.1 to 3.4 | 0.1 | 14.6 to 12.2 |
+| `narrow` (16 floats) | 1.2 to 0.9 | 1.9 to 1.3 | 1.2 to 0.9 | 0.2 | 6.5 to 4.7 |
+| `mixed` (8 to 128) | 13.7 to 6.4 | 11.8 to 6.1 | 24.3 to 7.0 | 1.5 to 0.6 | 58 to 23 |
+| `tapered` (4 to 64) | 11.7 to 3.8 | 10.3 to 3.9 | 24.5 to 4.3 | 2.2 to 0.6 | 55 to 14 |
+
+In a quieter minute the old kernels took 35 us on both of the last two. Rounding vectors of 4 and 8
+floats was slow with masked stores, probably because the next vector's load overlaps them.
+
+Skipping zeros gains less than the 1.75 times that instruction counts predict. In C, paired, at a
+density of one half: dense tile 2.85 us, rows of 128 columns 2.30, the same with half the panel 2.49,
+rows of 64 columns 2.99.
+
+### Passes over the vectors
+
+Paired: each micro-batch of one `marketplace` run drew its variant. Medians of about 950 each.
+
+| Variant | Pooling and group sums | Vector gradients | Whole task |
+|---|---|---|---|
+| Run 1: pool everything, then sum | 30.7 | 9.6 | 61.2 |
+| Sum each chunk of 128 kB after pooling it | 31.2 | 10.2 | 61.2 |
+| Do not store vectors with one source, but decode them again | 24.0 | 36.8 | 80.6 |
+| The same, with non-temporal gradient stores | 23.9 | 26.9 | 70.4 |
+| The same, with chunks of 32 kB | 29.7 | 35.1 | 84.7 |
+| Run 2: pool everything, then sum | 39.1 | 12.7 | 72.1 |
+| The same, prefetching 24 vectors ahead as well | 39.6 | 11.8 | 70.9 |
+| Chunks, prefetching the next chunk's first sources | 37.0 | 12.6 | 69.7 |
+| The same, with non-temporal vector stores | 30.4 | 14.3 | 64.2 |
+| **The same, with chunks of 384 kB** | 30.1 | 13.4 | 62.7 |
+
+Two guesses were wrong. Fusing the group sums gains nothing by itself; the cost was reading the
+vectors' old cache lines. Decoding twice moves the fewest bytes, but a random row costs more than a
+consecutive write and read. On `multihot`, whose vectors are 850 kB, no variant of run 1 gained.
+
+The rest of the task is 2.8 us for indexing, 7.8 forward, 5.4 backward and 1.1 for the bound. With
+16 busy workers, products and memory accesses both take about twice their time on a quiet core.
+
+### A miscompilation
+
+The row product first loaded its accumulator only if a flag was clear, inside a loop of unknown
+length. After inlining it with 16 lanes, LLVM 22.1 replaced the result by `poison`, although the
+callee's optimized IR was right. Weight gradients of narrow panels were wrong for micro-batches of
+more than 64 samples. A comparison of 280 random shapes with the old kernels found it before it was
+committed. We did not find the responsible pass. The load is now unconditional, the 280 shapes agree
+for AVX-512 and AVX2, and a test pins fingerprints of 0.2.0 with 200 samples.
+
+### Not done
+
+- A static dense index. All indexing of `mlp` is 3% of its core time, and runs while the link is busy.
+- `mlp` still reads 79 MB of weights twice per micro-batch. The bits of those two products do not
+  depend on the micro-batch, so a task could cover several.

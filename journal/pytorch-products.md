@@ -1,0 +1,56 @@
+# Speed of models that run in PyTorch
+
+## Problem
+
+With the task graph, `dcn_v2` of MLPerf's size (15.4 million parameters) trained at 0.66 times
+TorchRec's rate in one short run, and an attention model at 1.04 times. `mm` and `addmm` were over
+90% of the first one's micro-batch, and two thirds of the other's. Digests had to stay the same.
+
+All figures are from a shared AMD EPYC (family 26), on which separate runs differ by up to 30%.
+
+## The products
+
+PyTorch's MKL reaches 50 to 67 GFLOP/s here, and our register tile 185. Another library would change
+the bits. But MKL's order turned out to be simple: chains of 192 fused multiply-adds, added to the
+bias in ascending order, or two equal chains for a depth of 193 to 384. Our kernel reproduces that at
+115 to 140 GFLOP/s from main memory.
+
+That order is undocumented, so nothing relies on it. Workers replace the CPU kernels of `mm` and
+`addmm`. At the first use of a shape and strides, both implementations run on two sets of random
+values, and ours is used only if every bit is equal. Another order changed 85% of the outputs. The
+reference and the fingerprint always use PyTorch's kernels. Only AMD processors with AVX-512 get the
+replacement; we measured no other.
+
+| us per sample, one core | MKL | Our kernel |
+|---|---|---|
+| `dcn_v2` | 2,205; 2,315 | 906; 896 |
+| Attention | 663; 586 | 452; 370 |
+
+The second figures have `glibc.malloc.hugetlb=1`. Over 18 layouts, huge pages raised the kernel's
+median from 116 to 131 GFLOP/s, in one unpaired comparison.
+
+## The gradients
+
+Each `dcn_v2` micro-batch wrote 62 MB of gradients, read them again, and updated 123 MB of its
+worker's sums: by count, three quarters of its memory traffic. Two changes were measured together:
+
+- The workers of a host share one accumulator, with a lock for each 16,384 values. That saves 8 bytes
+  per parameter for each further worker.
+- The large layers of the built-in models store the two operands of their weight gradient, and the
+  kernel of the compiled models sums the products after the last micro-batch. A user's model may tie
+  or hook a weight, so it keeps autograd's gradients.
+
+| `dcn_v2`, 4 hosts of 4 workers, 5 Gbit/s, us per sample | Only the products | With both | Cause |
+|---|---|---|---|
+| Model and weight gradients | 1,626 | 970 + 373 | Stored operands |
+| Encoding, updating and clearing | 167 | 83 | One accumulator |
+| Indexing | 29 | 20 | One accumulator |
+| Median step, ms | 766 | 632 | |
+
+Transposing the operands in NumPy takes 14 us per sample. A kernel would save 10, and was left out.
+
+## What remains
+
+In a step of 550 ms, micro-batches took 265 and weight gradients 100. For the other 185 the cores
+mostly waited for the link, which carried 100 MB of exact dense gradients and parameters per host.
+Sending each owner's range as soon as it is summed could hide about 80 ms of that (a prediction).
