@@ -53,6 +53,14 @@ def check_scores(directory, samples, dtype="float32", tolerance=1e-5):
     return index
 
 
+def test_exchange_bits_round_as_in_predict(tmp_path):
+    user, item, tag = (table | {"embedding_dim": 40} for table in DEFAULT_TABLES)
+    user |= {"features": {"user": {"weight_column": "w"}}}
+    job = create_job(tmp_path, tables=[user, item, tag], training={"exchange_bits": 4})
+    run_reference(job, tmp_path / "model")
+    check_scores(tmp_path, draw_samples(job, 41, np.random.default_rng(0)))
+
+
 @pytest.mark.parametrize("name", ["deepfm", "mlp", "dlrm", "dcn_v2"])
 def test_builtin_model_has_the_scores_of_predict(tmp_path, name):
     user, item, tag = DEFAULT_TABLES

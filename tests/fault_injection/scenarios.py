@@ -391,6 +391,11 @@ class Scenarios(FaultInjector):
             send_signal(processes, signal.SIGCONT)
             time.sleep(SLOW_HOST_SLICE_SECONDS)
         self.require_no_recovery(start_time)
+        findings = self.testbed.record.list_events("straggler_found")
+        if any(
+            e["expiry_time"] and e["name"] == host.name and e["time"] > start_time for e in findings
+        ):
+            self.restart_straggler(host)
 
     def lose_packets(self):
         (host,) = self.choose_members(1)

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from typing import Literal
 
 import numpy as np
+from msgspec.structs import replace
 
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
@@ -227,7 +228,23 @@ def create_plan(
 
     `previous_host_indices[i]` is the index that host `i` has in `previous`, or None for a new host.
     """
-    profile = AccessProfile(job, tuple(layouts), statistics, cluster)
+    profiles = [AccessProfile(job, tuple(layouts), statistics, cluster)]
+    if profiles[0].unequal_micro_batch_counts:
+        equal_cluster = replace(cluster, has_equal_shares=True)
+        profiles.append(AccessProfile(job, tuple(layouts), statistics, equal_cluster))
+    results: list[PlanResult] = []
+    for profile in profiles:
+        try:
+            results.append(search_next_plan(profile, previous, previous_host_indices))
+        except InfeasiblePlanError:
+            if profile is profiles[-1] and not results:
+                raise
+    return min(results, key=lambda result: result.estimate.step_seconds)
+
+
+def search_next_plan(
+    profile: AccessProfile, previous: Plan | None, previous_host_indices: Sequence[int | None]
+) -> PlanResult:
     if previous is None or all(index is None for index in previous_host_indices):
         return search_best_plan(profile)
     results = list_incremental_plans(profile, previous, previous_host_indices)

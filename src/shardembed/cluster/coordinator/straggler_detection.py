@@ -13,7 +13,7 @@ from shardembed.telemetry.resource_usage import Resource, ResourceUsage
 
 MAX_SLOWDOWN = 1000.0
 # The fraction of the time from which a resource is saturated, and the least suspect slowdown.
-MIN_TASK_FRACTION, MIN_CPU_SLOWDOWN = 0.35, 1.45
+MIN_TASK_FRACTION, MIN_CPU_SLOWDOWN = 0.5, 1.45
 MIN_LINK_FRACTION, MIN_LINK_SLOWDOWN = 0.7, 3.0
 MIN_DISK_FRACTION, MIN_DISK_SLOWDOWN = 0.8, 4.0
 MIN_READ_FRACTION, MIN_READ_SLOWDOWN = 0.3, 4.0

@@ -42,6 +42,7 @@ class ServingIndex(Struct, frozen=True):
     dense_transform: str
     list_separator: str | None
     null_texts: tuple[str, ...]
+    exchange_bits: int | None
     batch_size: int
     is_batch_size_fixed: bool
     features: tuple[Feature, ...]

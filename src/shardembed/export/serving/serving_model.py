@@ -21,6 +21,7 @@ INDEX_FILE_NAME = "serving.json"
 PROGRAM_FILE_NAME = "dense.pt2"
 FORMAT = "shardembed-serving-1"
 KEY_COUNT = 2**64
+COLUMN_BLOCK_WIDTH = 32
 INTEGER_PATTERN = re.compile(r"(0|-?[1-9][0-9]{0,19})(\.0+)?")
 ZERO_PADDED_INTEGER_PATTERN = re.compile(r"(-?[0-9]+)(\.0+)?")
 VERBATIM_INTEGER_PATTERN = re.compile(r"(0|-?[1-9][0-9]{0,19})(\.0)?")
@@ -116,6 +117,8 @@ class ServingModel:
         lookups = list(itertools.chain.from_iterable(bags))
         row_ids = torch.tensor([row_id for row_id, _ in lookups], dtype=torch.int64)
         rows, counts = self.read_rows(table["name"], row_ids), torch.tensor(list(map(len, bags)))
+        if bit_count := self.index["exchange_bits"]:
+            rows = round_rows(rows, bit_count)
         if feature["weight_column"]:
             rows = rows * torch.tensor([weight for _, weight in lookups])[:, None]
         if feature["pooling"] == "none":
@@ -125,6 +128,8 @@ class ServingModel:
             return vectors, counts
         sums = torch.zeros(len(bags), rows.shape[1], dtype=torch.float64)
         sums.index_add_(0, torch.repeat_interleave(counts), rows.double())
+        if bit_count and not feature["weight_column"]:
+            sums = round_rows(sums.float(), bit_count).double()
         if feature["pooling"] == "mean":
             sums /= counts.clamp(min=1)[:, None]
         return sums.float(), counts
@@ -170,6 +175,17 @@ class ServingModel:
             for name, values in stored.items():
                 tensors[name][rows] = values
         return tensors
+
+
+def round_rows(rows: Tensor, bit_count: int) -> Tensor:
+    """Round each column block to `bit_count` signed bits, relative to its largest magnitude."""
+    blocks = []
+    for block in rows.double().split(COLUMN_BLOCK_WIDTH, 1):
+        fractions, exponents = block.abs().amax(1, keepdim=True).frexp()
+        exponents = exponents + (fractions >= 1 - 2.0**-bit_count) + 1 - bit_count
+        grids = 2.0 ** exponents.double()
+        blocks.append((block / grids).round() * grids)
+    return torch.cat(blocks, 1).float()
 
 
 def select_column(columns: Columns, name: str) -> Sequence[Any]:

@@ -63,6 +63,7 @@ def write_serving_export(
         dense_transform=job.data.dense_transform,
         list_separator=job.data.list_separator,
         null_texts=NULL_TEXTS,
+        exchange_bits=job.training.exchange_bits,
         batch_size=job.training.micro_batch_size,
         is_batch_size_fixed=program.is_batch_size_fixed,
         features=job.features,
