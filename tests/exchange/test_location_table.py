@@ -5,13 +5,16 @@ import pytest
 
 from shardembed.config.tables import ROW_KEY_BITS, build_table_layouts
 from shardembed.data.batch import create_empty_batch
+from shardembed.exchange.relocation.location_kernels import ACCESS, READ, SEND_EARLY
 from shardembed.exchange.relocation.location_table import RowLocationTable
+from shardembed.exchange.relocation.move_kernels import decode_order
 from shardembed.exchange.relocation.moves import list_queries, read_locations
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
 from shardembed.storage.shards import ShardStore
+from shardembed.storage.slots import SlotLayout
 from shardembed.system.arena import Arena, Scope
-from tests.support.checkpoints import build_job
+from tests.support.checkpoints import build_job, get_shared_arena
 from tests.support.hosts import build_plan
 
 ROW_COUNT = 3000
@@ -69,3 +72,22 @@ def test_every_lookup_finds_its_row_after_the_moves(host_count):
         values = floats[shard_offsets[indices] // 4 + rows * shards["column_count"][indices]]
         np.testing.assert_array_equal(values, ids)
         assert (hosts == shards["channel"][indices].T).mean() > 0.6
+
+
+@pytest.mark.parametrize(("next_user", "expected_host"), [(0, 0), (1, 1), (2, 2), (3, 0)])
+def test_a_shared_row_goes_to_the_user_that_needs_it_next(next_user, expected_host):
+    """Hosts 0 to 2 use a row that host 0 holds. A READ keeps its slot for one more step."""
+    layouts, scope = build_table_layouts(build_job([(8, 1)], "sgd"), 1), Scope(get_shared_arena())
+    plan = build_plan(layouts, 4, 1, 1, {"is_relocated": True}, relocation_pool_row_count=8)
+    table = RowLocationTable(SlotLayout(plan, layouts, 0), scope)
+    offsets = np.full(4, scope.arena.get_offset(scope.create_zeros(np.int32, 1)))
+
+    def list_ranges(*users):
+        return np.array([offsets, 4 * np.isin(range(4), users)])
+
+    (orders, starts), _ = table.plan_step(*list_ranges(0, 1, 2), scope, list_ranges(next_user))
+    kinds = [decode_order(int(order), 4, 0)[1:] for order in orders[: starts[1]]]
+    expected_kinds = [READ, ACCESS, SEND_EARLY] if expected_host else [ACCESS]
+    assert kinds == [(expected_host, kind) for kind in expected_kinds]
+    (orders, _), _ = table.plan_step(*list_ranges(0), scope)
+    assert (decode_order(int(orders[0]), 4, 0)[0] == 0) == (expected_host == 0)

@@ -130,10 +130,11 @@ class ParserFixture:
         def parse_queries(message, scope):
             table = RowLocationTable(self.receiver.slots, scope)
             ranges = self.store_messages(b"", message)
+            table.plan_step(*np.zeros((2, 2), np.int64), scope, np.array(ranges))
             if zlib.crc32(message) % 2:
                 orders, bounds = table.locate_rows(*ranges, scope)
             else:
-                (orders, bounds), _ = table.plan_step(*ranges, scope)
+                (orders, bounds), _ = table.plan_step(*ranges, scope, np.array(ranges))
             assert bounds[-1] <= len(orders)
 
         return queries.entries[: queries.manager_starts[1]], parse_queries

@@ -19,7 +19,7 @@ from shardembed.system.arena import GrowingBuffer, Scope
 # The most bytes of a request in a message, apart from its rows: its own run, and its rounds.
 MAX_REQUEST_BYTES = 9
 NO_INDICES, NO_KEYS = np.empty(0, np.int32), np.empty(0, np.int64)
-NO_QUERIES = RowQueries(NO_INDICES, NO_KEYS, NO_INDICES, NO_INDICES, NO_KEYS)
+NO_QUERIES = RowQueries(NO_INDICES, NO_KEYS, NO_KEYS, NO_INDICES, NO_INDICES, NO_KEYS)
 
 
 class MicroBatchInput(NamedTuple):
@@ -188,6 +188,7 @@ class RequestBuilder:
             is_training,
             queries.lookup_queries,
             queries.keys,
+            queries.copies,
             np.cumsum(float_counts, axis=1) - float_counts + vector_starts[:, None],
             input_slice_starts.copy(),
             source_ranges[1],

@@ -230,6 +230,7 @@ def list_embedding_requests(
     is_training: bool,
     lookup_queries: NDArray[np.int32],
     relocated_keys: NDArray[np.int64],
+    relocated_copies: NDArray[np.int64],
     float_starts: NDArray[np.int64],
     input_slice_cursors: NDArray[np.int64],
     source_cursors: NDArray[np.int64],
@@ -241,7 +242,8 @@ def list_embedding_requests(
 
     `rounds`, `workers` and the cursors have one element per micro-batch. The gradient of each
     vector replaces the vector in `vector_buffer`. A lookup in a relocated table goes
-    to the shard and row in `relocated_keys[lookup_queries[lookup]]`.
+    to the shard and row in `relocated_keys[lookup_queries[lookup]]`, and reads `relocated_copies`
+    like a replica.
 
     Whether a lookup begins a request is unpredictable, so it writes an element to each list, and
     only the increments are conditional.
@@ -306,7 +308,10 @@ def list_embedding_requests(
                             row_id, multiplier = feature_ids[lookup], table.row_multiplier
                             position = multiply_modulo(row_id, multiplier, table.row_count)
                             replica = find_replica_row(table, positions, position)
-                            address = select_value(weights < 0, replica + 4 * column_start, address)
+                        elif table.is_relocated:
+                            query = np.uint64(lookup_queries[np.uint64(first_lookup + lookup)])
+                            replica = relocated_copies[query]
+                        address = select_value(weights < 0, replica + 4 * column_start, address)
                         widths[input_slice - 1], targets[input_slice - 1] = width, target
                         reference = address << HEADER_BITS | FLOAT32_HEADER
                         has_reply = (weights & replica) < 0

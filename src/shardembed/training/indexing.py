@@ -78,7 +78,8 @@ class IndexNodes:
 
     def limit_lookahead(self, step_ended: Node) -> None:
         """Bound the memory of indices."""
-        self.batch.add_dependencies(step_ended.get_earlier(INDEX_LOOKAHEAD_STEPS + 2))
+        distance = INDEX_LOOKAHEAD_STEPS + (3 if self.relocation else 2)
+        self.batch.add_dependencies(step_ended.get_earlier(distance))
         first = self.relocation.planned if self.relocation else self.requester
         first.add_dependencies(step_ended.get_earlier(INDEX_LOOKAHEAD_STEPS + 1))
 

@@ -78,7 +78,7 @@ def load_index_kernels() -> None:
     queries, no_messages = list_queries(routing, batch, scope), np.zeros(2, np.int64)
     assert routing.slots
     locations = RowLocationTable(routing.slots, scope)
-    locations.plan_step(no_messages, no_messages, scope)
+    locations.plan_step(no_messages, no_messages, scope, np.zeros((2, 2), np.int64))
     locations.locate_rows(no_messages, no_messages, scope)
     read_locations(routing, queries, no_messages, no_messages, scope)
     requester = builder.build_index(batch, True, queries, scope)

@@ -24,7 +24,7 @@ ROW_UPDATE = 700
 CLEAR_DENSE_SUMS = 600
 
 SAMPLES = Priorities(task=advance_priority(800, 8), frame=advance_priority(800, 6))
-ASSEMBLY = Priorities(task=advance_priority(840, 4), frame=advance_priority(60, 4))
+ASSEMBLY = Priorities(task=advance_priority(840, 5), frame=advance_priority(60, 5))
 LOCATIONS = Priorities(task=advance_priority(830, 3), frame=advance_priority(55, 3))
 REQUESTS = Priorities(task=advance_priority(820, 3), frame=advance_priority(50, 3))
 OWNER_INDEX = advance_priority(810, 2)

@@ -32,12 +32,22 @@ class RelocationNodes:
         self._queries = graph.add_node(
             "query_locations", [batch], self._query_locations, priority=priorities.ASSEMBLY.task
         )
+        # Moves are chosen better if the queries of the next step have arrived. Any choice gives the
+        # same model, so `planned` does not wait for them.
+        slot_count = graph.open_iteration_count
+        self._query_ranges = graph.scope.create_array(int, slot_count, 2, graph.routing.host_count)
+        self._query_iterations = graph.scope.create_zeros(int, slot_count)
+        self._received = graph.add_node(
+            "receive_queries",
+            [batch],
+            self._receive_queries,
+            messages=graph.expect_all_hosts(priorities.ASSEMBLY.frame),
+        )
         self.planned = graph.add_node(
             "plan_moves",
-            [batch],
+            [self._received],
             self._plan_moves if is_training else self._locate_rows,
             priority=priorities.LOCATIONS.task,
-            messages=graph.expect_all_hosts(priorities.ASSEMBLY.frame),
         )
         self.planned.add_dependencies(self.planned.get_earlier())
         self.located = graph.add_node(
@@ -83,16 +93,27 @@ class RelocationNodes:
 
     def _query_locations(self, task: Task) -> RowQueries:
         queries = list_queries(self._routing, task.get_result(self._batch), task.scope)
-        task.scatter_array(self.planned, queries.entries, queries.manager_starts)
+        task.scatter_array(self._received, queries.entries, queries.manager_starts)
         return queries
 
+    def _receive_queries(self, task: Task) -> None:
+        index = task.iteration % len(self._query_iterations)
+        self._query_ranges[index] = task.get_messages(self._received)
+        self._query_iterations[index] = task.iteration
+
     def _plan_moves(self, task: Task) -> NDArray[np.int32]:
-        messages, moves = self._locations.plan_step(*task.get_messages(self.planned), task.scope)
+        index = (task.iteration + 1) % len(self._query_iterations)
+        has_next = self._query_iterations[index] == task.iteration + 1
+        messages, moves = self._locations.plan_step(
+            *task.get_messages(self._received),
+            task.scope,
+            self._query_ranges[index] if has_next else None,
+        )
         task.scatter_array(self.located, *messages)
         return moves
 
     def _locate_rows(self, task: Task) -> None:
-        messages = self._locations.locate_rows(*task.get_messages(self.planned), task.scope)
+        messages = self._locations.locate_rows(*task.get_messages(self._received), task.scope)
         task.scatter_array(self.located, *messages)
 
     def _record_locations(self, task: Task) -> None:

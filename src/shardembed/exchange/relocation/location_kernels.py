@@ -8,6 +8,7 @@ A host sends a manager the entries that it needs, as int32. The manager returns 
 and then one for each row that the host must send. An order is the uint32
 `(index * host_count + peer) << KIND_BITS | kind`. `index` counts the manager's slots on `peer` if
 the kind is ACCESS, and otherwise on the recipient. Rows cross in the order of their queries.
+If a host sends a row that it uses itself, a READ of the vacated slot precedes its ACCESS.
 """
 
 from typing import NamedTuple
@@ -22,7 +23,7 @@ from shardembed.numerics.rows import mix_bits
 
 NO_ROW = -1
 # A row that the previous step does not use moves during that step. Others move late: after it.
-SEND_EARLY, SEND_LATE, RECEIVE_EARLY, RECEIVE_LATE, ACCESS = range(5)
+SEND_EARLY, SEND_LATE, RECEIVE_EARLY, RECEIVE_LATE, ACCESS, READ = range(6)
 KIND_BITS = 3
 ENTRY_PREFETCH_DISTANCE = 16
 STAMP_MASK = 2**32 - 1
@@ -35,8 +36,8 @@ FIRST_STAMP, PREVIOUS_STAMP_COUNT = range(2)
 USED_ROW = np.dtype(
     [
         *((name, np.int32) for name in ("entry", "old_location", "new_location", "old_group")),
-        *((name, np.int16) for name in ("source", "target")),
-        ("is_late", np.int32),
+        *((name, np.int16) for name in ("source", "target", "is_late", "source_uses_row")),
+        ("next_users", np.uint32),  # Bit `host % 32` for each host that uses it in the next step.
     ]
 )
 
@@ -47,13 +48,17 @@ class LocationArrays(NamedTuple):
     entries: NDArray[np.int32]  # The location is NO_ROW if the slot is the home of no row.
     free_slots: NDArray[np.int32]  # A stack per group, from its start to `free_stops`.
     free_stops: NDArray[np.int64]
+    # From here to its end, each group has the slots that the next step makes free.
+    delayed_starts: NDArray[np.int64]
     counters: NDArray[np.int64]
 
 
 @inline_kernel
-def rank_target(stamp: int, host: int, source: int) -> int:
-    """Prefer the current host, which saves a move. Choose among the others at random."""
-    return 2**32 if host == source else int(mix_bits(np.uint64(stamp << 16 | host)) >> 32)
+def read_entry(entries: int, address: int, query: int, query_count: int) -> np.int64:
+    """Return an entry of the message at `address`, and prefetch a later one from `entries`."""
+    ahead = min(query + ENTRY_PREFETCH_DISTANCE, query_count - 1)
+    simd.prefetch(entries + 8 * simd.load_scalar(address + 4 * ahead, np.int32))
+    return np.int64(simd.load_scalar(address + 4 * query, np.uint32))
 
 
 @kernel
@@ -65,41 +70,79 @@ def list_used_rows(
     used_rows: NDArray[np.void],
     query_rows: NDArray[np.int32],
 ) -> int:
-    """List the distinct queried rows, each with the best host to hold it as its target.
+    """List the distinct queried rows, each with its first user as its target.
 
     Return their count, or `~host` if a host asked for an invalid entry.
     """
-    class_count, group_starts, entries, _, _, counters = arrays
+    class_count, group_starts, entries, _, _, _, counters = arrays
     first_stamp, count = counters[FIRST_STAMP], 0
     for host in range(len(offsets)):
         address, query_count = base + offsets[host], query_starts[host + 1] - query_starts[host]
         for query in range(query_count):
-            ahead = min(query + ENTRY_PREFETCH_DISTANCE, query_count - 1)
-            next_entry = simd.load_scalar(address + 4 * ahead, np.int32)
-            simd.prefetch(simd.get_address(entries) + 8 * next_entry)
-            entry = np.int64(simd.load_scalar(address + 4 * query, np.uint32))
+            entry = read_entry(simd.get_address(entries), address, query, query_count)
             if entry >= len(entries) or entries[entry, LOCATION] == NO_ROW:
                 return ~host
             index = (entries[entry, STAMP] - first_stamp) & STAMP_MASK
-            if index < count and used_rows[index]["entry"] == entry:
-                row, stamp = used_rows[index], first_stamp + index
-                source, target = np.int64(row["source"]), np.int64(row["target"])
-                if rank_target(stamp, host, source) > rank_target(stamp, target, source):
-                    row["target"] = host
-            else:
+            if index >= count or used_rows[index]["entry"] != entry:
                 row, location = used_rows[count], entries[entry, LOCATION]
                 # After the stamps wrap around, an old one can look recent. That only delays a move.
                 row["is_late"] = index > STAMP_MASK - counters[PREVIOUS_STAMP_COUNT]
                 group = find_interval(group_starts, 0, len(group_starts) - 1, location)
                 row["entry"], row["old_group"] = entry, group
+                row["next_users"] = row["source_uses_row"] = 0
                 row["old_location"] = row["new_location"] = location
                 row["source"], row["target"] = np.uint32(group) // np.uint32(class_count), host
                 entries[entry, STAMP] = first_stamp + count
                 index, count = count, count + 1
             query_rows[query_starts[host] + query] = index
+            used_rows[index]["source_uses_row"] |= used_rows[index]["source"] == host
     counters[FIRST_STAMP] += count
     counters[PREVIOUS_STAMP_COUNT] = count
     return count
+
+
+@kernel
+def mark_next_users(
+    base: int,
+    arrays: LocationArrays,
+    offsets: NDArray[np.int64],
+    lengths: NDArray[np.int64],
+    used_rows: NDArray[np.void],
+) -> None:
+    """Read the queries of the next step, whose own call of `list_used_rows` validates them."""
+    entries, first_stamp = arrays.entries, arrays.counters[FIRST_STAMP] - len(used_rows)
+    for host in range(len(offsets)):
+        address, query_count = base + offsets[host], lengths[host] >> 2
+        for query in range(query_count):
+            entry = read_entry(simd.get_address(entries), address, query, query_count)
+            if entry < len(entries):
+                index = (entries[entry, STAMP] - first_stamp) & STAMP_MASK
+                if index < len(used_rows):
+                    used_rows[index]["next_users"] |= 1 << host % 32
+
+
+@inline_kernel
+def rank_target(row: np.void, stamp: int, host: int) -> int:
+    """Prefer a user in the next step, and then the current host. Choose among others at random."""
+    rank = (np.int64(row["next_users"]) >> host % 32 & 1) << 1 | (host == row["source"])
+    return int(rank << 32 | np.int64(mix_bits(np.uint64(stamp << 16 | host)) >> np.uint64(32)))
+
+
+@kernel
+def choose_targets(
+    stamp: int,
+    used_rows: NDArray[np.void],
+    query_starts: NDArray[np.int64],
+    query_rows: NDArray[np.int32],
+) -> None:
+    """Any user of a row can update it at the same cost, so choose one that saves the next move."""
+    for host in range(len(query_starts) - 1):
+        for query in range(query_starts[host], query_starts[host + 1]):
+            index = query_rows[query]
+            row = used_rows[index]
+            target, seed = np.int64(row["target"]), stamp + index
+            if target != host and rank_target(row, seed, host) > rank_target(row, seed, target):
+                row["target"] = host
 
 
 @kernel
@@ -110,7 +153,7 @@ def decide_moves(
 
     `moves` receives their entries and new locations.
     """
-    class_count, group_starts, entries, free_slots, free_stops, _ = arrays
+    class_count, group_starts, entries, free_slots, free_stops, delayed_starts, _ = arrays
     count = 0
     for row in used_rows:
         group = row["old_group"] + (row["target"] - row["source"]) * class_count
@@ -121,10 +164,20 @@ def decide_moves(
             row["new_location"] = entries[row["entry"], LOCATION] = free_slots[free_stops[group]]
             moves[0, count], moves[1, count] = row["entry"], row["new_location"]
             count += 1
-    for row in used_rows:  # A slot is still being read in the step that frees it.
-        if row["target"] != row["source"]:
-            free_slots[free_stops[row["old_group"]]] = row["old_location"]
-            free_stops[row["old_group"]] += 1
+    for group in range(len(free_stops)):
+        for index in range(delayed_starts[group], group_starts[group + 1]):
+            free_slots[free_stops[group]] = free_slots[index]
+            free_stops[group] += 1
+        delayed_starts[group] = group_starts[group + 1]
+    # A move reads its slot until the step begins, and a source that uses the row until it ends.
+    for row in used_rows:
+        group = row["old_group"]
+        if not row["source_uses_row"] and row["target"] != row["source"]:
+            free_slots[free_stops[group]] = row["old_location"]
+            free_stops[group] += 1
+        elif row["target"] != row["source"]:
+            delayed_starts[group] -= 1
+            free_slots[delayed_starts[group]] = row["old_location"]
     return count
 
 
@@ -143,29 +196,31 @@ def write_orders(
 ) -> NDArray[np.int64]:
     """Write one message per host, and return their boundaries in `output`."""
     host_count = len(query_starts) - 1
-    bounds = np.zeros(host_count + 1, np.int64)
+    bounds, send_cursors = np.zeros(host_count + 1, np.int64), np.zeros(host_count + 1, np.int64)
     for host in range(host_count):
-        bounds[host] += query_starts[host + 1] - query_starts[host]
         for query in range(query_starts[host], query_starts[host + 1]):
             row = used_rows[query_rows[query]]
             bounds[row["source"]] += (row["target"] == host) & (row["source"] != host)
+            send_cursors[host] += 1 + ((row["source"] == host) & (row["target"] != host))
+        bounds[host] += send_cursors[host]
     convert_counts_to_starts(bounds)
-    send_cursors = np.empty(host_count, np.int64)
     for host in range(host_count):
-        send_cursors[host] = bounds[host] + query_starts[host + 1] - query_starts[host]
+        send_cursors[host] += bounds[host]
     for host in range(host_count):
+        cursor = bounds[host]
         for query in range(query_starts[host], query_starts[host + 1]):
             row = used_rows[query_rows[query]]
             source, target = np.int64(row["source"]), np.int64(row["target"])
-            peer, kind = target, ACCESS
+            peer, kind, index = target, ACCESS, row["old_location"] - host_starts[source]
             if target == host and source != host:
                 peer, kind = source, RECEIVE_EARLY + row["is_late"]
-                index = row["old_location"] - host_starts[source]
                 order = encode_order(index, host_count, host, SEND_EARLY + row["is_late"])
                 output[send_cursors[source]] = order
                 send_cursors[source] += 1
+            elif source == host and target != host:
+                output[cursor], cursor = encode_order(index, host_count, target, READ), cursor + 1
             order = encode_order(row["new_location"] - host_starts[target], host_count, peer, kind)
-            output[bounds[host] + query - query_starts[host]] = order
+            output[cursor], cursor = order, cursor + 1
     return bounds
 
 

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from shardembed.exchange.owner import check_message, check_messages
 from shardembed.exchange.relocation import location_kernels
-from shardembed.exchange.relocation.location_kernels import LOCATION, NO_ROW, USED_ROW
+from shardembed.exchange.relocation.location_kernels import FIRST_STAMP, LOCATION, NO_ROW, USED_ROW
 from shardembed.storage.slots import SlotLayout
 from shardembed.system.arena import Scope
 
@@ -50,14 +50,22 @@ class RowLocationTable:
             entries=scope.create_zeros(np.int32, starts[-1], 2),
             free_slots=free_slots,
             free_stops=scope.copy_array(group_starts[:-1] + (stops - starts[:-1])[pool_ranges]),
+            delayed_starts=scope.copy_array(group_starts[1:]),
             counters=scope.copy_array(np.array([1, 0])),
         )
         self._arrays.entries[:, LOCATION] = self._current_locations
 
     def plan_step(
-        self, offsets: NDArray[np.int64], lengths: NDArray[np.int64], scope: Scope
+        self,
+        offsets: NDArray[np.int64],
+        lengths: NDArray[np.int64],
+        scope: Scope,
+        next_queries: NDArray[np.int64] | None = None,
     ) -> tuple[OrderMessages, NDArray[np.int32]]:
-        """Answer each host's queries for training. Also return the argument of `start_step`."""
+        """Answer each host's queries for training. Also return the argument of `start_step`.
+
+        `next_queries` has the offsets and the lengths of the next step, if those have arrived.
+        """
         arrays, query_starts = self._arrays, get_query_starts(lengths)
         query_count = int(query_starts[-1])
         with scope.create_child() as temporary:
@@ -67,6 +75,12 @@ class RowLocationTable:
                 scope.arena.address, arrays, offsets, query_starts, used_rows, query_rows
             )
             check_message(~count, len(offsets), "row queries")
+            if next_queries is not None:
+                location_kernels.mark_next_users(
+                    scope.arena.address, arrays, next_queries[0], next_queries[1], used_rows[:count]
+                )
+            stamp = arrays.counters[FIRST_STAMP]
+            location_kernels.choose_targets(stamp, used_rows, query_starts, query_rows)
             moves = temporary.create_array(np.int32, 2, count)
             move_count = location_kernels.decide_moves(arrays, used_rows[:count], moves)
             orders = scope.create_array(np.uint32, 2 * query_count)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.exchange.owner_kernels import read_word
-from shardembed.exchange.relocation.location_kernels import ACCESS, KIND_BITS, RECEIVE_EARLY
+from shardembed.exchange.relocation.location_kernels import ACCESS, KIND_BITS, READ, RECEIVE_EARLY
 from shardembed.exchange.request_messages import Outgoing
 from shardembed.exchange.requester_kernels import Routes, locate_row
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
@@ -29,6 +29,7 @@ class RowQueries(NamedTuple):
 
     lookup_queries: NDArray[np.int32]  # Undefined for the lookups of other tables.
     keys: NDArray[np.int64]  # `shard << ROW_KEY_BITS | row` of the home slot, until resolved.
+    copies: NDArray[np.int64]  # The arena offset of a vacated slot that still has the row, or -1.
     entries: NDArray[np.int32]  # Grouped by manager: the messages.
     entry_queries: NDArray[np.int32]
     manager_starts: NDArray[np.int64]
@@ -53,7 +54,7 @@ def list_queries(
     queries: RowQueries,
 ) -> None:
     tables, shards, positions = routes
-    lookup_queries, keys, entries, entry_queries, manager_starts = queries
+    lookup_queries, keys, copies, entries, entry_queries, manager_starts = queries
     host_count = np.uint64(len(manager_starts) - 1)
     count = 0
     for table_index in range(len(tables)):
@@ -76,7 +77,7 @@ def list_queries(
     cursors = manager_starts.copy()
     for query in range(count):
         home = np.uint64(shards[keys[query] >> ROW_KEY_BITS].first_slot + (keys[query] & ROW_MASK))
-        manager = home % host_count
+        manager, copies[query] = home % host_count, -1
         entries[cursors[manager]], entry_queries[cursors[manager]] = home // host_count, query
         cursors[manager] += 1
 
@@ -104,31 +105,35 @@ def read_orders(
     Return the first manager that sent an invalid order, or -1.
     """
     host_starts, range_starts, range_stops, range_shards, block_bits, block_ranges = slots
-    _, keys, entries, entry_queries, manager_starts = queries
+    _, keys, copies, entries, entry_queries, manager_starts = queries
     move_keys, move_lists, list_starts, arrivals = moves
     host_count, move_count, arrival_count = len(offsets), 0, 0
     for manager in range(host_count):
+        position = manager_starts[manager]
         for index in range(lengths[manager] >> 2):
             order = read_word(base + offsets[manager] + 4 * index)
             local_slot, peer, kind = decode_order(order, host_count, manager)
-            host, position = peer if kind == ACCESS else host_index, manager_starts[manager] + index
+            host = peer if kind == ACCESS else host_index
             slot, is_answer = host_starts[host] + local_slot, position < manager_starts[manager + 1]
             if slot >= host_starts[host + 1] or is_answer != (kind >= RECEIVE_EARLY):
                 return manager
             slot_range = np.int64(block_ranges[slot >> block_bits])
             while range_starts[slot_range + 1] <= slot:
                 slot_range += 1
-            if slot >= range_stops[slot_range] or kind > ACCESS:
+            if slot >= range_stops[slot_range] or kind > READ:
                 return manager
             shard, row = range_shards[slot_range], slot - range_starts[slot_range]
             if is_answer:
                 query = entry_queries[position]
                 if shards[keys[query] >> ROW_KEY_BITS].column_count != shards[shard].column_count:
                     return manager
+                if kind == READ:
+                    copies[query] = shards[shard].weights + 4 * row * shards[shard].column_count
+                    continue
                 keys[query] = shard << ROW_KEY_BITS | row
                 arrivals[0, arrival_count] = local_slot
                 arrivals[1, arrival_count] = entries[position]
-                arrival_count += kind != ACCESS
+                arrival_count, position = arrival_count + (kind != ACCESS), position + 1
             if (kind != ACCESS) & (peer == host_index):
                 return manager
             # Branch-free: the next order overwrites an ACCESS, and its count is not used.
@@ -136,6 +141,8 @@ def read_orders(
             move_lists[move_count] = kind * host_count + peer
             list_starts[kind * host_count + peer] += 1
             move_count += kind != ACCESS
+        if position != manager_starts[manager + 1]:
+            return manager
     convert_counts_to_starts(list_starts)
     return -1
 

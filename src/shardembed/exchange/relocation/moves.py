@@ -39,6 +39,7 @@ def list_queries(routing: Routing, batch: SampleBatch, scope: Scope) -> RowQueri
     queries = RowQueries(
         scope.create_array(np.int32, len(batch.ids)),
         scope.create_array(np.int64, int(lookup_counts.sum())),
+        scope.create_array(np.int64, int(lookup_counts.sum())),
         scope.create_array(np.int32, int(lookup_counts.sum())),
         scope.create_array(np.int32, int(lookup_counts.sum())),
         np.zeros(routing.host_count + 1, np.int64),
@@ -61,8 +62,7 @@ def read_locations(
     """Resolve `queries` from the message of each manager. The moves are the EARLY and LATE ones."""
     assert routing.slots
     host_count, order_count = routing.host_count, int(lengths.sum()) // 4
-    is_short = lengths < 4 * np.diff(queries.manager_starts)
-    check_messages(is_short | (lengths % 4 != 0), "row locations")
+    check_messages(lengths % 4 != 0, "row locations")
     with scope.create_child() as temporary:
         orders = MoveOrders(
             temporary.create_array(np.int64, order_count),
