@@ -1,5 +1,7 @@
 # Row relocation
 
+The first sections describe 0.2.0. Rows no longer return: see [relocated-commits.md](relocated-commits.md).
+
 ## Problem
 
 With `dedup`, a row that one host needs crosses a link twice, as a value and as a gradient. If it
@@ -42,3 +44,52 @@ as the workers, and memory for the pools (about 2 GiB here in total).
   were installed, 55 ms into the step.
 - With the queries and requests at the lowest priority, a step's index was ready so late that its
   early moves missed the gaps that they were meant to fill. They are 2% of the bytes and now go first.
+
+## Choosing the host of a shared row
+
+Simulated vector transfers per sample, for the 580 `marketplace` tables with one ID per bag on 4 hosts.
+Without relocation there are 131.1. The byte counts are from runs.
+
+| Policy | Transfers | Measured |
+|---|---|---|
+| A row with several users does not move if the previous step used it (0.2.0) | 91.6 | |
+| It moves, and replies wait for all moves | 88.5 | 1.2 kB less |
+| And a row that must move goes to a user of the next step | 87.7 | |
+| **And a holder that uses the row passes it to such a user** | 86.0 | 0.9 kB less, with the previous line |
+| The same with 8 later steps | 85.1 | Not built |
+
+Waiting for all moves had lost in 0.2.0. With the task graph, the next step's early moves fill that
+wait: steps took 99.5 ms instead of 100.7 at 5 Gbit/s. Passing a row on is free, because the move
+replaces a reply, and the former holder reads its vacated slot, which stays reserved for one more step.
+The manager uses the next step's queries only if they have arrived, since no choice changes the model.
+Byte counts can therefore vary slightly between runs.
+
+## Relocation at 5 Gbit/s, with the task graph
+
+One run each on 4 hosts of 4 workers, before the last policy. Relocation now wins here too.
+
+| | Step, ms | kB per sample | Worker time per sample, us | Of which sockets |
+|---|---|---|---|---|
+| Without | 118.5 | 67.5 | 360 | 157 |
+| With | 99.5 | 51.9 | 347 | 100 |
+
+Queries, decisions and orders take 12.5 ms per host and step, for 87,000 queries. Branch-free versions
+of four of their kernels measured the same within the noise, and were not kept.
+
+## Mixed widths and many hosts
+
+Each class of width, learning rate and weight grid has its own slots. `mixed`, with forced relocation, sends
+10.5 kB per sample instead of 12.3, and its steps take 92 ms instead of 103 at 1 Gbit/s (one run each).
+
+The limit of 128 hosts came from a header of `4 * host_count` counts in each message. An order now has
+its kind and peer in its own 32 bits, and the answer to a query is also the order to receive the row.
+A test checks the orders of 150 hosts in one process.
+
+Wrong guess: that this would suffice. On 64 hosts the planner still predicted a loss, 175 kB per
+sample against 135, because rows had to use the control route, which is the two-hop grid there. Now
+only queries and orders do. Predictions for 4 billion rows at 5 Gbit/s, not measured:
+
+| Hosts | Without: kB; ms | With: kB; ms |
+|---|---|---|
+| 64 | 135; 244 | 102; 193 |
+| 256 | 156; 313 | 125; 313 |

@@ -19,10 +19,10 @@ from shardembed.checkpoint.format.chunks import (
 )
 from shardembed.checkpoint.format.records import Segment
 from shardembed.checkpoint.redundancy.stripes import FileReader
+from shardembed.checkpoint.snapshot.buffer_sizes import get_shard_row_bytes
 from shardembed.checkpoint.snapshot.tracker import (
     SEEDED_VERSION,
     RowTracker,
-    get_shard_row_bytes,
     hash_local_rows,
 )
 from shardembed.config.tables import TableLayout

@@ -2,7 +2,6 @@
 
 import mmap
 import threading
-from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -21,6 +20,12 @@ from shardembed.checkpoint.format.chunks import (
     is_packed,
 )
 from shardembed.checkpoint.redundancy.blocks import BlockStream
+from shardembed.checkpoint.snapshot.buffer_sizes import (
+    count_rows_by_size,
+    divide_buffer,
+    get_resident_bytes,
+    get_shard_row_bytes,
+)
 from shardembed.checkpoint.snapshot.dirty_rows import (
     POOL_DTYPE,
     SHARD_DTYPE,
@@ -32,7 +37,6 @@ from shardembed.checkpoint.snapshot.sweep import ShardSweep, list_snapshot_rows,
 from shardembed.checkpoint.snapshot.undo_log import UndoLog
 from shardembed.config.tables import ROW_KEY_BITS, TableLayout
 from shardembed.numerics.digest import DIGEST_MODULUS, RowHasher, create_row_hasher, hash_rows
-from shardembed.planner.cost.memory import SNAPSHOT_STEP_BYTES
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from shardembed.storage.slots import SlotChanges, SlotLayout
@@ -41,18 +45,11 @@ from shardembed.system.linux import get_core_count
 
 SEEDED_VERSION = 0
 NO_SNAPSHOT = -1
-# The lowest slots are used first, and the others only while the disk is slow. Besides the rows of
-# one step, this part of the buffer is populated in advance. See journal/commit-pipeline.md.
-RESIDENT_BUFFER_FRACTION = 1 / 3
 LOW_BUFFER_USAGE = 0.75
 HASHED_ROW_COUNT = 2**14
 
 # Increasing rows of one shard, and the index of each in `SnapshotArrays.versions`.
 RowLists = Iterable[tuple[NDArray[np.integer], NDArray[np.integer]]]
-
-
-def get_shard_row_bytes(local: LocalShard) -> int:
-    return get_row_bytes(local.layout, local.shard.column_count)
 
 
 def hash_local_rows(
@@ -63,32 +60,6 @@ def hash_local_rows(
 ) -> NDArray[np.uint64]:
     shard, row_ids = local.shard, local.get_row_ids(rows)
     return hash_rows(local.layout, shard.table_index, row_ids, shard.column_start, weights, state)
-
-
-def get_resident_bytes(buffer_bytes: int) -> int:
-    step_bytes = min(buffer_bytes, SNAPSHOT_STEP_BYTES)
-    return step_bytes + int(RESIDENT_BUFFER_FRACTION * (buffer_bytes - step_bytes))
-
-
-def count_rows_by_size(shards: Sequence[LocalShard]) -> Counter[int]:
-    row_counts: Counter[int] = Counter()
-    for local in shards:
-        row_counts[get_shard_row_bytes(local)] += local.shard.row_count
-    return row_counts
-
-
-def divide_buffer(shards: Sequence[LocalShard], buffer_bytes: int) -> dict[int, int]:
-    """Return the number of slots for each row size.
-
-    An eighth of the buffer is divided equally, since small tables change fastest.
-    """
-    row_counts = count_rows_by_size(shards)
-    total_bytes = sum(row_bytes * count for row_bytes, count in row_counts.items())
-    slot_counts = {}
-    for row_bytes, count in row_counts.items():
-        share = 7 / 8 * row_bytes * count / total_bytes + 1 / 8 / len(row_counts)
-        slot_counts[row_bytes] = max(1, min(count, int(share * buffer_bytes / row_bytes), 2**30))
-    return slot_counts
 
 
 def list_row_offsets(row_counts: Sequence[int], slots: SlotLayout | None) -> list[int]:
