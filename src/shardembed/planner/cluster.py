@@ -73,35 +73,37 @@ class ModelConstants(Struct, frozen=True):
     """
 
     # A step's rows, messages and parameters are cached less often than those of the measurement.
-    encode_factor: float = 1.37
-    pooling_factor: float = 1.58
-    update_factor: float = 1.26
-    model_factor: float = 0.842
-    move_factor: float = 2.16
-    cached_read_factor: float = 0.565  # Of a row's later lookups in a step, relative to the first.
-    addend_factor: float = 0.434  # Of a row's further gradients, relative to decoding a vector.
-    socket_factor: float = 0.968
-    dense_sum_factor: float = 13.4  # Per worker and dense row, relative to a read.
-    dense_update_factor: float = 0.0645  # Relative to the update of an embedding row.
+    encode_factor: float = 1.27
+    pooling_factor: float = 0.987
+    update_factor: float = 1.24
+    model_factor: float = 0.878
+    move_factor: float = 2.04
+    cached_read_factor: float = 0.539  # Of a row's later lookups in a step, relative to the first.
+    addend_factor: float = 0.376  # Of a row's further gradients, relative to decoding a vector.
+    socket_factor: float = 0.929
+    dense_sum_factor: float = 12.3  # Per worker and dense row, relative to a read.
+    dense_update_factor: float = 0.0646  # Relative to the update of an embedding row.
     # Indexing, by the requester and by the owner.
-    lookup_operations: float = 0.395
-    request_operations: float = 2.48
-    owner_index_operations: float = 0.612  # Per requested row.
-    relocation_operations: float = 2.06  # Per request for a row of a relocated table.
-    input_id_operations: float = 0.0931  # Decode and forward one ID.
-    input_bag_operations: float = 0.21
-    mark_operations: float = 0.191  # Per updated row, for the next commit.
-    step_operations: float = 78700.0  # Of the agent.
-    message_operations: float = 647.0  # Send and receive one.
+    lookup_operations: float = 0.396
+    request_operations: float = 2.43
+    owner_index_operations: float = 0.607  # Per requested row.
+    relocation_operations: float = 2.15  # Per request for a row of a relocated table.
+    input_id_operations: float = 0.0985  # Decode and forward one ID.
+    input_bag_operations: float = 0.168
+    mark_operations: float = 0.227  # Per updated row, for the next commit.
+    step_operations: float = 88500.0  # Of the agent.
+    message_operations: float = 695.0  # Send and receive one.
     # The delays on the longest path.
-    step_delay_operations: float = 11400.0
-    straggler_factor: float = 0.0226  # Per square root of the logarithm of the host count.
+    step_delay_operations: float = 11500.0
+    straggler_factor: float = 0.0209  # Per square root of the logarithm of the host count.
     # The share of the work for later steps that delays this one, since no task is preempted.
-    blocking_factor: float = 0.996
+    blocking_factor: float = 0.52
+    # The share of the first replies and the last gradients during which workers have no task.
+    stall_factor: float = 0.288
     # The link's idle time between two steps, relative to the CPU time of the last round's rows.
     tail_factor: float = 0.526
     # The link and the workers together take the p-norm of their times, with this p.
-    overlap_exponent: float = 7.38
+    overlap_exponent: float = 5.68
     # The estimate for a dense model that was not measured.
     model_vector_seconds: float = 140e-9  # Per vector of REFERENCE_WIDTH that it receives.
     model_parameter_seconds: float = 60e-12  # Per parameter and sample.

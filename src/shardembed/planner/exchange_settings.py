@@ -13,6 +13,8 @@ from shardembed.planner.options import divide_range
 from shardembed.storage.plan import MAX_ROUND_COUNT, Plan, TablePlan
 
 ROUND_COUNTS = (1, 2, 3, 4, 6, 8)
+# A further round must save this share of a step: its smaller tasks and frames are less efficient.
+MIN_ROUND_GAIN = 0.004
 # With fewer hosts a grid saves less than half of the messages.
 MIN_GRID_HOST_COUNT = 9
 # Messages per step on up to 64 hosts. Above that the limit grows with the number of host pairs.
@@ -91,7 +93,8 @@ def choose_exchange_settings(
 
     def get_rank(candidate: tuple[CostModel, int]) -> tuple[bool, float]:
         costs = candidate[0].compute_step_costs(candidate[1])
-        return costs.message_count > get_message_limit(profile), float(costs.compute_step_seconds())
+        seconds = float(costs.compute_step_seconds()) * (1 + MIN_ROUND_GAIN * costs.round_count)
+        return costs.message_count > get_message_limit(profile), seconds
 
     model, round_count = min(
         (

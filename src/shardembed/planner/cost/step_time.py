@@ -96,7 +96,8 @@ class StepCosts(NamedTuple):
             + constants.blocking_factor * self.background_seconds
             + overhead
         )
-        worker_path = np.maximum(worker_path, slowdown * self.compute_seconds)
+        stall_seconds = constants.stall_factor * round_share * (replies + gradients)
+        worker_path = np.maximum(worker_path, slowdown * self.compute_seconds + stall_seconds)
         # Both vary from step to step, so their expected maximum is larger than either.
         return np.linalg.norm([link_path, worker_path], constants.overlap_exponent, axis=0)
 
