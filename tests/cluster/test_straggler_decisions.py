@@ -79,6 +79,12 @@ def test_hosts_with_samples_are_not_compared_with_hosts_without():
     assert find_suspects([build_load(task_fraction=0.9), idle, idle, idle]) == {}
 
 
+def test_only_a_large_slowdown_is_suspect_on_a_mostly_idle_cpu():
+    load = build_load(task_fraction=0.4)
+    assert find_suspects([load, *[build_load(task_fraction=0.2)] * 3]) == {}
+    assert find_suspects([load, *[build_load(task_fraction=0.04)] * 3]) == {0: ("cpu", 10)}
+
+
 def test_a_stall_of_all_disks_names_no_host():
     assert find_suspects([build_load(disk_fraction=1.0)] * 4) == {}
 

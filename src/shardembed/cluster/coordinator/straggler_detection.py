@@ -18,6 +18,8 @@ MIN_LINK_FRACTION, MIN_LINK_SLOWDOWN = 0.7, 3.0
 MIN_DISK_FRACTION, MIN_DISK_SLOWDOWN = 0.8, 4.0
 MIN_READ_FRACTION, MIN_READ_SLOWDOWN = 0.3, 4.0
 MAX_LINK_BOUND_TASK_FRACTION = 0.6
+# Short steps spend most of their CPU time outside tasks, so a large slowdown needs less saturation.
+SEVERE_TASK_FRACTION, SEVERE_CPU_SLOWDOWN = 0.2, 3.0
 
 
 class HostLoad(NamedTuple):
@@ -58,7 +60,10 @@ def find_slow_cpus(hosts: Sequence[HostLoad]) -> dict[int, float]:
         free_core_count = host.core_count - host.usage.agent_cpu_fraction
         core_share = min(free_core_count / min(host.worker_count, host.core_count), 1.0)
         slowdown = compute_ratio(host.usage.task_fraction * core_share, task_fraction * work_ratio)
-        if host.usage.task_fraction >= MIN_TASK_FRACTION and slowdown >= MIN_CPU_SLOWDOWN:
+        min_fraction = (
+            SEVERE_TASK_FRACTION if slowdown >= SEVERE_CPU_SLOWDOWN else MIN_TASK_FRACTION
+        )
+        if host.usage.task_fraction >= min_fraction and slowdown >= MIN_CPU_SLOWDOWN:
             slowdowns[index] = slowdown
     return slowdowns
 
