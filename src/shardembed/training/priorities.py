@@ -7,12 +7,13 @@ a later step fills idle time, and becomes urgent a fixed number of steps before 
 from shardembed.engine.graph import URGENT_PRIORITY, advance_priority
 from shardembed.exchange.graph import Priorities
 
-REPLICAS = Priorities(task=0, frame=10)
 LATE_MOVES = Priorities(task=10, frame=20)
 REPLIES = Priorities(task=100, frame=100)
 SUMMARY = Priorities(task=URGENT_PRIORITY, frame=190)
 DENSE_GRADIENTS = Priorities(task=200, frame=200)
 GRADIENT_NORM = Priorities(task=210, frame=210)
+# If they overtook dense gradients, the last owner would publish only after all the others.
+REPLICAS = Priorities(task=0, frame=220)
 GRADIENTS = Priorities(task=300, frame=300)
 BLOCK_SUMS = Priorities(task=350, frame=350)
 EARLY_MOVES = Priorities(task=advance_priority(400, 1), frame=15)
