@@ -1,0 +1,44 @@
+# Stragglers
+
+## Problem
+
+In 0.2.0 one link at 120 Mbit/s left 10% of the rate while a spare was idle, and a disk at 1 MiB/s
+stopped training for 134 s. `status` compared each host's own time with the median. That ignores links,
+and it named a healthy host for 28% of a clean run.
+
+## Options
+
+| Question | Chosen | Rejected on paper |
+|---|---|---|
+| How to measure | Counters that exist anyway: task times, `TCP_INFO`, time in writes and fsync | Active probes compete with the job, and a short CPU probe gets a sleeper's priority |
+| What to compare with | The median host, scaled by the plan's predicted work | The host's own past misses a host that is slow from the start. The cost model's absolute times were 2.1 times off on the test machines |
+| When to act | A score that rises with the logarithm of the slowdown and falls by 0.25 per second | A fixed window is too slow for a dead link or too fast for a noisy CPU |
+| How to leave | A commit with a timeout, and then a rollback | Always committing waits for the slow disk. Always rolling back can lose 10 minutes |
+| Where shares live | In the plan, so they change with a generation | Changing them per step would also need shards to move, and samples are routed many steps ahead |
+
+The limit of 6% below which a slow CPU is removed instead of used is an estimate, not a measurement.
+
+## What went wrong
+
+- **Loss was nearly invisible.** We first required one connection to be 40% busy. With 20% of a host's
+  incoming packets dropped, its peers stall one at a time, and the host was named after 45 s and not
+  removed in 2 minutes. Summing the busy time of all its senders removed it after about 80 s.
+- **Delayed acknowledgements hid the rest.** With small messages a healthy connection has
+  unacknowledged data for up to 40 ms per step, so the lossy one looked only 3.3 times slower while the
+  job had lost 95% of its rate. Dividing a rate by `1 + 20 * retransmitted fraction` cut the 80 s to
+  about 20.
+- **Healthy machines looked slow.** On 8 virtual machines the workers spent 14% to 63% of the time in
+  tasks for equal work, up to 2.1 times the median for seconds. The host at a third of its CPU had 77%
+  to 85%. No healthy host was named, but we raised the saturation limit from 35% to 50% after that run.
+- **That limit then hid a real straggler.** In a job with 10 ms steps, a host that ran a tenth of the
+  time had 21% to 62% in tasks, against 4% to 8% on the others. A slowdown of 3 now needs only 20%.
+
+## Results
+
+docs/stragglers.md has the run on separate machines. It misses the target of 90% with a spare for the
+slow link (87%). Relative to the first 47 s of the run, it also misses the targets for loss (71% against
+80%) and for the disk (77% against 90%). We did not separate the drift of the machines from the shorter
+commit interval after a recovery. Each fault was run either with a spare or without, once.
+
+Both rollbacks with a spare were expensive, 114 and 90 steps, and the commit that preceded them never
+finished. Rolling back at once would have saved 9 s each time.
