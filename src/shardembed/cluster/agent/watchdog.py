@@ -22,7 +22,7 @@ class Watchdog:
         self._workers = workers
         self._activity: tuple[GenerationExecutor, int] | None = None
         self._activity_time = 0.0
-        self._cpu_sample: tuple[float, float] | None = None
+        self._cpu_sample: tuple[float, dict[int, float]] | None = None
         # Doubles while tasks are declared hung at one step, since they may wait for something.
         self._hung_task_multiplier = 1
         self._hung_step: int | None = None
@@ -67,7 +67,11 @@ class Watchdog:
             HUNG_TASK_STEP_MULTIPLE * recorder.get_recent_times().step_seconds,
         )
         sample_time, sample_cpu_seconds = self._cpu_sample
-        if cpu_seconds - sample_cpu_seconds > MIN_CPU_FRACTION * timeout:
+        # Idle workers poll, so their sum would hide a hung one on a large host.
+        used_seconds = [
+            total - sample_cpu_seconds.get(pid, 0) for pid, total in cpu_seconds.items()
+        ]
+        if max(used_seconds, default=0.0) > MIN_CPU_FRACTION * timeout:
             self._cpu_sample = (now, cpu_seconds)
         elif min(now - sample_time, task_seconds) > timeout:
             self._hung_step = recorder.progress.step

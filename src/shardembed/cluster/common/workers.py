@@ -30,14 +30,14 @@ class Workers:
                 self.pool.fence()
         return self.pool.describe_model()
 
-    def get_cpu_seconds(self) -> float:
-        """Return the CPU time of the workers that are alive."""
-        total_seconds = 0.0
+    def get_cpu_seconds(self) -> dict[int, float]:
+        """Return the CPU time of each worker that is alive, by process ID."""
+        seconds = {}
         for pid in self.pool.get_worker_pids():
             with contextlib.suppress(psutil.NoSuchProcess):
                 times = psutil.Process(pid).cpu_times()
-                total_seconds += times.user + times.system
-        return total_seconds
+                seconds[pid] = times.user + times.system
+        return seconds
 
     def list_stopped_workers(self) -> list[tuple[int, int]]:
         """Return the PID and the context switch count of each worker that a signal has stopped."""
