@@ -1,6 +1,6 @@
 """Run seeded faults against real agents and etcd, and check what they report.
 
-Example, as root: python -m tests.fault_injection /tmp/fault injection --job-count 14
+Example, as root: python -m tests.fault_injection /tmp/faults --job-count 14
 See docs/fault-testing.md.
 """
 
@@ -14,6 +14,7 @@ from typing import Annotated
 import typer
 
 from tests.fault_injection.job_run import RunSettings, run_job
+from tests.fault_injection.workload import draw_feature_names
 
 MAX_PRINTED_VIOLATION_COUNT = 3
 
@@ -32,8 +33,9 @@ def run_fault_injection(
     agent_argument: Annotated[
         list[str] | None, typer.Option(help="For each agent. {directory} is the job's directory.")
     ] = None,
-    injected_bug: Annotated[str, typer.Option(help="A name from planted_bugs.py.")] = "",
+    injected_bug: Annotated[str, typer.Option(help="A name from injected_bugs.py.")] = "",
     exchange_bits: Annotated[int | None, typer.Option(help="training.exchange_bits")] = None,
+    features: Annotated[bool, typer.Option(help="Draw optional features for each job.")] = False,
 ):
     fault_counts, totals = collections.Counter(), collections.Counter()
     context = multiprocessing.get_context("spawn")
@@ -51,6 +53,7 @@ def run_fault_injection(
                 agent_arguments=tuple(agent_argument or ()),
                 injected_bug=injected_bug,
                 exchange_bits=exchange_bits,
+                feature_names=draw_feature_names(seed) if features else (),
             )
             for seed in range(first_seed, first_seed + job_count)
         ]

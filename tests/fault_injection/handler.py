@@ -7,13 +7,19 @@ the action. The first process of the host that reaches the point claims the file
 import errno
 import os
 import signal
+import socket
 import threading
 import time
 from pathlib import Path
 
+from shardembed.faults import fault_handlers
+from shardembed.transport import tuning
 from tests.fault_injection.injected_bugs import INJECTED_BUG_VARIABLE, INJECTED_BUGS
+from tests.support.task_delays import delay_task
 
 TRIGGER_DIRECTORY_VARIABLE = "FAULT_INJECTION_TRIGGER_DIRECTORY"
+FEATURES_VARIABLE = "FAULT_INJECTION_FEATURES"
+SMALL_BUFFER_BYTES = 4096
 FIRED_NAME = "fired"
 POLL_SECONDS = 0.02
 FLIP_DELAY_SECONDS = 0.01
@@ -33,9 +39,7 @@ def run_action(action, fired_path, context):
         os.kill(os.getpid(), signal.SIGKILL)
     elif action == "pause":
         os.kill(os.getpid(), signal.SIGSTOP)
-    elif (
-        action == "block"
-    ):  # Only this thread hangs, until the fault injection disarms the trigger.
+    elif action == "block":  # Only this thread hangs, until the trigger is disarmed.
         while fired_path.exists():
             time.sleep(POLL_SECONDS)
     elif action == "io_error":
@@ -61,5 +65,14 @@ def handle_fault(point, **context):
             run_action(action, fired_path, context)
 
 
+def set_small_send_buffer(connection, queued_bytes):
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SMALL_BUFFER_BYTES)
+
+
+feature_names = os.environ.get(FEATURES_VARIABLE, "").split(",")
+if "small_socket_buffers" in feature_names:
+    tuning.limit_send_buffer = set_small_send_buffer
+if "task_delays" in feature_names:
+    fault_handlers.append(delay_task)
 if injected_bug := os.environ.get(INJECTED_BUG_VARIABLE):
     INJECTED_BUGS[injected_bug]()

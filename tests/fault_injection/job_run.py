@@ -12,12 +12,19 @@ from typing import NamedTuple
 from shardembed.errors import ShardembedError
 from shardembed.export.inspection import describe_export, verify_export
 from tests.fault_injection.disks import enter_private_mount_namespace
+from tests.fault_injection.handler import FEATURES_VARIABLE
 from tests.fault_injection.injected_bugs import INJECTED_BUG_VARIABLE
 from tests.fault_injection.injector import REDUNDANT_HOST_COUNT
 from tests.fault_injection.record import Violation, check_record
 from tests.fault_injection.scenarios import SCENARIO_WEIGHTS, Scenarios
 from tests.fault_injection.testbed import ViolationError, create_testbed
-from tests.fault_injection.workload import compute_reference, draw_job_options, write_fault_job
+from tests.fault_injection.workload import (
+    FEATURES,
+    compute_reference,
+    draw_job_options,
+    write_fault_job,
+)
+from tests.support import task_delays
 
 PROGRESS_TIMEOUT_SECONDS = 20
 FINAL_STEP_COUNT = 40
@@ -35,6 +42,7 @@ class RunSettings(NamedTuple):
     fault_free_seconds: float = 0
     injected_bug: str = ""
     exchange_bits: int | None = None
+    feature_names: tuple[str, ...] = ()
     # More arguments of `shardembed agent`.
     agent_arguments: tuple[str, ...] = ()
     ends_with_export: bool = True
@@ -111,12 +119,18 @@ def run_job(settings):
     directory, start_time = settings.directory, time.time()
     options = draw_job_options(settings.seed, random.Random(settings.seed))
     job_path = write_fault_job(directory / "job", options, settings.exchange_bits)
+    overrides = [override for name in settings.feature_names for override in FEATURES[name]]
     arguments = [
         *(job_path, "--workers", settings.worker_count, "--output", directory / "model"),
         *("--min-hosts", REDUNDANT_HOST_COUNT, "--progress-timeout", PROGRESS_TIMEOUT_SECONDS),
+        *(f"--set={override}" for override in overrides),
         *(argument.format(directory=directory) for argument in settings.agent_arguments),
     ]
-    environment = {INJECTED_BUG_VARIABLE: settings.injected_bug}
+    environment = {
+        INJECTED_BUG_VARIABLE: settings.injected_bug,
+        FEATURES_VARIABLE: ",".join(settings.feature_names),
+        task_delays.SEED_VARIABLE: str(settings.seed),
+    }
     violations, export_digest = [], None
     with create_testbed(directory, settings.host_count, arguments, environment) as testbed:
         scenarios = Scenarios(testbed, random.Random(settings.seed))
@@ -134,7 +148,8 @@ def run_job(settings):
     record = testbed.record
     record.read_new_events()
     steps = {event["step"] for event in record.list_events("step_committed")}
-    reference = compute_reference(job_path, steps)
+    evaluated_steps = {event["step"] for event in record.list_events("evaluated")}
+    reference = compute_reference(job_path, steps, overrides, evaluated_steps)
     violations += check_record(record, reference) + find_tracebacks(testbed)
     if export_digest not in (None, reference.summary["model_digest"]):
         violations.append(Violation("P4", f"the export has the digest {export_digest}"))
@@ -144,9 +159,11 @@ def run_job(settings):
     result = {
         "seed": settings.seed,
         "options": options,
+        "features": settings.feature_names,
         "seconds": round(time.time() - start_time),
         "fault_counts": collections.Counter(fault["kind"] for fault in scenarios.faults),
         "commit_count": len(steps),
+        "evaluation_count": len(reference.evaluations),
         "generation_count": len(record.list_generations()),
         "violations": violations,
     }

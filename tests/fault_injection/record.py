@@ -79,6 +79,12 @@ def check_commits(record, reference):
             yield Violation("P2", f"the input has {sample_count} samples, but {event}")
 
 
+def check_evaluations(record, reference):
+    for event in record.list_events("evaluated"):
+        if (metrics := reference.evaluations.get(event["step"])) not in (None, event["metrics"]):
+            yield Violation("P4", f"the reference's metrics are {metrics}, but {event}")
+
+
 def check_restored_steps(record):
     commits = record.list_events("step_committed")
     for first, *_ in record.list_generations():
@@ -110,6 +116,7 @@ def check_summaries(record, reference):
 def check_record(record, reference):
     return [
         *check_commits(record, reference),
+        *check_evaluations(record, reference),
         *check_restored_steps(record),
         *check_generations(record),
         *check_summaries(record, reference),

@@ -1,4 +1,4 @@
-"""A short fault fault injection passes, and fails for each injected bug."""
+"""A short fault injection passes, and fails for each injected bug."""
 
 import json
 import os
@@ -55,6 +55,6 @@ def test_short_fault_injection_has_no_violation(tmp_path):
     ],
 )
 def test_injected_bug_is_caught(tmp_path, injected_bug, scenario_name, expected_promises):
-    options = ("--no-export", "--planted-bug", injected_bug)
+    options = ("--no-export", "--injected-bug", injected_bug)
     result = run_fault_injection(tmp_path, 0, 3, [scenario_name], *options)
     assert expected_promises & {promise for promise, _ in result["violations"]}

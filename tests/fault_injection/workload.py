@@ -1,5 +1,6 @@
 """Seeded jobs with small tables, and their single-process reference."""
 
+import random
 from typing import NamedTuple
 
 import msgspec
@@ -36,12 +37,31 @@ COMMIT_INTERVALS = (
     {"interval_seconds": 0.5},
     {"interval_seconds": 2},
 )
+# The overrides of the job file for each optional feature. `handler.py` enables those without any.
+FEATURES = {
+    "clipping": ("training.max_gradient_norm=0.02",),
+    "early_replies": ("plan.early_replies=true",),
+    "evaluation": ("evaluation.interval_steps=23",),
+    "exchange_bits": ("training.exchange_bits=12",),
+    "pytorch_model": ("model.name=dcn_v2", "model.cross_layer_count=1", "model.cross_rank=4"),
+    "small_snapshot_buffer": ("commit.buffer_fraction=0",),
+    "undo_log": ("commit.undo_fraction=0.3",),
+    "small_socket_buffers": (),
+    "task_delays": (),
+}
 
 
 class Reference(NamedTuple):
     # The digest and the sample count by step.
     states: dict[int, tuple[str, int]]
     summary: dict
+    # The metrics of an `evaluated` event by step.
+    evaluations: dict[int, dict] = {}  # noqa: RUF012
+
+
+def draw_feature_names(seed):
+    rng = random.Random(f"features-{seed}")
+    return tuple(name for name in FEATURES if rng.random() < 0.5)
 
 
 def draw_job_options(seed, rng):
@@ -84,19 +104,23 @@ def count_samples(job, epoch_sample_count, step):
     return epoch * epoch_sample_count + epoch_step * batch_size
 
 
-def compute_reference(job_path, steps):
+def compute_reference(job_path, steps, overrides=(), evaluated_steps=()):
     """Train up to the last of `steps`, and keep the state after each of them."""
     from shardembed.data.listing import list_dataset
+    from shardembed.data.reader import iterate_batches
     from shardembed.reference.trainer import run_reference
 
-    job = load_job(job_path)
+    job = load_job(job_path, overrides)
     training = msgspec.structs.replace(job.training, max_steps=max(steps, default=0))
     job = msgspec.structs.replace(job, training=training)
     epoch_sample_count = list_dataset(job, "train").sample_count
-    states = {}
+    states, evaluations = {}, {}
 
     def record_state(trainer):
         if (step := trainer.progress.step) in steps:
             states[step] = (trainer.get_digest(), count_samples(job, epoch_sample_count, step))
+        if step in evaluated_steps:
+            result = trainer.evaluate(iterate_batches(job, list_dataset(job, "eval"), "eval"))
+            evaluations[step] = msgspec.to_builtins(result.labels)
 
-    return Reference(states, run_reference(job, None, record_state))
+    return Reference(states, run_reference(job, None, record_state), evaluations)
