@@ -58,7 +58,7 @@ DIVISION_TOLERANCE = 0.005
 # than predicted, so that imbalance has a price even where the link hides it.
 ACCEPTED_IMBALANCE = 1.03
 IMBALANCE_WEIGHT = 0.3
-MAX_IMBALANCE_PENALTY = 0.1
+MAX_IMBALANCE_PENALTY = 0.05
 # Of two plans with nearly the same step time, the one with less traffic disturbs commits less.
 TRAFFIC_EXPONENT = 0.3
 # Relocation must shorten the link time enough to pay for its longer recoveries. That prediction is
