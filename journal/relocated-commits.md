@@ -47,6 +47,11 @@ directory in memory. Byte counts are exact; the digests of equal step counts wer
 | Rows with several users also move late ([relocation.md](relocation.md)) | 51.5 | The same |
 | A shared row goes to its next user | 50.9, from 51.8 | 40 steps |
 
+With all of them, one run of 216 steps and two commits at 1 Gbit/s, on 4 hosts of 4 workers with their
+own cores, trained 7,354 samples/s with 64.4 kB per sample on the interfaces, a link that was 95% busy
+and a peak of 15.8 GiB. 0.2.0 had 6,619 samples/s, 73 kB and 17.0 GiB on another machine.
+[link-bytes.md](link-bytes.md) accounts for the bytes.
+
 A snapshot stops training for 14 to 18 ms, of which the passes over 1.9 million slots are a part that
 grows with the shards.
 
