@@ -41,3 +41,10 @@ Users' modules need not be thread-safe, so the commands use processes, forked fr
 imports PyTorch once while the parent verifies the export. Decoding in the parent would cost it at
 least 4 us per sample plus the transfer, and would limit the command to a few workers (estimated, not
 built). Workers therefore read their own row groups and return only logits.
+
+## One row with 600 tables
+
+It took 18 ms. The guess was the decoder's analysis of the schema, but with a cached decoder it still
+took 17 ms on a loaded machine. `pyarrow.table(table)` exports and imports every column, and was called
+twice. Removing one call and a slice gave 6.2 ms, and removing the other 2.0 ms (0.5 ms with 60
+tables). A dictionary of Python lists still takes 39 ms, which is its conversion to Arrow.

@@ -39,3 +39,21 @@ This is a known limit: a grown table of 191 GB on 64 row shards causes 12 TB of 
 An export contains every row. Loading all of them would put every row in the first commit and in the
 reference's memory. The loader regenerates each row's seeded value, and drops rows that equal it and
 have no optimizer state.
+
+## Adding a table
+
+A new table changed the shape of the first layer, which was then initialized. For built-in models, each
+input now has a key (feature and column, or pair of features), and keeps its weights. New inputs get
+zeros, so step 0 has the old predictions. A table that is initialized to zero would then never get a
+gradient, so its inputs copy the weights of other inputs instead.
+
+AUC on the second night of `examples/movielens/three_nights.py`, at step 0 and after 79 steps:
+
+| Model | Night 1 | Initialized | Mapped |
+|---|---|---|---|
+| `mlp` | 0.7153 | 0.5771, 0.7424 | 0.7153, 0.7435 |
+| `dlrm` | 0.7154 | 0.4548, 0.7419 | 0.7154, 0.7455 |
+| `dcn_v2` | 0.7163 | 0.4450, 0.7435 | 0.7163, 0.7453 |
+
+`deepfm` keeps its shapes. Loading with the mapping takes 24 ms for 1 million parameters, and 184 ms
+for 10 million.
