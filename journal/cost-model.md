@@ -116,13 +116,31 @@ memory per dense parameter and the width of dense gradients were adjusted after 
 Dense gradients of small models pack into 36 bits per value, and those of a model of 20 million
 parameters into about 27. With 36 for all, its bytes were predicted 10% too high.
 
+## The task graph
+
+The constants above described a driver and I/O threads that no longer exist. Workers now run any ready
+task, so the model is three lower bounds: the link, the CPU time per core, and the chain from the first
+replies to the last update. The costs of exchanges, task dispatch and hops are gone. With the old
+kernel factors and before any fit, it was within -18% to +3% in 15 runs on 4 hosts.
+
+All runs shared the machine's memory and caches with other work, at load averages of 35 to 50. The
+calibration of one kernel varied from 40 to 101 ns between them.
+
+| Change | Why |
+|---|---|
+| The link probe reuses its frames | It faulted in new pages for every all-to-all and read 0.9 GB/s on loopback, so jobs without a link limit chose relocation. It now reads 1.75 to 2.15 GB/s |
+| The probe's messages have at least 128 kB, in at least 8 all-to-alls | On 64 machines it read 26 to 49 MB/s from about 5 all-to-alls |
+| Indexing is fitted separately for owners and requesters | One sum had charged owners 0.03 operations per row. They take 0.6, which matters for balance |
+| Shared rows and late moves are on the chain | All traffic of relocation had counted as background |
+| Workers stall for 0.29 of the first replies and last gradients | Relocated plans were limited by CPU time alone, so rounds seemed useless and the planner took one. `uniform` ran 137 ms with one round and 121 with four. Smoothing the maximum instead changed no choice |
+
+The last fit has 25 constants and 13 runs, each with 9 values, and is within -15% to +16% on them.
+So few runs do not determine all constants; the others stay near their earlier values.
+
 ## Still wrong
 
-- Forced pooling of `marketplace` without a link limit took 171 ms against a predicted 124.
-- The measured time of the Python loop varies from 75 to 114 ns between starts on one machine, and all
-  costs of the agent scale with it.
-- On an overloaded machine one of 16 equal hosts measured 2.3 times slower. It got fewer shards, and
-  the busiest host had 1.12 times the mean row operations.
-- With the earlier pipeline, `long_bags` on 16 hosts of one core took 296 ms with the automatic plan
-  and 266 with whole tables. That was not repeated.
+- The calibration takes 0.25 s and sees the load of that moment. One job without a link limit was
+  predicted 16% too slow in one start, and 30% too fast in the next.
+- Hosts of one core are slower than predicted: `multihot` on 16 of them by 18%.
+- The model counts the messages of each all-to-all separately, although [some are merged](message-batching.md).
 - The CPU time of commits is not modelled.

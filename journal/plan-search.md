@@ -69,6 +69,11 @@ hosts and a slow link, the chosen plans had a predicted 1.1 to 1.4, because 20 p
 hosts are balanced only by splits that add 3% to 4% to the bytes. The rest was unequal processors (the
 planner had expected 1.8). Those workers were busy for under 10% of a step, so it cost no time.
 
+With the task graph, the limit of 10% cost too much: `multihot` at 1 Gbit/s took 131 ms with its longest
+bag split, and 113 ms with whole tables and 1.6 times the mean rows on one host. The limit is 5%. The
+score also counts 10% of the bytes like 3% of the time, instead of 1%: on 64 hosts at 100 Gbit/s,
+plans with 144 to 166 kB per sample were within 3% in predicted time, and only bytes are predicted well.
+
 ## 64 hosts and the batch size
 
 Predicted kB per sample for 4 billion rows on 64 hosts of 8 workers and 96 GiB, at 10 Gbit/s:
