@@ -1,6 +1,7 @@
 """`shardembed train` with two relocated widths: commits, recovery, evaluation and export."""
 
 import shutil
+import time
 
 from shardembed.export.inspection import verify_export
 
@@ -11,13 +12,17 @@ TABLES = [
 ]
 
 
-def test_relocated_rows_survive_a_rollback_and_the_loss_of_two_disks(harness):
+def write_relocating_job(harness, step_count):
     harness.write_job(
-        40,
+        step_count,
         tables=TABLES,
         plan={"relocation": True, "scheme": "dedup", "sharding": "row_wise", "hot_rows": 0},
         optimizer={"sparse": {"name": "rowwise_adagrad"}},
     )
+
+
+def test_relocated_rows_survive_a_rollback_and_the_loss_of_two_disks(harness):
+    write_relocating_job(harness, 40)
     harness.faults.add_rule("fault", "worker.gradients", "kill", step=10)
     harness.add_step_barrier(22)
     command = harness.start_train(4)
@@ -29,3 +34,15 @@ def test_relocated_rows_survive_a_rollback_and_the_loss_of_two_disks(harness):
     summary = harness.check_result(harness.start_train(3))
     assert all(event["guest_row_count"] for event in harness.read_events("plan_chosen"))
     assert verify_export(harness.output_directory)["model_digest"] == summary["model_digest"]
+
+
+def test_idle_workers_are_not_hung_during_a_slow_export(harness):
+    """The workers have left the engine before the rows return to their shards."""
+    write_relocating_job(harness, 4)
+    host_timeout_seconds = 4
+    harness.faults.add_rule("disk", "cluster.command", "block", command="Export")
+    command = harness.start_train(2, "--host-timeout", host_timeout_seconds)
+    harness.wait_for_fault("disk")
+    time.sleep(2 * host_timeout_seconds)
+    harness.faults.release("disk")
+    assert harness.check_result(command)["recovery_count"] == 0, command.stderr

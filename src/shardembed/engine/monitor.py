@@ -55,6 +55,8 @@ class EngineMonitor:
 
     def get_longest_task_seconds(self) -> float:
         """Return the longest time for which a worker has neither finished a task nor polled."""
+        if self._layout.engine["is_stopping"].item():  # Workers that have left no longer poll.
+            return 0.0
         start_time = min(worker["start_time"].item() for worker in self._layout.workers[:-1])
         return (time.monotonic_ns() - start_time) / 1e9
 
