@@ -18,6 +18,7 @@ from shardembed.transport.frames import compute_stream_id
 from shardembed.transport.handshake import Handshake, Hello
 from shardembed.transport.mesh import Mesh
 from shardembed.transport.sockets import parse_address
+from tests.support.clusters import wait_until
 from tests.support.engines import MessageGraph, fork_pools
 from tests.support.mesh import JOB_ID, TIMEOUT_SECONDS, TOKEN, start_servers
 
@@ -122,6 +123,36 @@ def test_invalid_stream_fails_the_engine(create_stream, reason):
         with pytest.raises(PeerError, match=reason) as raised:
             graph.finish_exchange(engine)
     assert raised.value.host_index == 0
+
+
+@pytest.mark.parametrize("source_count", [1, 2])
+def test_repeated_message_neither_blocks_its_node_nor_replaces_another(source_count):
+    graph = MessageGraph()
+    with connect_raw_peer(graph) as (engine, peer):
+        peer.sendall(encode_frame(b"data", iteration=1) * 2 + encode_frame(b"first"))
+        assert receive_payload(graph, engine) == b"first"
+        graph.start_exchange(engine, [None, None], source_count)
+        with pytest.raises(PeerError, match="arrived twice") as raised:
+            graph.finish_exchange(engine)
+    assert raised.value.host_index == 0
+
+
+@pytest.mark.parametrize("is_peer_lost", [False, True])
+def test_pending_send_outlasts_its_iteration(is_peer_lost):
+    payload, graph = bytes(2**26), MessageGraph()  # It exceeds the buffers of both sockets.
+    with connect_raw_peer(graph) as (engine, peer):
+        graph.start_exchange(engine, [payload, None], 1)
+        peer.sendall(encode_frame(b"data"))
+        assert graph.finish_exchange(engine)[0] == b"data"
+        assert engine.monitor.list_pending_peers() == [0]
+        if is_peer_lost:
+            peer.close()
+            with pytest.raises(PeerError):
+                graph.finish_exchange(engine)
+        else:
+            with peer.makefile("rb") as file:
+                assert file.read(HEADER_BYTES + len(payload))[HEADER_BYTES:] == payload
+            wait_until(lambda: not engine.monitor.list_pending_peers(), "the end of the send")
 
 
 class PriorityGraph(Graph):

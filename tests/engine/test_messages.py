@@ -76,7 +76,7 @@ def test_slots_and_memory_are_reused():
     assert heap_cursors[-1] - heap_cursors[0] < 3_000_000
 
 
-@pytest.mark.parametrize("route", ["host", "grid"])
+@pytest.mark.parametrize("route", ["host", "grid", "direct"])
 def test_abort_ends_the_local_engine_and_fails_its_peers(route):
     graphs = [MessageGraph(route) for _ in range(4)]
     with start_engines(graphs, routes={route}) as (engines, meshes, _):
@@ -88,6 +88,11 @@ def test_abort_ends_the_local_engine_and_fails_its_peers(route):
             graphs[2].finish_exchange(engines[2])
         with pytest.raises(PeerError) as raised:
             graphs[0].finish_exchange(engines[0])
+        meshes[3].abort()  # On the grid, host 1 has no connection to host 2.
+        with pytest.raises(PeerError):
+            graphs[1].finish_exchange(engines[1])
+        with pytest.raises(PeerError):
+            graphs[0].start_exchange(engines[0], [b""] * 4, 4)
     assert raised.value.host_index == 2
 
 

@@ -10,7 +10,7 @@ from shardembed.engine.graph import Argument, Node
 from shardembed.engine.kernels import heap, messages
 from shardembed.engine.kernels.frames import MAX_PAYLOAD_BYTES
 from shardembed.engine.kernels.state import ENGINE, INSTANCE, SLOT, SLOT_COUNT, WORKER
-from shardembed.errors import ShardembedError
+from shardembed.errors import PeerError, ShardembedError
 from shardembed.system.arena import Arena, GrowingBuffer, Scope
 from shardembed.workers.serialization import deserialize_value, serialize_value
 
@@ -114,7 +114,8 @@ class Task:
     def get_messages(self, node: Node) -> Ranges:
         """Return the 64-byte-aligned message from each host. It is empty if the host sent none."""
         ranges = Ranges(*np.zeros((2, self._host_count), np.int64))
-        messages.list_ranges(self._locate_instance(node), *ranges)
+        if (host := messages.list_ranges(self._locate_instance(node), *ranges)) >= 0:
+            raise PeerError(f"the message of host {host} for {node.name} arrived twice", host)
         return ranges
 
     def send_messages(self, node: Node, ranges: Ranges) -> None:

@@ -34,13 +34,16 @@ def send_ranges(
 @short_kernel
 def list_ranges(
     instance_address: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64]
-) -> None:
-    """Write the arena range of each source's message."""
+) -> int:
+    """Write the arena range of each source's message. Return a source with two, or -1."""
     address = view_record(instance_address, INSTANCE).frames if len(offsets) else 0
     while address:
         frame = view_record(address, FRAME)
+        if offsets[frame.source]:
+            return int(np.int64(frame.source))
         offsets[frame.source] = locate_payload(frame) - get_engine(instance_address).base
         lengths[frame.source], address = frame.byte_count, frame.next
+    return -1
 
 
 @short_kernel

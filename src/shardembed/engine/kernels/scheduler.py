@@ -30,7 +30,7 @@ def release_if_ready(worker: Record, instance: Record, finished: int) -> int:
     if (
         instance.release_time
         or instance.satisfied_count < node.dependency_count
-        or instance.source_count != node.source_count
+        or instance.source_count < node.source_count
         or instance.missing_frame_count
     ):
         return finished
