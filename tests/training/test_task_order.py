@@ -1,0 +1,108 @@
+"""The graph's edges alone order a step: any delay of a task or of the agent gives the same bits."""
+
+import gc
+import os
+import random
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from shardembed import faults
+from shardembed.data.listing import list_dataset
+from shardembed.data.reader import iterate_batches
+from shardembed.reference.trainer import ReferenceTrainer
+from shardembed.training.hooks import CommitFlags
+from shardembed.training.host_trainer import HostTrainer
+from tests.support import hosts, task_delays
+from tests.support.jobs import create_job, draw_samples
+
+PLANS_PER_JOB = 3
+BATCH_SIZE = 48
+STEP_COUNT = 20
+TABLES = [
+    {"name": "user", "num_embeddings": 2000, "embedding_dim": 64},
+    {"name": "item", "num_embeddings": 150, "embedding_dim": 64, "feature_names": ["a", "b"]},
+    {"name": "tag", "num_embeddings": 9, "embedding_dim": 64, "pooling": "mean"},
+]
+MODELS = [
+    {"name": "mlp"},
+    {"name": "dcn_v2", "cross_layer_count": 1, "cross_rank": 4},
+    {"name": "deepfm"},
+    {"name": "dlrm", "hidden_sizes": [512, 512]},  # Its largest product is deferred.
+]
+
+
+class DelayedHooks(hosts.RecordingHooks):
+    def prepare_update(self, row_keys):
+        """However late this call is, no row has been written before it was marked."""
+        time.sleep(random.Random(int(row_keys.sum())).choice([0, 0, 0, 0.03]))
+        for local, contents, is_marked in zip(
+            self.store.held_shards, self.contents, self.is_marked, strict=True
+        ):
+            rows = np.hstack([local.weights, local.state]).view(np.uint32)
+            assert ((rows == contents).all(axis=1) | is_marked).all()
+        super().prepare_update(row_keys)
+
+
+def create_job_with_redone_steps(directory, seed):
+    """Some steps have much larger sample weights, so their first attempt is inexact."""
+    options = {
+        "tables": TABLES,
+        "data": {"sample_weight": "weight"},
+        "model": MODELS[seed % len(MODELS)],
+        "plan": {"early_replies": True},
+        "evaluation": {"interval_steps": 7},
+        "eval_sample_count": 3 * BATCH_SIZE,
+        "training": {
+            "batch_size": BATCH_SIZE,
+            "micro_batch_size": 4,
+            "max_gradient_norm": [None, 0.05, 0.05][seed % 3],
+            "exchange_bits": [None, None, 12][seed % 3],
+        },
+    }
+    job, rng = create_job(directory / "schema", **options), np.random.default_rng(seed)
+    columns = draw_samples(job, STEP_COUNT * BATCH_SIZE, rng).to_pydict()
+    columns["weight"] = np.repeat(rng.choice([1, 1, 1, 1e5], STEP_COUNT), BATCH_SIZE)
+    return create_job(directory, train_data=[columns], **options)
+
+
+def compute_reference(job):
+    """Return the digests and the evaluations by step."""
+    trainer, digests, evaluations = ReferenceTrainer(job), {}, {}
+    for step, batch in enumerate(iterate_batches(job, list_dataset(job, "train"), "train"), 1):
+        trainer.run_step(batch)
+        digests[step] = trainer.get_digest()
+        if step % job.evaluation.interval_steps == 0:
+            batches = iterate_batches(job, list_dataset(job, "eval"), "eval")
+            evaluations[step] = trainer.evaluate(batches)
+    return digests, evaluations
+
+
+@pytest.mark.parametrize("seed", range(len(MODELS)))
+def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed):
+    job, rng = create_job_with_redone_steps(tmp_path, seed), np.random.default_rng(seed)
+    expected_digests, expected_evaluations = compute_reference(job)
+    evaluations, train = {}, HostTrainer.train
+
+    def train_and_evaluate(trainer, listing, progress):
+        def evaluate_model(progress):
+            evaluations[progress.step] = trainer.evaluate(list_dataset(job, "eval"))
+
+        return train(trainer, listing, progress, evaluate_model=evaluate_model)
+
+    faults.load_environment_handlers()  # It is cached, so only the workers get the handler.
+    monkeypatch.setenv(faults.FAULT_HANDLER_VARIABLE, task_delays.HANDLER_REFERENCE)
+    monkeypatch.setenv(task_delays.SEED_VARIABLE, str(seed))
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
+    monkeypatch.setattr(hosts, "RecordingHooks", DelayedHooks)
+    monkeypatch.setattr(HostTrainer, "train", train_and_evaluate)
+    gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
+    with hosts.ThreadCluster(job, worker_counts=[3, 4, 2]) as cluster:
+        for index in range(PLANS_PER_JOB):
+            plan = hosts.draw_plan(rng, cluster.layouts, host_count=3 - index % 3)
+            evaluations.clear()
+            cluster.train(plan, lambda step, _: CommitFlags(requests_commit=step % 5 == 2))
+            assert cluster.get_snapshot_digests().items() <= expected_digests.items(), plan
+            assert evaluations == expected_evaluations, plan
