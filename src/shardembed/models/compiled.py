@@ -101,7 +101,12 @@ class CompiledModel:
     def run_backward(self, vectors: PooledVectors, logit_gradients: Floats) -> list[DenseGradient]:
         """Write the gradients of `vectors`, and return those of each layer's weight and bias."""
         vectors.magnitudes = backpropagate_logits(
-            self._batch, logit_gradients, *self._vector_addresses, self._visits, vectors.rounding
+            self._batch,
+            len(logit_gradients),
+            logit_gradients,
+            *self._vector_addresses,
+            self._visits,
+            vectors.rounding,
         )
         gradients: list[DenseGradient] = []
         fields = self._network.layers[["input_width", "output_width", "bias_gradient"]]

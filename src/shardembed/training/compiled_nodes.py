@@ -18,24 +18,39 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.requester import RequesterIndex
 from shardembed.faults import has_fault_handlers, reach_fault_point
 from shardembed.jit.compilation import load_kernel
+from shardembed.models.kernels.network import MASK_BITS
 from shardembed.models.network import Network, NetworkRecords, has_compiled_tasks
 from shardembed.models.specification import ModelSpec
 from shardembed.system.arena import GrowingBuffer
-from shardembed.training import compiled_tasks, priorities
+from shardembed.training import compiled_tasks, merged_tasks, priorities
 from shardembed.training.compiled_tasks import MICRO_BATCH_INPUT, MODEL_SETTINGS, STEP_SAMPLES
 from shardembed.training.group_pooling import CHUNK_BYTES
 from shardembed.training.indexing import IndexNodes
 from shardembed.training.micro_batches import GradientSums
 
 MICRO_BATCH_KERNELS = (compiled_tasks.train_micro_batch, compiled_tasks.count_micro_batches)
+MERGED_KERNELS = (merged_tasks.train_merged_micro_batches, merged_tasks.count_merged_tasks)
+# Fewer weights stay in the L3 cache from one micro-batch to the next.
+MIN_MERGED_WEIGHT_COUNT = 2**21
 DENSE_KERNELS = (compiled_tasks.sum_dense_gradients, compiled_tasks.count_dense_gradient_tasks)
 # Each task of the dense gradients copies its panels, which fewer panel rows would not repay.
 PANEL_ROWS_PER_TASK = 192
 MIN_TASKS_PER_WORKER, MAX_TASKS_PER_WORKER = 2, 32
 
 
+def merges_micro_batches(job: Job) -> bool:
+    spec, output_width = ModelSpec(job), (*job.model.hidden_sizes, 1)[0]
+    return (
+        job.model.name == "mlp"
+        and spec.padded_width * output_width >= MIN_MERGED_WEIGHT_COUNT
+        and job.training.micro_batch_size % MASK_BITS == 0
+        and not spec.has_pooling_weights
+    )
+
+
 def load_compiled_tasks(job: Job) -> None:
-    for function in MICRO_BATCH_KERNELS + DENSE_KERNELS if has_compiled_tasks(job) else ():
+    kernels = MERGED_KERNELS if merges_micro_batches(job) else MICRO_BATCH_KERNELS
+    for function in kernels + DENSE_KERNELS if has_compiled_tasks(job) else ():
         load_kernel(function, 0)
 
 
@@ -67,7 +82,9 @@ class CompiledModelNodes:
         self._retained_vectors = GrowingBuffer(scope)
         size = min(job.training.micro_batch_size, job.training.batch_size)
         self._micro_batch_bytes = self._network.count_activation_bytes(size)
-        gradient_bytes = self._network.count_gradient_bytes(size) + CHUNK_BYTES
+        self._is_merged = merges_micro_batches(job)
+        max_count = merged_tasks.MAX_MERGED_COUNT if self._is_merged else 1
+        gradient_bytes = self._network.count_gradient_bytes(max_count * size) + CHUNK_BYTES
         constants: dict[str, Any] = graph.routing.features._asdict() | {
             "network": self._network.records,
             "is_weighted": spec.columns.is_weighted,
@@ -79,6 +96,7 @@ class CompiledModelNodes:
             MODEL_SETTINGS,
             argument=self._argument,
             weight_task_count=count_weight_tasks(self._network, graph.worker_count),
+            worker_count=graph.worker_count,
             micro_batch_size=size,
             parameters=graph.routing.replica_offset,
             vectors=vector_buffer,
@@ -107,13 +125,14 @@ class CompiledModelNodes:
     def add_micro_batches(self, graph: ExchangeGraph, inputs: list[Dependencies]) -> list[Node]:
         """Return the equivalent of `ModelNodes.rounds`."""
         rounds: list[Node] = []
+        kernels = MERGED_KERNELS if self._is_merged else MICRO_BATCH_KERNELS
         for round_index, dependencies in enumerate(inputs):
             settings = graph.scope.copy_array(self._settings)
             settings["round_index"] = round_index
             node = graph.add_node(
                 "train_micro_batch",
                 [self._described, *dependencies],
-                TaskKernel(*MICRO_BATCH_KERNELS, settings, build_task_error),
+                TaskKernel(*kernels, settings, build_task_error),
                 priority=priorities.MODEL + round_index,
             )
             if has_fault_handlers():  # A kernel cannot call them.

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.data.kernels.bags import slice_bags
+from shardembed.data.kernels.bags import Bags, slice_bags
 from shardembed.engine.kernels.state import INSTANCE, TASK_FINISHED, WORKER
 from shardembed.engine.kernels.tasks import get_engine, locate_argument, locate_settings
 from shardembed.exchange.sums import SumList
@@ -37,6 +37,7 @@ MODEL_SETTINGS = define_record(
     "argument",
     "round_index",
     "weight_task_count",
+    "worker_count",
     "micro_batch_size",
     "network",
     "parameters",
@@ -111,6 +112,22 @@ def view_features(base: int, settings: Record) -> FeatureArrays:
 
 
 @inline_kernel
+def slice_offsets(instance: int, first_sample: int, batch: MicroBatch) -> Bags:
+    settings, samples = get_settings(instance), get_samples(instance)
+    base = get_engine(instance).base
+    return slice_bags(
+        view_memory(
+            base + samples.offsets, settings.feature_count * samples.sample_count + 1, np.int32
+        ),
+        view_memory(base, 0, np.int64),  # The model reads no IDs.
+        view_memory(base + samples.id_weights, samples.id_weight_count, np.float32),
+        samples.sample_count,
+        first_sample,
+        first_sample + batch.sample_count,
+    )
+
+
+@inline_kernel
 def compute_loss(worker: Record, batch: MicroBatch, first_sample: int) -> NDArray[np.float32]:
     """Run the forward pass, add the loss to the worker's sum, and return the logits' gradients."""
     settings, samples = get_settings(worker.instance), get_samples(worker.instance)
@@ -120,8 +137,11 @@ def compute_loss(worker: Record, batch: MicroBatch, first_sample: int) -> NDArra
     weights = view_memory(base + samples.sample_weights + 4 * first_sample, shape[0], np.float32)
     logits = np.empty(shape, np.float32)
     compute_logits(batch, logits)
-    loss_sum = round_loss_sum(compute_cross_entropy(logits, labels, weights, logits))
-    view_array(worker.instance, settings.loss_sums, np.float64)[worker.index] += loss_sum
+    for start in range(0, batch.sample_count, settings.micro_batch_size):
+        part = logits[start : start + settings.micro_batch_size]
+        loss_sum = compute_cross_entropy(part, labels[start:], weights[start:], part)
+        loss_sum = round_loss_sum(loss_sum)
+        view_array(worker.instance, settings.loss_sums, np.float64)[worker.index] += loss_sum
     return logits
 
 
@@ -142,16 +162,7 @@ def train_micro_batch(worker_address: int) -> int:
     part = view_element(base + samples.micro_batches, index, MICRO_BATCH_INPUT)
     batch, features = locate_micro_batch(worker, index), view_features(base, settings)
     network, first_sample = get_network(batch), index * settings.micro_batch_size
-    offsets, _, id_weights = slice_bags(
-        view_memory(
-            base + samples.offsets, settings.feature_count * samples.sample_count + 1, np.int32
-        ),
-        view_memory(base, 0, np.int64),  # The model reads no IDs.
-        view_memory(base + samples.id_weights, samples.id_weight_count, np.float32),
-        samples.sample_count,
-        first_sample,
-        first_sample + batch.sample_count,
-    )
+    offsets, _, id_weights = slice_offsets(instance, first_sample, batch)
     is_sequence = view_array(instance, settings.is_sequence, np.bool_)
     vector_starts, value_starts, sample_indices = index_vectors(
         offsets, batch.sample_count, features.widths, is_sequence
@@ -196,7 +207,13 @@ def train_micro_batch(worker_address: int) -> int:
     exponent = view_array(instance, settings.exponents, np.int64)[0]
     rounding = (exponent, 0 if has_weights else features.gradient_bit_count)
     vector_magnitudes = backpropagate_logits(
-        batch, logit_gradients, value_address, gradient_address, visits, rounding
+        batch,
+        batch.sample_count,
+        logit_gradients,
+        value_address,
+        gradient_address,
+        visits,
+        rounding,
     )
     if has_weights:
         apply_pooling_weights(vectors, gradients, *weighting, has_weights)

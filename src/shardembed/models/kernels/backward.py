@@ -18,6 +18,7 @@ from shardembed.models.kernels.network import (
     get_prefix_mask,
     get_row_offset,
     locate_scratch,
+    slice_samples,
 )
 from shardembed.models.kernels.pairwise_sum import sum_pairwise
 from shardembed.models.kernels.panels import (
@@ -37,12 +38,12 @@ from shardembed.models.kernels.tiles import (
 
 
 @inline_kernel
-def finish_output_gradients(batch: MicroBatch, layer: Record, has_relu: bool) -> None:
+def finish_output_gradients(batch: MicroBatch, layer: Record, has_relu: bool, scratch: int) -> None:
     """Apply ReLU's derivative, and add what the parameter gradients need to the activations."""
     tile_bytes, width = get_network(batch).tile_bytes, layer.output_width
     bias_gradient = view_memory(batch.activations + layer.bias_gradient, width, np.float32)
     bias_gradient.fill(0)
-    first_column = view_memory(locate_scratch(batch), batch.sample_count, np.float32)
+    first_column = view_memory(scratch, batch.sample_count, np.float32)
     for sample in range(batch.sample_count):
         offset = layer.outputs + get_row_offset(tile_bytes, layer.row_bytes, sample)
         outputs = view_memory(batch.activations + offset, width, np.float32)
@@ -89,12 +90,18 @@ def compute_input_gradients(batch: MicroBatch, layer: Record, panel: Record) -> 
 
 
 @kernel
-def backpropagate_layers(batch: MicroBatch) -> None:
-    """Turn the gradients of the last layer's outputs into those of the first layer's blocks."""
+def backpropagate_layers(batch: MicroBatch, micro_batch_size: int) -> None:
+    """Turn the gradients of the last layer's outputs into those of the first layer's blocks.
+
+    `batch` may consist of several micro-batches of whole tiles. Each has its own bias gradients.
+    """
     network = get_network(batch)
     for layer_index in range(network.layer_count - 1, -1, -1):
         layer = get_layer(batch, layer_index)
-        finish_output_gradients(batch, layer, layer_index + 1 < network.layer_count)
+        has_relu = layer_index + 1 < network.layer_count
+        for start in range(0, batch.sample_count, micro_batch_size):
+            part = slice_samples(batch, start, micro_batch_size)
+            finish_output_gradients(part, layer, has_relu, locate_scratch(batch))
         for index in range(layer.panel_start, layer.panel_stop):
             if get_panel(batch, index).block_start != network.dense_block:
                 compute_input_gradients(batch, layer, get_panel(batch, index))

@@ -101,6 +101,14 @@ def locate_scratch(batch: MicroBatch) -> int:
 
 
 @inline_kernel
+def slice_samples(batch: MicroBatch, start: int, max_count: int) -> MicroBatch:
+    """`start` is the first sample of a tile. The result has no scratch memory of its own."""
+    offset = count_tiles(start) * get_network(batch).tile_bytes
+    tiles = (batch.activations + offset, batch.gradients + offset)
+    return MicroBatch(*batch[:2], *tiles, min(max_count, batch.sample_count - start))
+
+
+@inline_kernel
 def get_prefix_mask(bit_count: int) -> int:
     return -1 if bit_count >= MASK_BITS else ~(-1 << bit_count)
 

@@ -36,6 +36,7 @@ def compute_logits(batch: MicroBatch, logits: NDArray[np.float32]) -> None:
 @kernel
 def backpropagate_logits(
     batch: MicroBatch,
+    micro_batch_size: int,
     logit_gradients: NDArray[np.float32],
     values: int,
     gradients: int,
@@ -49,7 +50,7 @@ def backpropagate_logits(
         for label in range(len(output_gradients)):
             output_gradients[label] = logit_gradients[sample, label]
         interaction_gradients[sample] = sum_pairwise(output_gradients)
-    backpropagate_layers(batch)
+    backpropagate_layers(batch, micro_batch_size)
     if not get_network(batch).group_count:
         return interaction_gradients[:0]
     rest = (interaction_gradients, gradients, rounding)
