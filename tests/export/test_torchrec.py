@@ -101,6 +101,13 @@ def test_unreadable_checkpoint_is_refused(tmp_path):
             import_checkpoint(job, path, str(tmp_path / "model"))
 
 
+def test_other_file_format_is_refused_with_the_accepted_ones(tmp_path):
+    job = load_job(EXAMPLE_DIRECTORY / "job.toml")
+    np.save(tmp_path / "item.npy", np.zeros((4, 4), np.float32))
+    with pytest.raises(InvalidInputError, match=r"item\.npy as .* a \.safetensors file"):
+        import_checkpoint(job, tmp_path / "item.npy", str(tmp_path / "model"))
+
+
 @pytest.mark.skipif(
     "TORCHREC_PYTHON" not in os.environ, reason="set TORCHREC_PYTHON to a Python with torchrec"
 )

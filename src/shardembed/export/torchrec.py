@@ -92,7 +92,10 @@ def open_checkpoint(path: Path) -> Checkpoint:
             "torch.distributed.checkpoint"
         ) from error
     except (OSError, RuntimeError, safetensors.SafetensorError) as error:
-        raise InvalidInputError(f"cannot read the checkpoint {path}: {error}") from error
+        raise InvalidInputError(
+            f"cannot read {path} as a torch.distributed.checkpoint directory, a torch.save file "
+            f"or a .safetensors file: {error}"
+        ) from error
     shapes = {key: tuple(tensor.shape) for key, tensor in tensors.items()}
     return Checkpoint(path, shapes, tensors.__getitem__)
 
