@@ -118,7 +118,7 @@ of `feabc45` have the same digest at each of the job's 1,000 steps.
 |---|---|---|---|
 | `feabc45`, then `f6c87bf` after the power loss | Default, which relocated rows; relocation off | Killed and suspended workers, four partitions, etcd leader, killed and suspended coordinator, power loss on all, two machines destroyed and replaced, three hosts cut off (second job only) | 44 and 42, and the summaries at step 1,000 |
 | `73e9b42` | The same; the default relocated rows after the first recovery | Two coordinators in turn hang in a restore (twice), no etcd majority, packet loss, a disk of 8 MiB/s, a suspended host, SIGTERM | 42 and 37, and the summaries |
-| `490faf8` | Default and relocation off; neither relocated | See [the results](../docs/fault-testing.md#separate-machines) | 25 and 20 |
+| `490faf8` | Default and relocation off; neither relocated | See [the results](#release-020-on-separate-machines) | 25 and 20 |
 | `f5903ab` | Default; relocation on | See the results | 17 and 14 |
 
 - The default plan followed the measured link, which varied from 0.3 to 1.8 Gbit/s, and the cost
@@ -147,6 +147,83 @@ of `feabc45` have the same digest at each of the job's 1,000 steps.
 | The late stripe failure uses small blocks | The same write fails, but the real block size was not covered. It now runs with both |
 | A kill is dated from its start | As strict. The job must still commit a new step in a later generation without the killed hosts |
 | The frame fuzz tests fill the reader's buffers directly | Weaker: they covered neither the blocking receive of calls nor the mesh's new checksum. They now run for both, and new tests cover the socket kernel with a fragmented stream and a send that outlasts its exchange |
+
+### Release 0.2.0 on separate machines
+
+Revision `490faf8` on 8 virtual machines of 8 AMD EPYC cores, and 3 more for etcd. Two `marketplace`
+jobs of 2 million rows ran on them at the same time, each with 3 workers per host and default commit
+and timeout settings. One had the default plan, the other `plan.relocation = false`; neither relocated
+rows. A step took about 0.5 s. The links are tunnels of 1.3 to 1.8 Gbit/s, and speeds vary between
+runs. Each fault ran once, in this order, and each cell has the figures of both jobs.
+
+| Fault | Seconds until training starts again | Replayed steps |
+|---|---|---|
+| A worker is killed | 1.0, 1.2 | 23, 28 |
+| All workers of a host are suspended | 5.2, 5.0 | 19, 41 |
+| One-way partition | 7.5, 6.9 | 24, 59 |
+| Partition of one pair | 10.6, 10.0 | 7, 23 |
+| The etcd leader is killed | No pause | 0 |
+| The coordinator is killed | 5.7, 5.2 | 15, 32 |
+| A host and an etcd member are cut off | 6.5, 6.6 | 8, 7 |
+| A worker is killed, and two coordinators in turn hang during the restore | 13.2, 11.7 | 12, 15 |
+| Power loss on all 11, under 2 s after a commit is reported | 16 from the agents' start, at the reported step | |
+| Two machines destroyed at once, the coordinator among them | 6.3, 6.8 | 16, 23 |
+| Three machines destroyed at once | Waits, and `status` names the files and their hosts | |
+
+All 526 commit reports, of 45 commits, have the reference's digest and sample count, and no generation
+starts below a reported step. `python -m benchmarks.multihost.check_events JOB DIRECTORY` applies these checks
+to the collected event logs of any run.
+
+On `f5903ab`, a job with the default plan and one with `plan.relocation = true` passed the same checks
+for 31 commits, with a killed worker, a one-way partition, two hosts cut off and a power loss on one.
+The table above has the runs of earlier revisions, which add
+replaced machines, a lost etcd majority, packet loss, a slow disk and complete jobs.
+
+### The campaign of release 0.2.0
+
+Revision `f5903ab`, with the jobs of `check_faults.sh` divided among nine machines of 8 cores. On one
+such machine, the whole script takes 31 minutes with 5 parallel jobs.
+
+| Run | Faults | Commits checked | Violations |
+|---|---|---|---|
+| 14 random jobs | 561 | 3,528 | 0 |
+| `commit.url` on a shared directory | 34 | 474 | 0 |
+| Flipped replica bits, three hosts lost, pair partitions | 39 | 142 | 0 |
+
+The four planted bugs were caught.
+
+Revision `7f6d510` trained `marketplace` for one hour on 4 machines of 4 cores, with default settings
+and no recovery in 8,500 steps. For 5 of those minutes one host ran only a tenth of the time.
+
+### Recovery time of release 0.2.0
+
+The job is `marketplace` on 4 hosts of 4 workers and 4 AMD EPYC cores, with 2 GB of tables each. A
+lost host is silent, and the other three load its shards. Detection takes 3.1 to 4.3 s, and 0.1 s for
+a worker. Each cell has the seconds until training starts, and in parentheses until the first step is
+done. Revision `b2c5ea9`, every run.
+
+| Fault | Separate machines, 1.2 Gbit/s | One machine and one disk, 5 Gbit/s |
+|---|---|---|
+| Worker crash | 2.0 (3.2) | 3.3 (3.9), 3.8 (4.5) |
+| Host death | 8.4 (10.5) | 11.1 (13.5) |
+| Host hang | 7.8 (10.1) | 11.6 (13.7) |
+| Host partition | 8.3 (10.9) | 8.8 (10.6) |
+| Coordinator death | 9.0 (11.5) | 10.3 (12.7) |
+| Coordinator hang | 9.2 (11.7) | 11.3 (14.8) |
+| Coordinator partition | 9.1 (12.1) | 9.4 (11.3) |
+| Commit file per host | 0.8 GB | 1.1 GB |
+| Replayed steps | 6 to 13 | 21 to 27 |
+
+`python -m benchmarks.multihost.recovery_time DIRECTORY JOB` measures the second column. A rollback reads the
+host's whole commit file, so four hosts on one disk wait for that disk. Its rate varied from 1.5 to
+4.5 GB/s. [recovery-time.md](recovery-time.md) has the runs of earlier revisions.
+
+With larger shards the link is the limit. An empty machine that replaced a host with 4.1 GB of tables
+fetched 2.26 GB at 1 Gbit/s, and training started 20.0 s after planning began: 1.11 times the transfer
+time (`f1cda39`, one run).
+
+With a 60 s interval a commit is confirmed 40 s after its snapshot, so a fault can replay up to 100 s
+of steps.
 
 ## Not covered
 

@@ -33,7 +33,7 @@ Rejected: keeping the commit file in the page cache. It reads at 44 GB/s, but fi
 
 ## All runs
 
-Seconds until training starts, and in parentheses until the first step is done. docs/fault-testing.md
+Seconds until training starts, and in parentheses until the first step is done. fault-campaign.md
 has those of `b2c5ea9`.
 
 | One machine | Worker crash | Host death | Coordinator death |
