@@ -57,6 +57,10 @@ grows with the shards.
 
 ## The price: recovery
 
+A rollback fetches relocated rows from the hosts that committed them. After a worker crash at 5 Gbit/s,
+with a commit of 1.1 GB per host, training resumed in 3.5 s with relocation and 1.9 s without, and a
+host received up to 259 MB instead of 38 (one run each, on a loaded machine).
+
 Every host also gets the record of every segment and reads its index, which is quadratic in the host
 count: computed, 3.3 GB from the coordinator on 1,000 hosts. Unless relocation is forced, the planner
 declines it where that would take over 2 s: from about 600 hosts at 5 Gbit/s, or 170 at 50 MB/s. From
