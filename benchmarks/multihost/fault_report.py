@@ -45,7 +45,10 @@ def print_report(events: list[dict]) -> None:
     origin = select_events(events, "first_step_finished")[0]["time"]
     previous_time = origin
     for _, start in sorted(starts.items())[1:]:
-        if pauses := select_events(events, "training_paused", previous_time, start["time"]):
+        # A suspended host logs its pause when it resumes, possibly during a later generation.
+        latest = select_events(events, "progress", previous_time, start["time"])
+        earliest_time = max([previous_time, *(event["time"] - 10 for event in latest)])
+        if pauses := select_events(events, "training_paused", earliest_time, start["time"]):
             print(f"{pauses[0]['time'] - origin:6.1f} {describe_pause(events, pauses[0], start)}")
         previous_time = start["time"]
     print(

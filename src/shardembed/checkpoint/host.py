@@ -98,6 +98,7 @@ class HostCheckpointer:
         self._view: HostView | None = None
         self._committer: HostCommitter | None = None
         self._preloaded: Baseline | None = None
+        self._latest_tracker: RowTracker | None = None  # Also that of a load that failed.
         self._activity_counter = 0
         self._sent_bytes = 0
         self._service = FileService(self._directory, self.job_tag, self._count_activity)
@@ -178,11 +179,11 @@ class HostCheckpointer:
         cancellation.check()
         if view is None or view.generation != generation:
             raise AbortedError(f"generation {generation} is not current on this host")
-        previous = self._take_baseline()
-        baseline = None if is_full else prepare_baseline(previous, get_next_sequence(view.head) - 1)
+        baseline = self._take_baseline()
+        baseline = None if is_full else prepare_baseline(baseline, get_next_sequence(view.head) - 1)
         self._restore_arguments = (generation, store, plan, host_index)
         store.assign_shards(plan, host_index)
-        tracker = self._load_shards(store, view.segments, previous, baseline, cancellation)
+        tracker = self._load_shards(store, view.segments, baseline, cancellation)
         self._committer = HostCommitter(
             tracker,
             view,
@@ -204,10 +205,9 @@ class HostCheckpointer:
         cancellation: Cancellation,
     ) -> None:
         """Outside a generation, load commit `sequence`. Then `restore` reads only later ones."""
-        previous = self._take_baseline()
-        baseline = prepare_baseline(previous, sequence)
+        baseline = prepare_baseline(self._take_baseline(), sequence)
         store.assign_shards(plan, host_index)
-        tracker = self._load_shards(store, segments, previous, baseline, cancellation)
+        tracker = self._load_shards(store, segments, baseline, cancellation)
         self._preloaded = Baseline(tracker, sequence)
 
     def return_rows(self, segments: tuple[Segment, ...]) -> int:
@@ -306,21 +306,23 @@ class HostCheckpointer:
         self,
         store: ShardStore,
         segments: Sequence[Segment],
-        previous: Baseline | None,
         baseline: Baseline | None,
         cancellation: Cancellation,
     ) -> RowTracker:
-        """Reuse the buffers of `previous` and the rows of `baseline`."""
+        """Two trackers together never use more memory than the plan has for one."""
+        if previous := self._latest_tracker:
+            previous.release_snapshot_pages()
         names = [segment.name for segment in segments]
         tracker = RowTracker(store.shards, names, cancellation, store.slots, store.relocation_pools)
         shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
         budget = get_snapshot_budget(shard_bytes, self._buffer_fraction)
-        tracker.allocate_buffer(budget, previous.tracker.buffer_storage if previous else None)
+        tracker.allocate_buffer(budget, previous.buffer if previous else None)
         if self._undo_fraction and not store.slots:
             undo_bytes = int(self._undo_fraction * shard_bytes)
-            tracker.allocate_undo_log(undo_bytes, previous.tracker.undo_log if previous else None)
-        population = start_thread(tracker.populate_pages, "commit-prepare")
-        RowLoader(
+            tracker.allocate_undo_log(undo_bytes, previous.undo_log if previous else None)
+        self._latest_tracker = tracker
+        population = None if previous else start_thread(tracker.populate_pages, "commit-prepare")
+        loader = RowLoader(
             tracker,
             store.layouts,
             self.create_reader(),
@@ -328,8 +330,15 @@ class HostCheckpointer:
             store.initialize_range,
             baseline,
             self._count_activity,
-        ).load_segments(segments)
-        cancellation.get_result(population)
+        )
+        try:
+            loader.load_segments(segments)
+        finally:
+            if previous:
+                previous.release_row_pages()
+        cancellation.get_result(
+            population or start_thread(tracker.populate_pages, "commit-prepare")
+        )
         return tracker
 
     def _get_committer(self) -> HostCommitter:

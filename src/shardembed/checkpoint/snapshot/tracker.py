@@ -40,7 +40,7 @@ from shardembed.numerics.digest import DIGEST_MODULUS, RowHasher, create_row_has
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from shardembed.storage.slots import SlotChanges, SlotLayout
-from shardembed.system.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, libc
+from shardembed.system.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, libc, round_up
 from shardembed.system.linux import get_core_count
 
 SEEDED_VERSION = 0
@@ -60,6 +60,14 @@ def hash_local_rows(
 ) -> NDArray[np.uint64]:
     shard, row_ids = local.shard, local.get_row_ids(rows)
     return hash_rows(local.layout, shard.table_index, row_ids, shard.column_start, weights, state)
+
+
+def release_pages(*arrays: NDArray) -> None:
+    """Return the whole pages of `arrays` to the system. Their contents become undefined."""
+    for array in arrays:
+        start = round_up(array.ctypes.data, mmap.PAGESIZE)
+        stop = (array.ctypes.data + array.nbytes) // mmap.PAGESIZE * mmap.PAGESIZE
+        libc.madvise(start, max(0, stop - start), mmap.MADV_DONTNEED)
 
 
 def list_row_offsets(row_counts: Sequence[int], slots: SlotLayout | None) -> list[int]:
@@ -123,7 +131,6 @@ class RowTracker:
         self.hashes = [self._hashes[rows] for rows in ranges]
         self._shard_order = np.argsort(table["row_offset"])
         self.buffer: ByteArray = np.empty(0, np.uint8)
-        self.buffer_storage = self.buffer
         self.undo_log: UndoLog | None = None
         self._cancellation = cancellation
         self._lock = threading.Lock()
@@ -134,14 +141,14 @@ class RowTracker:
         self._low_free_counts = np.zeros(0, np.int64)
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
-        """Create the pools of copied rows, in `reusable` if that is large enough."""
+        """Create the pools of copied rows, in `reusable` if that has their size."""
         slot_counts = divide_buffer(self._held_shards, buffer_bytes)
         counts = list(slot_counts.values())
         offsets = np.cumsum([0, *(size * count for size, count in slot_counts.items())])
-        if reusable is None or len(reusable) < offsets[-1]:
-            # The second half is never touched unless this host takes over the shards of another.
-            reusable = np.empty(2 * offsets[-1], np.uint8)
-        self.buffer_storage, self.buffer = reusable, reusable[: offsets[-1]]
+        self.buffer = self.buffer if reusable is None else reusable
+        if len(self.buffer) != offsets[-1]:  # Other pools would leave unused pages resident.
+            release_pages(self.buffer)
+            self.buffer = np.empty(offsets[-1], np.uint8)
         pools = np.zeros(len(counts), POOL_DTYPE)
         pools["address"] = self.buffer.ctypes.data + offsets[:-1]
         pools["stack_offset"] = np.cumsum([0, *counts])[:-1]
@@ -189,6 +196,14 @@ class RowTracker:
         ]
         with ThreadPoolExecutor(get_core_count()) as executor:
             list(executor.map(lambda arguments: hash_range(*arguments), ranges))
+
+    def release_snapshot_pages(self) -> None:
+        """Free the arrays that a baseline does not need. The generation must have been fenced."""
+        release_pages(self.arrays.slots, self._seeded_hashes)
+
+    def release_row_pages(self) -> None:
+        """Free the other arrays. Exceptions and blocked threads may still refer to this tracker."""
+        release_pages(self.arrays.versions, self._hashes)
 
     def populate_pages(self) -> None:
         """Take the page faults of the first snapshot ahead of it. The contents are unchanged."""

@@ -199,7 +199,8 @@ class Host:
         if self.shard_lock.acquire(timeout=self.timeouts.host):
             try:
                 store = self.get_prepared_job().store
-                store.assign_shards(Plan(host_count=1, tables=()), 0)
+                empty_plan = Plan(host_count=1, tables=())
+                self.checkpointer.preload_shards(store, empty_plan, 0, (), -1, Cancellation())
                 store.arena.release_free_memory()
             finally:
                 self.shard_lock.release()
