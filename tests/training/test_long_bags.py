@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.reference.trainer import ReferenceTrainer
-from tests.support.hosts import ThreadCluster, build_plan, draw_plan, hash_store, train_reference
+from tests.support.hosts import ThreadCluster, build_plan, draw_plan, train_reference
 from tests.support.jobs import create_job
 
 ROW_COUNT = 3000
@@ -54,7 +54,7 @@ def test_sum_beyond_float64_precision_does_not_depend_on_the_plan(tmp_path, monk
             for store, hooks in zip(cluster.stores, cluster.hooks, strict=True):
                 local = store.shards[0]
                 local.weights[:] = weights[local.get_row_ids(np.arange(local.shard.row_count))]
-                hooks.row_hashes = hash_store(store)
+                hooks.contents[0] = np.hstack([local.weights, local.state]).view(np.uint32)
             return run_trainers(trainers)
 
         monkeypatch.setattr(cluster, "run_trainers", run_trainers_from_weights)
