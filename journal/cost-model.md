@@ -141,6 +141,8 @@ So few runs do not determine all constants; the others stay near their earlier v
 
 - The calibration takes 0.25 s and sees the load of that moment. One job without a link limit was
   predicted 16% too slow in one start, and 30% too fast in the next.
-- Hosts of one core are slower than predicted: `multihot` on 16 of them by 18%.
+- Rounds cost CPU time that the model lacks, probably because each reads the tables again. `long_bags`
+  took 79 and 87 ms with one round, and 88 and 106 with the four that the planner takes.
+- Hosts of one core are slower than predicted: `multihot` on 16 of them by 18% of the prediction.
 - The model counts the messages of each all-to-all separately, although [some are merged](message-batching.md).
 - The CPU time of commits is not modelled.

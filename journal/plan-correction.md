@@ -32,6 +32,7 @@ ones. Times are medians, in ms.
 The last run was meant to show a change of route, and showed a wrong prior instead. We had guessed
 normal errors, twice as wide for messages as for bytes, so the review blamed the messages. Both now
 have the same heavy-tailed distribution. With the numbers of that run, the review then chooses `host`.
+That was not repeated on the machines.
 
 The CPU factors are large because the tunnel preempts tasks on a host's only core. The link's time
 is then partly counted twice.
@@ -45,7 +46,8 @@ is then partly counted twice.
 | The same with 10% | Both faults |
 | 30%, or 3% once the prediction is off by a factor of 1.3 | Neither. Chosen |
 
-The measurements of six jobs on 4 hosts led to no trial.
+The measurements of six jobs on 4 hosts led to no trial. After the model began to charge for few
+rounds, it proposed another plan for three of seven, which had run with one or two rounds.
 
 ## A change waits for a commit
 

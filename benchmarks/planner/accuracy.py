@@ -27,7 +27,7 @@ from benchmarks.planner.runs import Case, Record, measure_case
 from shardembed.planner.cost.estimate import compute_imbalance
 
 STANDARD_WORKLOADS = ("marketplace", "multihot", "uniform", "mixed", "long_bags", "low_skew")
-RELOCATABLE_WORKLOADS = ("marketplace", "uniform", "low_skew")
+RELOCATABLE_WORKLOADS = ("marketplace", "uniform", "mixed", "low_skew")
 
 
 def force_plans(base: Case, *texts: str) -> list[Case]:
@@ -85,6 +85,8 @@ def list_alternatives(case: Case, record: Record) -> list[Case]:
     ]
     if case.bandwidth != "1gbit":
         texts.append(f"packing={not plan.is_packed}".lower())
+    else:
+        texts.append("sharding=table_wise")
     if case.bandwidth == "none":
         texts.append("scheme=pooled")
     elif case.workload in RELOCATABLE_WORKLOADS:
