@@ -163,6 +163,26 @@ consecutive write and read. On `multihot`, whose vectors are 850 kB, no variant 
 The rest of the task is 2.8 us for indexing, 7.8 forward, 5.4 backward and 1.1 for the bound. With
 16 busy workers, products and memory accesses both take about twice their time on a quiet core.
 
+### The step of `mlp`
+
+The forward product and the input gradients do not depend on the boundaries of micro-batches. A task
+of a large `mlp` therefore takes up to 4 of one round, and reads the 79 MB of weights twice in all.
+On one host of 2 workers, that reduced the task from 617 to 325 us per sample.
+
+In two traces, one host received its dense gradients 100 ms after another, and published late.
+Frames of replicas could overtake those gradients, and now follow them. The delay left the next
+trace, but the step time did not measurably change.
+
+| `marketplace`, 4 hosts of 4 workers, 5 Gbit/s, one run of 30 steps | Median step, ms | Micro-batch, us per sample |
+|---|---|---|
+| 0.2.0 | 692 | |
+| Compiled tasks | 499 | 535 |
+| Replicas after dense gradients | 513 | 571 |
+| Merged micro-batches, ten minutes later | 462 | 415 |
+
+That is 1.5 times 0.2.0, and the target was 1.6. The link alone needs about 290 ms for 176 kB per
+sample. Over half of those bytes are dense gradients and parameters, which no model task overlaps.
+
 ### A miscompilation
 
 The row product first loaded its accumulator only if a flag was clear, inside a loop of unknown
@@ -175,5 +195,5 @@ for AVX-512 and AVX2, and a test pins fingerprints of 0.2.0 with 200 samples.
 ### Not done
 
 - A static dense index. All indexing of `mlp` is 3% of its core time, and runs while the link is busy.
-- `mlp` still reads 79 MB of weights twice per micro-batch. The bits of those two products do not
-  depend on the micro-batch, so a task could cover several.
+- The planner does not know that more rounds leave fewer micro-batches to merge.
+- Two other prefetch orders in `slice_bags` were slower: 0.93 and 0.97 us against 0.78, paired.
