@@ -81,5 +81,6 @@ def print_report(events: list[dict]) -> None:
 
 
 if __name__ == "__main__":
-    lines = [line for path in sys.argv[1:] for line in Path(path).read_text().splitlines()]
+    # A power loss can leave zero bytes before a line.
+    lines = [line.rpartition("\0")[2] for path in sys.argv[1:] for line in Path(path).read_text().splitlines()]
     print_report(sorted(map(json.loads, lines), key=lambda event: event["time"]))
