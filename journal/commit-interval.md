@@ -28,3 +28,43 @@ earlier by the measured delay. Those steps count as part of the commit.
 were 10, 30, 32, 74, 56 and 85 s, and commits cost 5.07% of the training time. At the mean cost of
 2.4 s per commit, the first three intervals lost 10% and the last three 3.4%; the costs of single
 commits were not recorded. The interval follows a measurement by one commit, hence 30 and 32 s.
+
+## Adding the fault rate
+
+That policy had two faults. It ignored failures. And when a commit outlasted its interval there was no
+idle step to compare with, so the estimate was 0.1 s and commits ran back to back: on separate machines
+they took over a quarter of the rate (2.19 against 3.06 steps/s below).
+
+| Change | Reason |
+|---|---|
+| A commit's own cost sets the time to the next, after at least 5 idle steps | No lag of one commit, and always a baseline. Host 0 decides alone |
+| No standard error is subtracted | With few steps it hid the whole cost |
+| After a fault, Young's interval `sqrt(2 * cost * time between faults)`, at least 4 s | The times of the last 8 recoveries are in the generation record, so they outlive the coordinator |
+| Sending takes a fifth of the previous interval instead of two thirds | Until a commit is confirmed, a fault replays the whole interval before it |
+
+Five hosts and a spare of 4 cores, tunnels of about 150 MB/s, `marketplace`, revision `5ff8591`. After
+310 s came one fault a minute: a host killed and restarted, a worker killed, a host suspended for 20 s,
+a worker, a host. One run each, on different machines, whose speeds differ. Rates are steps/s.
+
+| Job and policy | Quiet rate | Quiet commit cost | All five faults | The last four |
+|---|---|---|---|---|
+| 2 million rows, release 0.2.0 | 2.19 | Always committing | 1.53 (70%) | 1.69 (77%) |
+| The new policy | 3.06 | 4.2% | The first hit the spare | 2.13 (70%) |
+| Without the fault rate | 3.06 | 5.1% | 0.82 (27%) | 0.86 (28%) |
+| Sending for two thirds | 2.92 | 4.2% | 1.06 (36%) | 1.48 (51%) |
+| 20 million rows (2 GB per host), the new policy | 3.21 | 6.4% | -0.56 | 0.32 (10%) |
+| No relocation, six members | 2.55 | 4.8% | -0.06 | 0.71 (28%) |
+| No relocation, with a spare; one link was slow | 1.17 | 24% | 0.45 | 0.81 |
+
+The old policy, on an earlier revision with 20 million rows, committed back to back at 2.29 steps/s and
+kept 0.99 (43%) over four faults in 311 s.
+
+**The target of 75% is missed, and at 2 GB per host the new policy is worse under these faults than
+the old one.** Both changes gain by themselves, and the quiet rate rose by 40%. But a commit of that job
+costs 5 to 8 s of a saturated link, so 5% means an interval of 140 to 210 s, and the first fault replayed
+about 90 s. The rest goes to [pauses](recovery-time.md) of 6 to 35 s, and to the commit that restores
+redundancy after a host's loss, which rewrites all rows and saves no new step. Commits of 4 s every 20 s
+already lose 20% and replay 10 s per fault, so no interval reaches 75% on these links.
+
+The estimate is noisy: consecutive commits of one job read 0.1 to 2.6 s, and intervals 10 to 60 s.
+Untried: smoothing it; repairing only the lost pieces; no relocation while faults are frequent.

@@ -85,3 +85,37 @@ commit, counts uncommittable steps toward the wait timeout, and prefers a spare 
 | Random per state directory | A new directory could no longer resume from `commit.url` |
 | A hash of the settings | Two nights with the same job file and other input would collide |
 | **Random, unless the URL has a commit with the same settings and input** | Chosen. Two runs of that one job share no metadata store, so a lease file at the URL keeps them apart. It rests on clocks; a run that is suspended for over 12 s is not protected |
+
+## A coordinator that cannot be starved
+
+| Change | Evidence |
+|---|---|
+| One host per 128, up to 3, gets no shards: the coordinator and its standbys, which stand for election first. An elected member frees its shards | Of 256 one-core hosts, the coordinator's agent used 13% of its core, and it had 2.9 GB available against the members' 0.2 to 0.4. No lease of a live coordinator expired |
+| From 64 hosts, a plan search runs in a subprocess | For 996 hosts a first plan takes 6 s of CPU and one after the loss of a tenth 2.2 s. The imports take 1 s, so small clusters use a thread |
+| A new coordinator with the same members keeps the plan | 0.03 s for 996 hosts |
+| From 64 agents, heartbeats pass through one relay per group of about sqrt(N). A failed relay is bypassed at once, and every 16th heartbeat is direct | About 110 calls a second at 1,000 hosts instead of 500 (computed). Not measured by itself |
+| One `CoordinatorState`, owned by the control loop. Other threads send events, and answer heartbeats from an immutable table | No lock remains in the registry. The plan cache is still shared, under a lock |
+
+A test caught a successor that turned a member into a standby, because it had not read the manifest yet.
+It now takes the members from the generation in their heartbeats.
+
+### 256 one-core hosts, 1.02 billion rows
+
+The first attempt never trained. Tunnels failed during the first restore, and each aborted restore left
+its row tracker resident: 440 MB on the host that I inspected, which had 10 MB available. Members
+missed heartbeats, which aborted the next restore. A restore now returns the previous tracker's pages
+explicitly. The second attempt, `5ff8591` with that fix:
+
+| Event | Seconds to the first step | Of which |
+|---|---|---|
+| Coordinator destroyed | 27 | Election 6. The standby had been exchanged with a slow host, which resigned, so shards moved |
+| Its successor destroyed | 22 | Election 7, gathering 2, planning 6, restore 3, first step 3 |
+| Power loss on 26 hosts, restarted after 2 s | 53 | Waiting for their workers 26, planning 6, restore 18, first step 3 |
+
+The last misses the target of 40 s. One file had lost three pieces, so the job had to wait. Then a
+healthy member was left out, for a cause that I did not find, so shards moved after all. There were also
+two interruptions without an injected fault: a failed tunnel in the first restore, and the replacement of
+a host with a slow link, which counted as a recovery.
+
+Steps took 0.80 to 0.83 s on the `host` route (predicted 0.74 to 0.89) and 0.82 s on `grid` (0.90). A
+commit cost 0.8 to 1.4 s. No period was quiet for long enough to measure their share of the time.

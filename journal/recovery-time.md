@@ -60,3 +60,34 @@ took 12 to 15 s. The machine was not quiet again in time for a comparison.
 
 Next: plan while a silent host's timeout runs; keep the guest pool across plans; touch the step buffers
 in parallel before the first step, which now does it serially (2 to 3 s after a start).
+
+## Preloading, the undo log and planning ahead
+
+The targets became 2 s to the first step after a worker crash, 8 s after a host's loss, and 2 s for a
+join. The runs are those of [commit-interval.md](commit-interval.md#adding-the-fault-rate): about 2 GB per
+host, after five minutes of training, so the commit files are larger than above. Seconds to the first step:
+
+| Configuration | Worker crash | Host killed | Host suspended | Join |
+|---|---|---|---|---|
+| Default (relocation), a spare | 10.7, 13.6 | 14.4, 30.4 | 34.9 | |
+| No relocation, a spare | 8.9, 4.1 | 13.8 | 22.0 | |
+| No relocation, no spare, no preloading | 7.8, 8.9 | 6.1, 12.5 | 21.0 | 9.6, 11.4 |
+| The same with preloading and `commit.undo_fraction = 1` | 1.6; 2.7 during a join | 13.7, 12.8 | 28.8 | 9.1, 7.0, 8.6 |
+
+**Only the undo log meets a target.** After shards or rows have moved, their committed values are in
+other hosts' files, so a rollback reads them over the link, with all replaced versions.
+
+- **The undo log** copies a row before its first write after a snapshot. The slowest rollback took 0.6 s
+  instead of 6.6 to 7.4. It is off by default: it doubles the memory of the shards, does not cover
+  relocated rows, and a new plan allocates and touches it again, which is the probable cause of about
+  5 s on every host.
+- **Preloading** moved 5.2 to 7.7 s of a joining host's load out of the pause. Running it together with
+  the undo log was a mistake, since those 5 s hide its gain. The slowest host's load exceeded the median
+  by 1.1 to 2.3 s, against 7.3 and 9.1 s without preloading. On 252 hosts a join paused 6.6 s.
+- **Planning while a timeout runs** begins after half of it. The restore after a member's suspension
+  began 0.2 s after the pause, against 0.7 to 1.0 s where nothing was planned ahead.
+- **A recovery waits** up to the restart timeout for members whose agents are already back, so that
+  their shards need not move. Not measured by itself.
+
+Next: skip chunks whose rows a later segment replaces; keep relocated rows in their slots in a rollback;
+keep the undo log's memory across plans; spread a lost host's shards even when a spare exists.

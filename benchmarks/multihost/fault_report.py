@@ -56,7 +56,9 @@ def print_report(events: list[dict]) -> None:
     )
     print("last digest", commits[max(commits)]["model_digest"])
     progress = select_events(events, "progress")
-    faults = [event for event in select_events(events, "training_paused") if event["is_fault"]]
+    faults = [
+        event for event in select_events(events, "training_paused", origin) if event["is_fault"]
+    ]
     first, last = (faults or progress[-1:])[0], progress[-1]
     rate = (first["step"] - starts[min(starts)]["step"] - 1) / (first["time"] - origin)
     costs = select_events(events, "commit_cost")
@@ -82,5 +84,9 @@ def print_report(events: list[dict]) -> None:
 
 if __name__ == "__main__":
     # A power loss can leave zero bytes before a line.
-    lines = [line.rpartition("\0")[2] for path in sys.argv[1:] for line in Path(path).read_text().splitlines()]
+    lines = [
+        line.rpartition("\0")[2]
+        for path in sys.argv[1:]
+        for line in Path(path).read_text().splitlines()
+    ]
     print_report(sorted(map(json.loads, lines), key=lambda event: event["time"]))
