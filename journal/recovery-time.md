@@ -85,7 +85,7 @@ other hosts' files, so a rollback reads them over the link, with all replaced ve
   the undo log was a mistake, since those 5 s hide its gain. The slowest host's load exceeded the median
   by 1.1 to 2.3 s, against 7.3 and 9.1 s without preloading. On 252 hosts a join paused 6.6 s.
 - **Planning while a timeout runs** begins after half of it. The restore after a member's suspension
-  began 0.2 s after the pause, against 0.7 to 1.0 s where nothing was planned ahead.
+  began 0.2 s after the pause, against 0.4 to 1.0 s where nothing was planned ahead.
 - **A recovery waits** up to the restart timeout for members whose agents are already back, so that
   their shards need not move. Not measured by itself.
 

@@ -167,3 +167,13 @@ def test_preloaded_host_reads_only_later_commits(cluster, later_commit_count):
     cluster.train(later_commit_count, fraction=0.6)
     read_count = count_chunk_reads(cluster, [1])  # This also compares all rows.
     assert (read_count > len(cluster.coordinator.manifest.segments)) == bool(later_commit_count)
+
+
+def test_restore_releases_the_pages_of_a_tracker_that_is_still_referenced(tmp_path):
+    with CheckpointCluster(tmp_path, build_job(((20_000, 16),))) as cluster:
+        cluster.begin_generation([0])
+        cluster.train(fraction=1.0)
+        hashes = cluster.members[0].checkpointer._committer.tracker.hashes[0]
+        assert hashes.all()
+        cluster.begin_generation([0])
+        assert not hashes[1000:-1000].any()  # A released page reads as zeros.
