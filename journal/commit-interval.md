@@ -66,5 +66,9 @@ about 90 s. The rest goes to [pauses](recovery-time.md) of 6 to 35 s, and to the
 redundancy after a host's loss, which rewrites all rows and saves no new step. Commits of 4 s every 20 s
 already lose 20% and replay 10 s per fault, so no interval reaches 75% on these links.
 
+On one machine at 5 Gbit/s with a fixed interval of 30 s, sending for a fifth gave 29,900 committed
+samples/s and for two thirds 30,100. The reference was run for the first 63 of the 129 committed steps
+of the table's jobs other than 0.2.0, and all digests were equal.
+
 The estimate is noisy: consecutive commits of one job read 0.1 to 2.6 s, and intervals 10 to 60 s.
 Untried: smoothing it; repairing only the lost pieces; no relocation while faults are frequent.

@@ -118,4 +118,5 @@ two interruptions without an injected fault: a failed tunnel in the first restor
 a host with a slow link, which counted as a recovery.
 
 Steps took 0.80 to 0.83 s on the `host` route (predicted 0.74 to 0.89) and 0.82 s on `grid` (0.90). A
-commit cost 0.8 to 1.4 s. No period was quiet for long enough to measure their share of the time.
+commit cost 0.8 to 1.4 s. No period was quiet for long enough to measure their share of the time. The
+12 of its 26 commits that were compared have the reference's digest, after each of the faults too.
