@@ -1,5 +1,8 @@
 """Exception types. The type determines the exit status and whether the job recovers."""
 
+# EX_TEMPFAIL of sysexits.h: the same command, run again, resumes the job.
+RESUMABLE_EXIT_STATUS = 75
+
 
 class ShardembedError(Exception):
     """An error with a message for the user. It ends the job unless it is a RecoverableError."""
@@ -42,7 +45,7 @@ class NumericError(ShardembedError):
 class RecoverableError(ShardembedError):
     """A fault after which training resumes from the last commit in a new generation."""
 
-    exit_status = 75
+    exit_status = RESUMABLE_EXIT_STATUS
 
 
 class AbortedError(RecoverableError):

@@ -5,7 +5,6 @@ import contextlib
 import numpy as np
 import pytest
 
-from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, PieceWriter, verify_file
@@ -30,6 +29,7 @@ from shardembed.numerics.digest import hash_rows
 from shardembed.numerics.rows import initialize_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
+from shardembed.system.cancellation import Cancellation
 from tests.support.checkpoints import build_job
 
 

@@ -3,9 +3,9 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.checkpoint.assignment import assign_segments
-from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.export.rows import RowChunk
+from shardembed.system.cancellation import Cancellation
 from tests.support.checkpoints import (
     CheckpointCluster,
     build_job,

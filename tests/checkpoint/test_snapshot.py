@@ -4,10 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from shardembed.checkpoint import committer, host
-from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.redundancy import writer as distribution
 from shardembed.config.progress import TrainingProgress
 from shardembed.errors import AbortedError
+from shardembed.system.cancellation import Cancellation
 from tests.support.checkpoints import CheckpointCluster, build_job
 
 

@@ -56,7 +56,7 @@ def test_reviews_end_with_a_fast_plan_and_its_step_time(error):
     measurements, review = run_reviews(
         profile, plan, functools.partial(simulate_measurement, actual)
     )
-    best_plan = choose_exchange_settings(actual, plan.tables[:-1]).plan
+    best_plan = choose_exchange_settings(actual, plan.embedding_tables).plan
     step_seconds = simulate_measurement(actual, review.result.plan).step_seconds
     assert step_seconds < 1.1 * simulate_measurement(actual, best_plan).step_seconds
     assert review.result.estimate.step_seconds == pytest.approx(step_seconds, rel=0.2)

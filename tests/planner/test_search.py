@@ -65,7 +65,7 @@ def test_a_feature_with_one_vector_per_id_gains_nothing_from_pooling():
 
 @pytest.mark.parametrize("sharding", SHARDINGS)
 def test_a_forced_sharding_applies_to_every_table(sharding):
-    for table in plan_small_job(force_settings(JOB, sharding=sharding)).plan.tables[:-1]:
+    for table in plan_small_job(force_settings(JOB, sharding=sharding)).plan.embedding_tables:
         assert get_sharding(table) == sharding
         assert len(set(table.hosts)) == len(table.hosts)
 
@@ -236,5 +236,5 @@ def test_pool_does_not_grow_with_the_relocated_tables():
     job = replace(build_job(tables, width=32), commit=CommitConfig(interval_seconds=30))
     statistics, cluster = draw_statistics(tables, exponent=0.1), build_cluster(4, gigabits=0.2)
     plan = create_checked_plan(job, statistics, cluster).plan
-    assert [table.is_relocated for table in plan.tables[:-1]] == [True] * 25
+    assert [table.is_relocated for table in plan.embedding_tables] == [True] * 25
     assert plan.relocation_pool_row_count < 24 * 50_000 / 4

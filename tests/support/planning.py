@@ -132,6 +132,6 @@ def check_plan(plan, layouts, host_count):
         assert not (table.hot_rows and table.is_replicated)
         is_dense = layout is layouts[-1]
         assert table.row_multiplier == (1 if is_dense else choose_row_multiplier(layout.row_count))
-    dense = plan.tables[-1]
+    dense = plan.dense_table
     assert dense.is_replicated and dense.column_block_count == 1
     assert len(set(dense.hosts)) == len(dense.hosts)

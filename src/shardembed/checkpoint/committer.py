@@ -8,7 +8,6 @@ from concurrent.futures import Future
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.checkpoint.cancellation import Cancellation, start_thread
 from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
 from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.format.chunks import ChunkEntry, encode_index
@@ -21,7 +20,9 @@ from shardembed.checkpoint.redundancy.writer import RateLimit, RedundantWriter
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
 from shardembed.storage.slots import SlotChanges
+from shardembed.system.cancellation import Cancellation
 from shardembed.system.linux import get_core_count
+from shardembed.system.threads import start_thread
 
 # The sweep of a rate-limited commit uses at most this fraction of the host's cores, unless the
 # snapshot buffer is low.
@@ -115,7 +116,7 @@ class HostCommitter:
             )
             return self._written_commit
 
-        return start_thread(write_commit, "commit")
+        return start_thread("commit", write_commit)
 
     def confirm_commit(self, view: HostView) -> None:
         """Apply the view of the commit that this host has written. Ignore any other."""

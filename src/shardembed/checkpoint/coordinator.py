@@ -10,7 +10,6 @@ from shardembed.checkpoint.assignment import (
     group_pieces,
     merge_segments,
 )
-from shardembed.checkpoint.cancellation import Cancellation, start_thread
 from shardembed.checkpoint.errors import (
     CommitUnavailableError,
     CommitWriteError,
@@ -38,7 +37,7 @@ from shardembed.checkpoint.redundancy.locations import (
     has_full_redundancy,
     list_candidates,
 )
-from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
+from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS, DiskResult
 from shardembed.checkpoint.redundancy.retention import (
     delete_abandoned_files,
     get_proven_sequence,
@@ -52,6 +51,11 @@ from shardembed.errors import PeerError
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
 from shardembed.storage.plan import Plan
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import map_in_threads, start_thread
+from shardembed.transport.methods import (
+    call_method,
+)
 
 THREAD_COUNT = 32
 # A spare that does not reply in this time is left out for the rest of the generation.
@@ -98,7 +102,7 @@ class CommitCoordinator:
             index = PieceIndex(listings.items())
             file = self._manifest_file = index.locate_file(head.manifest)
             reader = checkpointer.create_reader()
-            future = start_thread(lambda: read_manifest(reader, head, file), "commit-manifest")
+            future = start_thread("commit-manifest", lambda: read_manifest(reader, head, file))
             self.manifest = index.locate_segments(self._cancellation.get_result(future))
             check_readable(head, self._list_files())
             self._corrupt_files |= index.find_truncated_pieces(self._list_files())
@@ -273,23 +277,23 @@ class CommitCoordinator:
     def _call_agents(self, method: str, build_request: Callable[[str], object]) -> dict[str, str]:
         """Send a request to every agent. Return the error messages of their disks."""
 
-        def call_agent(address: str) -> bytes | None:
+        def call_agent(address: str) -> DiskResult | None:
             is_member = address in self._member_set
             timeout = WRITE_TIMEOUT_SECONDS if is_member else SPARE_TIMEOUT_SECONDS
-            request = encode_record(build_request(address))
+            request = build_request(address)
             try:
-                return bytes(client.call(address, method, b"", request, timeout=timeout)[0])
+                return call_method(client, address, method, request, DiskResult, timeout)
             except PeerError:
                 if is_member:
                     raise
                 return None
 
         client, addresses = self._checkpointer.locations.client, list(self._inventories)
-        replies = self._cancellation.map_in_threads(call_agent, addresses, THREAD_COUNT)
+        replies = map_in_threads(call_agent, addresses, THREAD_COUNT, self._cancellation)
         failures = {}
         for address, reply in zip(addresses, replies, strict=True):
             if reply is None:
                 del self._inventories[address]
-            elif reply:
-                failures[address] = reply.decode(errors="replace")
+            elif reply.error_message:
+                failures[address] = reply.error_message
         return failures

@@ -14,7 +14,7 @@ from shardembed.faults import reach_fault_point
 from shardembed.system.arena import round_up
 from shardembed.system.buffers import acquire_buffer
 from shardembed.system.disk_meter import disk_meter
-from shardembed.system.durability import fsync_directory
+from shardembed.system.durability import create_directory, fsync_directory, fsync_file
 
 COMMIT_DIRECTORY_NAME = "commits"
 # Direct I/O needs addresses, offsets and sizes that are multiples of this.
@@ -38,18 +38,11 @@ def sync_directory(path: Path) -> None:
         fsync_directory(path)
 
 
-def create_directory(path: Path) -> None:
-    if not path.is_dir():
-        create_directory(path.parent)
-        path.mkdir(exist_ok=True)
-        sync_directory(path.parent)
-
-
 class DurableFile:
     """A new file. Its whole blocks can be read as soon as `append` has returned."""
 
     def __init__(self, path: Path) -> None:
-        create_directory(path.parent)
+        create_directory(path.parent, sync_directory)
         reach_fault_point("commit.create", path=path)
         self._path = path
         self._file = open(path, "xb", buffering=0, opener=open_private_file)  # noqa: SIM115
@@ -76,7 +69,7 @@ class DurableFile:
         self._write(self._buffer[: self._buffered_count])
         with disk_meter.measure_operation():
             reach_fault_point("commit.fsync", path=self._path)
-            os.fsync(self._file.fileno())
+            fsync_file(self._file)
         reach_fault_point("commit.synced", path=self._path)
         self._file.close()
         sync_directory(self._path.parent)

@@ -12,7 +12,6 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from shardembed.checkpoint.cancellation import Cancellation, start_thread
 from shardembed.checkpoint.committer import HostCommitter
 from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
 from shardembed.checkpoint.errors import CommitUnavailableError
@@ -24,7 +23,6 @@ from shardembed.checkpoint.format.records import (
     HostView,
     Inventory,
     Segment,
-    decode_record,
     get_next_sequence,
     select_latest_head,
 )
@@ -35,6 +33,8 @@ from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.remote import (
     FAST_READ_TIMEOUT_SECONDS,
     FILE_METHOD,
+    DiskResult,
+    FileRequest,
     FileService,
 )
 from shardembed.checkpoint.redundancy.retention import (
@@ -56,6 +56,12 @@ from shardembed.planner.cost.memory import MAX_DATA_STRIPE_COUNT, get_snapshot_b
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.storage.slots import SlotChanges
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import start_thread
+from shardembed.transport.methods import (
+    register_bulk_method,
+    register_method,
+)
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
 
@@ -102,10 +108,10 @@ class HostCheckpointer:
         self._activity_counter = 0
         self._sent_bytes = 0
         self._service = FileService(self._directory, self.job_tag, self._count_activity)
-        server.register_method(FILE_METHOD, self._service.handle_request)
-        server.register_method(START_METHOD, self._handle_start)
-        server.register_method(HEAD_METHOD, self._handle_head)
-        server.register_method(VIEW_METHOD, self._handle_view)
+        register_bulk_method(server, FILE_METHOD, FileRequest, self._service.handle_request)
+        register_method(server, START_METHOD, GenerationStart, self._handle_start)
+        register_method(server, HEAD_METHOD, CommitHead, self._handle_head)
+        register_method(server, VIEW_METHOD, HostView, self._handle_view)
 
     @property
     def is_commit_running(self) -> bool:
@@ -176,7 +182,7 @@ class HostCheckpointer:
         """
         view, cancellation = self._view, self.cancellation
         load_checkpoint_kernels()
-        cancellation.check()
+        cancellation.raise_if_canceled()
         if view is None or view.generation != generation:
             raise AbortedError(f"generation {generation} is not current on this host")
         baseline = self._take_baseline()
@@ -321,7 +327,7 @@ class HostCheckpointer:
             undo_bytes = int(self._undo_fraction * shard_bytes)
             tracker.allocate_undo_log(undo_bytes, previous.undo_log if previous else None)
         self._latest_tracker = tracker
-        population = None if previous else start_thread(tracker.populate_pages, "commit-prepare")
+        population = None if previous else start_thread("commit-prepare", tracker.populate_pages)
         loader = RowLoader(
             tracker,
             store.layouts,
@@ -337,7 +343,7 @@ class HostCheckpointer:
             if previous:
                 previous.release_row_pages()
         cancellation.get_result(
-            population or start_thread(tracker.populate_pages, "commit-prepare")
+            population or start_thread("commit-prepare", tracker.populate_pages)
         )
         return tracker
 
@@ -351,8 +357,7 @@ class HostCheckpointer:
             self._activity_counter += 1
             self._sent_bytes += sent_bytes
 
-    def _handle_start(self, header: bytes, payload: memoryview) -> tuple[bytes, bytes]:
-        start = decode_record(payload, GenerationStart, "the start of a generation")
+    def _handle_start(self, start: GenerationStart) -> DiskResult:
         with self._lock:
             if start.instance_id != self._instance_id:
                 raise PeerError(f"the agent at {self.locations.address} has been restarted")
@@ -364,30 +369,27 @@ class HostCheckpointer:
             sequence = get_next_sequence(start.head)
             delete_abandoned_files(self._directory, self.job_tag, sequence, start.generation)
         had_head = start.head == self.get_inventory().head  # Then a full disk is no obstacle.
-        message = self._store_head(start.head)
-        return b"" if had_head else message, b""
+        result = self._store_head(start.head)
+        return DiskResult() if had_head else result
 
-    def _handle_head(self, header: bytes, payload: memoryview) -> tuple[bytes, bytes]:
-        head = decode_record(payload, CommitHead, "a head")
+    def _handle_head(self, head: CommitHead) -> DiskResult:
         self._check_generation(head.generation)
-        return self._store_head(head), b""
+        return self._store_head(head)
 
-    def _store_head(self, head: CommitHead | None) -> bytes:
-        """Return the message of an error, or nothing."""
+    def _store_head(self, head: CommitHead | None) -> DiskResult:
         if head:
             try:
                 write_head(self._directory, head)
             except OSError as error:
-                return f"{self.locations.address}: {error}".encode(errors="replace")
-        return b""
+                return DiskResult(f"{self.locations.address}: {error}")
+        return DiskResult()
 
-    def _handle_view(self, header: bytes, payload: memoryview) -> tuple[bytes, bytes]:
-        view = decode_record(payload, HostView, "a host's view of a commit")
+    def _handle_view(self, view: HostView) -> DiskResult:
         with self._lock:
             self._check_generation(view.generation)
             previous = self._view
             if previous and get_next_sequence(view.head) <= get_next_sequence(previous.head):
-                return b"", b""
+                return DiskResult()
             self._view = view
         self.maintainer.set_referenced_files(view.referenced_files, previous is not None)
         if view.head:
@@ -398,7 +400,7 @@ class HostCheckpointer:
                 self._on_confirmed(view.head)
         if committer := self._committer:
             committer.confirm_commit(view)
-        return b"", b""
+        return DiskResult()
 
     def _check_generation(self, generation: int) -> None:
         if generation != self._generation:

@@ -9,10 +9,9 @@ from typing import Any
 
 import numpy as np
 
-from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.checkpoint.files import STORE_ERRORS, verify_file
-from shardembed.checkpoint.format.chunks import ChunkEntry, get_row_bytes
+from shardembed.checkpoint.format.chunks import ChunkEntry
 from shardembed.checkpoint.format.records import Segment, StoredFile
 from shardembed.checkpoint.reader import StoredCommit, check_readable, open_commit
 from shardembed.checkpoint.redundancy.stripes import get_piece_size, is_readable
@@ -20,11 +19,12 @@ from shardembed.checkpoint.restore import RowLoader, read_index
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.export.rows import build_array_source
-from shardembed.export.threads import map_in_threads
 from shardembed.export.writer import check_output, create_attempt_id, publish_export, write_part
 from shardembed.numerics.digest import format_digest
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import map_lazily
 from shardembed.telemetry.summary import Summary
 
 # The rows that are in memory at one time.
@@ -89,7 +89,7 @@ def divide_tables(commit: StoredCommit) -> Iterator[list[Shard]]:
     group: list[Shard] = []
     free_bytes = GROUP_BYTES
     for index, layout in enumerate(commit.layouts):
-        row_bytes, start = get_row_bytes(layout, layout.width), 0
+        row_bytes, start = layout.get_row_bytes(layout.width), 0
         multiplier = commit.manifest.plan.tables[index].row_multiplier
         while start < layout.row_count:
             if free_bytes < row_bytes and group:
@@ -128,7 +128,7 @@ def iterate_restored_shards(commit: StoredCommit) -> Iterator[list[LocalShard]]:
             entries[entry.region.table_index].append(entry)
         return entries
 
-    max_row_bytes = max(get_row_bytes(layout, layout.width) for layout in commit.layouts)
+    max_row_bytes = max(layout.get_row_bytes(layout.width) for layout in commit.layouts)
     buffer = np.empty(max(GROUP_BYTES, max_row_bytes) // 4, np.float32)
     digest = 0
     for shards in divide_tables(commit):
@@ -170,7 +170,7 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
         return None
 
     tasks = [(file, i) for file in commit.files for i in list_required_pieces(commit, file)]
-    problems = [problem for problem in map_in_threads(verify_piece, tasks) if problem]
+    problems = [problem for problem in map_lazily(verify_piece, tasks) if problem]
     for _ in iterate_restored_shards(commit):
         pass
     return {

@@ -4,7 +4,6 @@ import functools
 
 import numpy as np
 
-from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.files import BLOCK_BYTES
 from shardembed.checkpoint.format.chunk_kernels import ShardTarget, place_rows
 from shardembed.checkpoint.format.chunks import decode_chunk
@@ -16,6 +15,7 @@ from shardembed.config.tables import build_table_layouts
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
+from shardembed.system.cancellation import Cancellation
 
 
 @functools.cache

@@ -9,8 +9,12 @@ import pyarrow.fs
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import Bytes, ManagedFileStore
+from shardembed.data.file_operations import (
+    delete_if_exists,
+    list_file_sizes,
+    write_with_backpressure,
+)
 from shardembed.data.filesystem import resolve_filesystem
-from shardembed.export.directory import FLUSH_INTERVAL_BYTES
 from shardembed.faults import reach_fault_point
 
 
@@ -24,9 +28,8 @@ class ObjectWriter:
 
     def append(self, content: Bytes) -> None:
         reach_fault_point("commit.write", path=Path(self._path))
-        self._stream.write(bytes(content))  # Arrow may keep the buffer until it is uploaded.
-        if self._stream.tell() % FLUSH_INTERVAL_BYTES < len(content):
-            self._stream.flush()
+        # Arrow may keep the buffer until it is uploaded.
+        write_with_backpressure(self._stream, bytes(content))
 
     def finish(self) -> None:
         reach_fault_point("commit.fsync", path=Path(self._path))
@@ -87,14 +90,11 @@ class ObjectStore:
             return memoryview(file.read_buffer(byte_count)).cast("B")
 
     def list_files(self) -> dict[str, int]:
-        selector = pyarrow.fs.FileSelector(self._path, allow_not_found=True)
-        entries = self._filesystem.get_file_info(selector)
-        return {entry.base_name: entry.size for entry in entries if entry.is_file}
+        return list_file_sizes(self._filesystem, self._path)
 
     def delete_file(self, name: str) -> None:
         reach_fault_point("commit.delete", path=Path(self._path, name))
-        with contextlib.suppress(FileNotFoundError):
-            self._filesystem.delete_file(f"{self._path}/{name}")
+        delete_if_exists(self._filesystem, f"{self._path}/{name}")
 
 
 def open_store(url: str) -> ManagedFileStore:

@@ -10,7 +10,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.checkpoint.cancellation import Cancellation, start_thread
 from shardembed.checkpoint.format.chunk_kernels import ChunkRows, ShardTarget, place_rows
 from shardembed.checkpoint.format.chunks import (
     ChunkEntry,
@@ -30,7 +29,9 @@ from shardembed.numerics.digest import DIGEST_MODULUS
 from shardembed.numerics.rows import initialize_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
+from shardembed.system.cancellation import Cancellation
 from shardembed.system.linux import get_core_count
+from shardembed.system.threads import map_in_threads, start_thread
 
 CORE_COUNT = get_core_count()
 # The threads that load chunks wait for disks and peers about as long as they compute.
@@ -136,17 +137,17 @@ class RowLoader:
         segments: Sequence[Segment],
         get_index: Callable[[Segment], list[ChunkEntry]] | None = None,
     ) -> None:
-        run = self._cancellation.map_in_threads
         shards = self._tracker.shards
         self._start_phase(self._seed_range, set(range(len(shards))) - self._retained)
         if self._baseline:
             self._apply_baseline(self._baseline.tracker)
         regions = [local.shard for local in shards]
-        indices = run(
+        indices = map_in_threads(
             get_index
             or (lambda segment: read_index(self._reader, segment, self._layouts, regions)),
             segments,
             THREAD_COUNT,
+            self._cancellation,
         )
         pairs = sorted(zip(segments, indices, strict=True), key=lambda pair: pair[0].sequence)
         # A stale row that is not stored needs its seeded value. Most are stored, so resetting comes
@@ -170,7 +171,7 @@ class RowLoader:
         completion = self._start_phase(self._finish_range, range(len(shards)), self._is_loaded)
         try:
             for group_tasks in groups:
-                run(self._load_chunk, group_tasks, THREAD_COUNT)
+                map_in_threads(self._load_chunk, group_tasks, THREAD_COUNT, self._cancellation)
         except BaseException as error:
             self._cancellation.cancel(error)  # `completion` is waiting for these chunks.
             raise
@@ -193,7 +194,7 @@ class RowLoader:
                 self._cancellation.cancel(error)  # Other phases may be waiting for this one.
                 raise
 
-        return start_thread(run_phase, "restore")
+        return start_thread("restore", run_phase)
 
     def _is_loaded(self, index: int) -> bool:
         return not self._uninitialized_counts[index] and not self._pending_chunk_counts[index]
@@ -223,7 +224,7 @@ class RowLoader:
             for stride in [RANGE_BYTES // get_shard_row_bytes(local)]
             for start in range(0, local.shard.row_count, stride)
         ]
-        self._cancellation.map_in_threads(process_range, tasks, CORE_COUNT)
+        map_in_threads(process_range, tasks, CORE_COUNT, self._cancellation)
 
     def _apply_baseline(self, previous: RowTracker) -> None:
         """Keep rows that are seeded or in a segment of both commits, and mark the others stale."""

@@ -55,6 +55,10 @@ class TableLayout(Struct, frozen=True):
         widths = {"sgd": 0, "rowwise_adagrad": 1, "adagrad": column_count, "adam": 2 * column_count}
         return widths["adam" if self.optimizer.is_adam else self.optimizer.name]
 
+    def get_row_bytes(self, column_count: int) -> int:
+        """Return the bytes of weights and optimizer state per row with `column_count` columns."""
+        return 4 * (column_count + self.get_state_width(column_count))
+
 
 def get_relocation_class(layout: TableLayout) -> tuple[int, float, float] | None:
     """Return what tables must have in common to share a pool of relocated rows.

@@ -3,7 +3,6 @@
 import itertools
 import threading
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -13,6 +12,7 @@ from shardembed.data.invalid_rows import read_valid_batches
 from shardembed.data.listing import Listing
 from shardembed.data.segments import FileReader, build_segments
 from shardembed.system.linux import get_core_count
+from shardembed.system.threads import map_in_threads
 
 MAX_PART_COUNT = 16
 SAMPLING_THREAD_COUNT = 4
@@ -57,5 +57,4 @@ def read_sample_batches(job: Job, listing: Listing, sample_count: int) -> list[S
             )
         return concatenate_batches(list(itertools.chain.from_iterable(batches)))
 
-    with ThreadPoolExecutor(min(SAMPLING_THREAD_COUNT, get_core_count()), "sampling") as executor:
-        return list(executor.map(read_range, ranges))
+    return map_in_threads(read_range, ranges, min(SAMPLING_THREAD_COUNT, get_core_count()))

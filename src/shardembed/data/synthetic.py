@@ -3,7 +3,6 @@
 import itertools
 import math
 import os
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +15,7 @@ from shardembed.config.suggestions import suggest_name
 from shardembed.data.workloads import WORKLOADS, SyntheticTable, Workload, solve_skew_exponent
 from shardembed.errors import InvalidJobError
 from shardembed.numerics.rows import permute_rows
+from shardembed.system.threads import map_in_threads
 
 DENSE_FEATURE_COUNT = 13
 ROW_GROUP_SIZE = 8192
@@ -75,8 +75,7 @@ def generate_workload(
             for group in itertools.chain([first_group], groups):
                 writer.write_table(group)
 
-    with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor:
-        list(executor.map(write_file, range(len(paths)), paths))
+    map_in_threads(lambda arguments: write_file(*arguments), enumerate(paths), MAX_THREAD_COUNT)
     job_path = directory / "job.toml"
     job_path.write_text(format_job(workload, tables, seed))
     return job_path

@@ -150,7 +150,7 @@ class ExchangeGraph(Graph):
                 name, argument, round_index, index, priorities, indexed, sendable, is_reply
             )
             for index, route in enumerate(self.routing.route_names)
-            if any(table.route == route for table in self.routing.plan.tables[:-1])
+            if any(table.route == route for table in self.routing.plan.embedding_tables)
         ]
         sent, received = zip(*transfers, *earlier[-1:], strict=True)
         return Transfer(

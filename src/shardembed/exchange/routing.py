@@ -17,7 +17,9 @@ from shardembed.system.arena import Scope
 
 def list_routes(plan: Plan) -> list[Route]:
     """Return the routes that `plan` uses. The control route has index 0."""
-    return list(dict.fromkeys([plan.control_route, *(table.route for table in plan.tables[:-1])]))
+    return list(
+        dict.fromkeys([plan.control_route, *(table.route for table in plan.embedding_tables)])
+    )
 
 
 class Routing:
@@ -102,7 +104,7 @@ class Routing:
         records, shard_counts = [], [0] * self.host_count
         for host, shard in self.plan.iterate_shards():
             route = self.plan.tables[shard.table_index].route
-            is_dense = shard.table_index == len(self.plan.tables) - 1
+            is_dense = shard.table_index == self.plan.dense_table_index
             channel = (0 if is_dense else self.route_names.index(route)) * self.host_count + host
             local_index, weights = shard_counts[host], -1
             shard_counts[host] += 1

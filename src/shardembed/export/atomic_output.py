@@ -1,7 +1,6 @@
 """An output file that appears only when it is complete."""
 
 import contextlib
-import os
 import posixpath
 import secrets
 from collections.abc import Iterator
@@ -10,11 +9,13 @@ from typing import Any
 
 from pyarrow import fs
 
+from shardembed.data.file_operations import (
+    create_durable_file,
+)
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.errors import ShardembedError
-from shardembed.export.directory import open_local_output
 from shardembed.faults import reach_fault_point
-from shardembed.system.durability import fsync_directory
+from shardembed.system.durability import create_directory, fsync_directory
 
 
 @contextlib.contextmanager
@@ -41,14 +42,10 @@ def open_renamed_output(filesystem: fs.FileSystem, path: str) -> Iterator[Any]:
     directory, name = posixpath.split(path)
     temporary_path = f"{directory}/.{name}.{secrets.token_hex(4)}.tmp"
     if is_local := filesystem.type_name == "local":
-        filesystem.create_dir(directory)
-    open_stream = open_local_output if is_local else filesystem.open_output_stream
+        create_directory(Path(directory))
     try:
-        with open_stream(temporary_path) as stream:
+        with create_durable_file(filesystem, temporary_path) as stream:
             yield stream
-            if is_local:
-                stream.flush()
-                os.fsync(stream.fileno())
     except BaseException:
         with contextlib.suppress(OSError):
             filesystem.delete_file(temporary_path)

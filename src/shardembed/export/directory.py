@@ -1,13 +1,19 @@
 """Durable file operations in the directory of an export, which is local or behind a URL."""
 
 import contextlib
-import io
 import os
 from collections.abc import Iterator
 from pathlib import Path
 
 import pyarrow.fs
 
+from shardembed.data.file_operations import (
+    OutputStream,
+    create_durable_file,
+    delete_if_exists,
+    list_file_sizes,
+    write_with_backpressure,
+)
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.export.index import (
     INDEX_FILE_NAME,
@@ -18,26 +24,21 @@ from shardembed.export.index import (
     decode_index,
 )
 from shardembed.faults import reach_fault_point
-from shardembed.system.durability import fsync_directory
-
-# Arrow uploads to S3 in the background from an unbounded queue. A flush waits for that queue.
-FLUSH_INTERVAL_BYTES = 2**25
+from shardembed.system.durability import create_directory, fsync_directory
 
 
 class OutputFile:
     """A new file that is written sequentially."""
 
-    def __init__(self, name: str, stream: io.BufferedWriter | pyarrow.NativeFile) -> None:
+    def __init__(self, name: str, stream: OutputStream) -> None:
         self.name = name
         self.byte_count = 0
         self._stream = stream
 
     def write(self, content: bytes | memoryview) -> None:
         reach_fault_point("export.write", file_name=self.name, offset=self.byte_count)
-        self._stream.write(content)
+        write_with_backpressure(self._stream, content)
         self.byte_count += len(content)
-        if self.byte_count % FLUSH_INTERVAL_BYTES < len(content):
-            self._stream.flush()
 
 
 class ExportDirectory:
@@ -57,23 +58,14 @@ class ExportDirectory:
     def create(self) -> None:
         """Create a local directory durably. An object store needs none."""
         if self.is_local:
-            path = Path(self.path)
-            missing = [directory for directory in (path, *path.parents) if not directory.exists()]
-            path.mkdir(parents=True, exist_ok=True)
-            for directory in missing:
-                sync_directory(directory.parent)
+            create_directory(Path(self.path), sync_directory)
 
     @contextlib.contextmanager
     def create_file(self, name: str) -> Iterator[OutputFile]:
         """The contents are durable on exit. The directory entry is durable after `sync`."""
-        path = self.get_path(name)
-        opener = open_local_output if self.is_local else self.filesystem.open_output_stream
-        with opener(path) as stream:
+        with create_durable_file(self.filesystem, self.get_path(name)) as stream:
             yield OutputFile(name, stream)
             reach_fault_point("export.fsync", file_name=name)
-            if self.is_local:
-                stream.flush()
-                os.fsync(stream.fileno())
 
     def write_file(self, name: str, content: bytes) -> None:
         with self.create_file(name) as file:
@@ -91,15 +83,11 @@ class ExportDirectory:
 
     def delete(self, name: str) -> None:
         reach_fault_point("export.delete", file_name=name)
-        with contextlib.suppress(FileNotFoundError):
-            self.filesystem.delete_file(self.get_path(name))
+        delete_if_exists(self.filesystem, self.get_path(name))
 
     def list_files(self) -> dict[str, int]:
         """Return the size of each file by name."""
-        entries = self.filesystem.get_file_info(
-            pyarrow.fs.FileSelector(self.path, allow_not_found=True)
-        )
-        return {entry.base_name: entry.size for entry in entries if entry.is_file}
+        return list_file_sizes(self.filesystem, self.path)
 
     def has_file(self, name: str) -> bool:
         return self.filesystem.get_file_info(self.get_path(name)).is_file
@@ -145,11 +133,6 @@ class ExportDirectory:
                     f"{self.get_url(file.name)} has {sizes[file.name]} bytes, "
                     f"expected {file.byte_count}"
                 )
-
-
-def open_local_output(path: str) -> io.BufferedWriter:
-    """Never truncate an existing file, which a published index could reference."""
-    return open(path, "xb")
 
 
 def sync_directory(path: Path) -> None:

@@ -7,9 +7,9 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError, PartInfo
 from shardembed.export.publication import get_export_id
 from shardembed.export.reader import TableReader, create_table_readers, verify_part
-from shardembed.export.threads import map_in_threads
 from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.outages import is_outage
+from shardembed.system.threads import map_lazily
 
 
 def is_export(url: str | os.PathLike[str]) -> bool:
@@ -73,7 +73,7 @@ def verify_weights(directory: ExportDirectory, index: ExportIndex) -> None:
     def verify_weight_file(part: PartInfo) -> int:
         return sum(verify_part(directory, index.tables, part, includes_state=False))
 
-    sum(map_in_threads(verify_weight_file, index.parts))
+    sum(map_lazily(verify_weight_file, index.parts))
 
 
 def compute_digest(directory: ExportDirectory, index: ExportIndex) -> str:
@@ -93,7 +93,7 @@ def compute_digest(directory: ExportDirectory, index: ExportIndex) -> str:
         for table_index, reader in enumerate(readers)
         for bounds in reader.iterate_block_ranges()
     )
-    return format_digest(sum(map_in_threads(hash_block, blocks)))
+    return format_digest(sum(map_lazily(hash_block, blocks)))
 
 
 def verify_export(url: str | os.PathLike[str]) -> dict[str, Any]:

@@ -1,6 +1,5 @@
 """Lookups in the memory-mapped weight files of an export. Only accessed pages use memory."""
 
-import ctypes
 import mmap
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -20,6 +19,7 @@ from shardembed.numerics.codec import prefetch_range
 from shardembed.numerics.gradients import FeatureArrays
 from shardembed.numerics.pooling import pool_rows
 from shardembed.numerics.rows import multiply_modulo
+from shardembed.system.linux import libc
 
 PREFETCH_ROW_COUNT = 16
 
@@ -96,8 +96,7 @@ def map_file(path: str, is_random_access: bool) -> pa.Buffer:
     except OSError as error:
         raise InvalidExportError(f"cannot map {path}: {error}") from error
     if is_random_access:
-        address, size = ctypes.c_void_p(buffer.address), ctypes.c_size_t(buffer.size)
-        ctypes.CDLL(None).madvise(address, size, mmap.MADV_RANDOM)
+        libc.madvise(buffer.address, buffer.size, mmap.MADV_RANDOM)
     return buffer
 
 

@@ -26,11 +26,11 @@ from shardembed.export.inspection import verify_weights
 from shardembed.export.mapped_tables import MappedTables
 from shardembed.export.reader import create_table_readers
 from shardembed.export.row_ids import decode_row_ids
-from shardembed.export.threads import map_in_threads
 from shardembed.models.layout import DenseLayout
 from shardembed.models.sources import verify_sources
 from shardembed.models.vectors import index_engine_vectors
 from shardembed.numerics.gradients import FeatureArrays, build_feature_arrays
+from shardembed.system.threads import map_lazily
 
 if TYPE_CHECKING:
     import torch
@@ -231,7 +231,7 @@ def download_weights(source: ExportDirectory, index: ExportIndex, path: str) -> 
         ):
             output.upload(stream, buffer_size=2**24)
 
-    list(map_in_threads(download_file, [part.weight_file.name for part in index.parts]))
+    list(map_lazily(download_file, [part.weight_file.name for part in index.parts]))
 
 
 @contextlib.contextmanager

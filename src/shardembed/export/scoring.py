@@ -31,11 +31,11 @@ from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedErro
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex
 from shardembed.export.model import ExportedModel, open_export
-from shardembed.export.threads import map_bounded
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.system.linux import get_core_count
+from shardembed.system.threads import map_bounded
 
 # The keys of [data] that describe files. The others are part of the model.
 FORMAT_KEYS = (

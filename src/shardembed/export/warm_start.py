@@ -19,9 +19,9 @@ from shardembed.export.input_order import check_input_order
 from shardembed.export.reader import TableReader, create_table_readers
 from shardembed.export.rounding import round_chunk
 from shardembed.export.rows import Region, RowChunk
-from shardembed.export.threads import map_in_threads
 from shardembed.models.layout import DenseLayout, DenseTensor
 from shardembed.numerics.rows import permute_rows
+from shardembed.system.threads import map_lazily
 
 Action = Literal["loaded", "grown", "resized", "initialized", "unused"]
 
@@ -157,9 +157,7 @@ class WarmStart:
                     for start, stop in ranges
                     if start < region.position_stop and region.position_start < stop
                 )
-            chunks = map_in_threads(
-                lambda bounds: self._read_chunk(reader, region, *bounds), ranges
-            )
+            chunks = map_lazily(lambda bounds: self._read_chunk(reader, region, *bounds), ranges)
             yield from (chunk for chunk in chunks if chunk is not None)
 
     def _match_tables(self, job: Job) -> Iterator[WarmStartEntry]:

@@ -9,7 +9,7 @@ import msgspec
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.state_directory import describe_full_disk
 from shardembed.cluster.common.job_metadata import JobMetadata, JobState
-from shardembed.cluster.common.rpc import call_method
+from shardembed.cluster.common.rpc import call_control_method
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.launcher.local_cluster import METADATA_FILE_NAME, list_host_directories, read_job_id
 from shardembed.metadata.embedded import EmbeddedStore
@@ -77,7 +77,7 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
         try:
             with contextlib.closing(RpcClient(job_id, token)) as client:
                 address = coordinator.address
-                return call_method(
+                return call_control_method(
                     client, address, "status", None, JobStatus, STATUS_TIMEOUT_SECONDS
                 )
         except RecoverableError as error:

@@ -25,7 +25,7 @@ from shardembed.cluster.common.settings import AgentSettings, Timeouts
 from shardembed.cluster.common.size_limits import check_process_memory
 from shardembed.config.job import Job
 from shardembed.data.dense_vectors import expand_dense_vectors
-from shardembed.errors import InvalidJobError, RecoverableError
+from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, RecoverableError
 from shardembed.launcher.host_process import LocalHost
 from shardembed.launcher.local_agent import LaunchRequest
 from shardembed.metadata.embedded import EmbeddedStore
@@ -156,7 +156,9 @@ class Launcher:
         self._writable_time = time.monotonic()
         self._has_trained = False
         self._is_stopping = False
-        self._stop_outcome = Outcome(exit_status=75, message="Interrupted before training began.")
+        self._stop_outcome = Outcome(
+            exit_status=RESUMABLE_EXIT_STATUS, message="Interrupted before training began."
+        )
         self.status = JobStatus(job_id=metadata.job_id, time=0.0, waiting_for="agents to start")
 
     def run(self, stop_requested: threading.Event) -> Outcome:
@@ -200,7 +202,7 @@ class Launcher:
                     message = (
                         f"Gave up after {timeout:g} s of waiting for {self.status.waiting_for}."
                     )
-                    return Outcome(exit_status=75, message=message)
+                    return Outcome(exit_status=RESUMABLE_EXIT_STATUS, message=message)
 
     def _supervise_host(self, host: LocalHost) -> Outcome | None:
         """Return the outcome of the run if the agent of `host` has determined it."""

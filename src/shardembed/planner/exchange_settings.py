@@ -110,7 +110,7 @@ def choose_exchange_settings(
 
 
 def build_cost_model(profile: AccessProfile, plan: Plan) -> CostModel:
-    tables = plan.tables[:-1]
+    tables = plan.embedding_tables
     shapes = build_shard_shapes(profile, tables, plan.relocation_pool_row_count)
     loads = compute_shard_loads(profile, shapes, plan.is_packed)
     return CostModel(profile, plan, get_shard_hosts(tables), shapes, loads)

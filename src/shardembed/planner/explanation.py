@@ -129,7 +129,7 @@ def explain_tables(profile: AccessProfile, result: PlanResult) -> list[TableExpl
             exchange_bytes_per_sample=float(table_link_bytes[index]),
             reasons=tuple(list_reasons(profile, index, table, table_bytes[index] > capacity)),
         )
-        for index, table in enumerate(result.plan.tables[:-1])
+        for index, table in enumerate(result.plan.embedding_tables)
     ]
 
 
@@ -146,7 +146,7 @@ def evaluate_alternative(
         try:
             if name in ("route", "packing") and value != "direct":
                 estimate = choose_exchange_settings(
-                    forced_profile, plan.tables[:-1], plan.relocation_pool_row_count
+                    forced_profile, plan.embedding_tables, plan.relocation_pool_row_count
                 ).estimate
             else:
                 estimate = search_best_plan(forced_profile, is_quick=True).estimate

@@ -29,7 +29,7 @@ def find_retained_tables(
 ) -> list[TablePlan | None]:
     """Renumber each table's hosts. A table that is lost entirely or violates `sharding` is None."""
     new_indices = {index: new_index for new_index, index in enumerate(previous_host_indices)}
-    tables = previous.tables[:-1]
+    tables = previous.embedding_tables
     row_blocks = np.array([[len(table.position_boundaries) - 1] for table in tables])
     column_blocks = np.array([[table.column_block_count] for table in tables])
     retained: list[TablePlan | None] = []
@@ -96,6 +96,6 @@ def compute_moved_bytes(
     moved_bytes = [0] * plan.host_count
     for host_index, shard in plan.iterate_shards():
         if (previous_host_indices[host_index], shard) not in held:
-            state_width = profile.layouts[shard.table_index].get_state_width(shard.column_count)
-            moved_bytes[host_index] += 4 * shard.row_count * (shard.column_count + state_width)
+            row_bytes = profile.layouts[shard.table_index].get_row_bytes(shard.column_count)
+            moved_bytes[host_index] += shard.row_count * row_bytes
     return moved_bytes

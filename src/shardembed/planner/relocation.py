@@ -62,7 +62,7 @@ def is_relocation_promising(profile: AccessProfile, result: PlanResult) -> bool:
 
 def mark_relocated_tables(profile: AccessProfile, result: PlanResult) -> list[TablePlan]:
     """Relocate each table for which that saves enough bytes."""
-    tables = result.plan.tables[:-1]
+    tables = result.plan.embedding_tables
     shapes = build_shard_shapes(profile, tables)
     stationary = compute_shard_loads(profile, shapes, True)
     moving_shapes = shapes._replace(relocated_fractions=np.ones(len(shapes.row_counts)))

@@ -51,7 +51,9 @@ def iterate_exchange_variants(
     """Yield `plan` with each route, round count and encoding, and its step times."""
     profile = model.profile
     memory_limits = [host.memory_bytes for host in profile.cluster.hosts]
-    for variant in iterate_cost_models(profile, plan.tables[:-1], plan.relocation_pool_row_count):
+    for variant in iterate_cost_models(
+        profile, plan.embedding_tables, plan.relocation_pool_row_count
+    ):
         if (sum(variant.estimate_memory().values()) > np.array(memory_limits) + 1).any():
             continue
         for round_count in list_round_counts(profile):

@@ -102,7 +102,7 @@ def place_choices(costs: OptionCosts, choices: IntArray) -> PlanResult | Infeasi
 def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:
     """Balance `result` further by more swaps, and by halving deduplicated shards."""
     profile = costs.profile
-    placement = Placement(profile, result.plan.tables[:-1], costs.link_weight)
+    placement = Placement(profile, result.plan.embedding_tables, costs.link_weight)
     for division_index in range(1 + DIVISION_COUNT):
         is_selected = placement.select_shards_to_divide(DIVISION_TOLERANCE) & (division_index > 0)
         if division_index and not is_selected.any():

@@ -15,13 +15,12 @@ from shardembed.data.listing import Listing, list_dataset
 from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
 from shardembed.data.segments import FileReader, build_segments
-from shardembed.export.index import VALUE_BYTES
 from shardembed.export.rows import get_table_region
-from shardembed.export.threads import map_in_threads
 from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import check_output, check_writable
 from shardembed.models.environment import get_worker_environment
 from shardembed.reference.trainer import ReferenceTrainer
+from shardembed.system.threads import map_lazily
 
 CHECKED_SAMPLE_COUNT = 16384
 MIN_USEFUL_STEP_COUNT = 100
@@ -43,7 +42,7 @@ def decode_all_rows(job: Job, listing: Listing, skipped: SkippedRows) -> Skipped
         return [SkippedSample(0, row, message) for row, message in errors.items()]
 
     columns = (column.tolist() for column in build_segments(listing))
-    for samples in map_in_threads(decode_segment, zip(*columns, strict=True)):
+    for samples in map_lazily(decode_segment, zip(*columns, strict=True)):
         skipped = skipped.add_samples(samples, job)
     return skipped
 
@@ -62,7 +61,7 @@ def check_data(
 
 
 def count_table_bytes(layout: TableLayout) -> int:
-    return layout.row_count * (layout.width + layout.get_state_width(layout.width)) * VALUE_BYTES
+    return layout.row_count * layout.get_row_bytes(layout.width)
 
 
 def list_size_warnings(schedule: StepSchedule, worker_count: int) -> Iterator[Check]:

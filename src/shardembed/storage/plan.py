@@ -8,7 +8,7 @@ from shardembed.config.job import Route, Scheme
 
 # A round is sent in four bits. One value is for the dense gradients, and one for no round.
 MAX_ROUND_COUNT = 14
-# Per host, so that an order to move a row fits in 32 bits: the rows in its shards of relocated
+# Per host, so that a command to move a row fits in 32 bits: the rows in its shards of relocated
 # tables, and the spare slots in all its pools.
 MAX_RELOCATED_ROW_COUNT = 2**28
 MAX_POOL_ROW_COUNT = 2**27
@@ -72,9 +72,20 @@ class Plan(Struct, frozen=True, kw_only=True):
     # The route of samples, dense gradients, dense parameters and replicas.
     control_route: Route = "host"
     # The spare slots of each host for each class of relocated rows. See storage/slots.py.
-    relocation_pool_row_count: int = field(
-        default=0, name="guest_row_count"
-    )  # The name in commit format 1.
+    # `name` is that of commit format 1.
+    relocation_pool_row_count: int = field(default=0, name="guest_row_count")
+
+    @property
+    def embedding_tables(self) -> tuple[TablePlan, ...]:
+        return self.tables[:-1]
+
+    @property
+    def dense_table(self) -> TablePlan:
+        return self.tables[-1]
+
+    @property
+    def dense_table_index(self) -> int:
+        return len(self.tables) - 1
 
     @property
     def relocation_route(self) -> Route:

@@ -1,7 +1,6 @@
 """The shards that one host owns, in shared memory."""
 
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,6 +13,7 @@ from shardembed.storage.plan import Plan, Shard
 from shardembed.storage.slots import SlotLayout, has_relocation
 from shardembed.system.arena import Arena
 from shardembed.system.linux import get_core_count
+from shardembed.system.threads import map_in_threads
 
 INITIALIZATION_CHUNK_BYTES = 2**25
 
@@ -119,8 +119,7 @@ class ShardStore:
                 (local, start, min(start + stride, row_count))
                 for start in range(0, row_count, stride)
             ]
-        with ThreadPoolExecutor(get_core_count()) as executor:
-            list(executor.map(lambda arguments: visit(*arguments), ranges))
+        map_in_threads(lambda arguments: visit(*arguments), ranges, get_core_count())
 
     def _populate_range(self, local: LocalShard, start: int, stop: int) -> None:
         for array in (local.weights[start:stop], local.state[start:stop]):

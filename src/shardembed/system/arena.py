@@ -28,9 +28,6 @@ MADV_POPULATE_WRITE = 23
 MADV_COLLAPSE = 25
 
 # The mmap module cannot choose an address, and holds the GIL during madvise.
-libc.mmap.restype = ctypes.c_long
-libc.mmap.argtypes = [ctypes.c_long] * 6
-libc.madvise.argtypes = [ctypes.c_long] * 3
 
 
 def round_up(value: int, multiple: int) -> int:

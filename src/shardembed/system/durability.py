@@ -1,7 +1,15 @@
-"""Durability of local directories."""
+"""Durability of local files and directories."""
 
 import os
+from collections.abc import Callable
 from pathlib import Path
+from typing import IO
+
+
+def fsync_file(file: IO[bytes]) -> None:
+    """Make the contents of `file` durable. Its directory entry needs `fsync_directory`."""
+    file.flush()
+    os.fsync(file.fileno())
 
 
 def fsync_directory(path: Path) -> None:
@@ -11,3 +19,11 @@ def fsync_directory(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def create_directory(path: Path, sync_directory: Callable[[Path], None] = fsync_directory) -> None:
+    """Create `path` and its missing parents durably."""
+    if not path.is_dir():
+        create_directory(path.parent, sync_directory)
+        path.mkdir(exist_ok=True)
+        sync_directory(path.parent)

@@ -8,6 +8,7 @@ import ctypes
 import functools
 import math
 import os
+import resource
 import signal
 from collections.abc import Iterator
 from pathlib import Path
@@ -22,6 +23,9 @@ CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.syscall.argtypes = [ctypes.c_long] * 5
+libc.mmap.restype = ctypes.c_long
+libc.mmap.argtypes = [ctypes.c_long] * 6
+libc.madvise.argtypes = [ctypes.c_long] * 3
 
 
 def check_result(result: int, call_name: str) -> int:
@@ -49,6 +53,12 @@ def exit_with_parent(parent_pid: int) -> None:
     libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent_pid:
         os._exit(0)
+
+
+def raise_open_file_limit() -> None:
+    """The usual soft limit of 1,024 is below the connection count of a large cluster."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def read_cgroup_limits(

@@ -34,6 +34,10 @@ class AgentStartedEvent(Event, frozen=True):
     pid: int
 
 
+class FaultHandlerLoadedEvent(Event, frozen=True):
+    handler: str
+
+
 class WorkerStartedEvent(Event, frozen=True):
     pid: int
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from shardembed.config.redaction import redact_text
 from shardembed.errors import (
+    RESUMABLE_EXIT_STATUS,
     InvalidJobError,
     JobStoppedError,
     QualityGateError,
@@ -44,7 +45,11 @@ class Outcome(Struct, frozen=True, kw_only=True):
     def get_summary(self, wall_seconds: float) -> Summary:
         """Return the summary, or raise the error that ended the run."""
         if self.summary is None:
-            error_types = {2: InvalidJobError, 4: JobStoppedError, 75: RecoverableError}
+            error_types = {
+                2: InvalidJobError,
+                4: JobStoppedError,
+                RESUMABLE_EXIT_STATUS: RecoverableError,
+            }
             raise error_types.get(self.exit_status, ShardembedError)(self.message)
         return replace(self.summary, wall_seconds=round(wall_seconds, 3))
 

@@ -29,7 +29,7 @@ class TrainingLoop:
         self._engine, self._nodes, self._forwarder, self._hooks = engine, nodes, forwarder, hooks
         self._verify_replicas, self._progress = verify_replicas, progress
         self._routing = routing = nodes.graph.routing
-        shards, dense_index = routing.owned_shards, len(routing.plan.tables) - 1
+        shards, dense_index = routing.owned_shards, routing.plan.dense_table_index
         self._is_counted = (shards["column_start"] == 0) & (shards["table_index"] < dense_index)
         self._step_start_time = time.monotonic()
         self._busy_seconds = engine.monitor.get_busy_seconds()

@@ -2,7 +2,6 @@
 
 import ipaddress
 import logging
-import resource
 import socket
 import threading
 import time
@@ -10,6 +9,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from shardembed.errors import InvalidJobError, PeerError, ShardembedError
+from shardembed.system.linux import raise_open_file_limit
 from shardembed.transport.calls import CallChannel, Envelope, encode_error
 from shardembed.transport.frames import Buffer
 from shardembed.transport.handshake import (
@@ -28,7 +28,6 @@ from shardembed.transport.tuning import limit_send_buffer
 
 LISTEN_BACKLOG = 4096
 MAX_HANDSHAKE_COUNT = 1024
-OPEN_FILE_COUNT = 65536
 # How long a peer's connection waits for the local mesh of its generation before it must retry.
 GENERATION_WAIT_SECONDS = 1.0
 ACCEPT_RETRY_SECONDS = 0.05
@@ -43,13 +42,6 @@ class MeshListener(Protocol):
 
     def add_connection(self, peer: int, connection: socket.socket) -> None:
         """Take ownership of `connection`."""
-
-
-def raise_open_file_limit() -> None:
-    """The usual soft limit of 1,024 is below the connection count of a large cluster."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    soft_limit = max(soft_limit, min(hard_limit, OPEN_FILE_COUNT))
-    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
 def create_listener(address: str, token: str | None) -> socket.socket:

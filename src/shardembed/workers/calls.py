@@ -2,7 +2,6 @@
 
 import os
 import pickle
-import resource
 import select
 import signal
 import socket
@@ -13,6 +12,7 @@ from typing import Any
 
 from shardembed.errors import ShardembedError, WorkerError
 from shardembed.faults import reach_fault_point
+from shardembed.system.linux import raise_open_file_limit
 from shardembed.workers.serialization import deserialize_value
 
 # The arena range of the serialized function and arguments, and the number of descriptors.
@@ -89,8 +89,7 @@ def convert_error(error: Exception) -> Exception:
 
 def serve_calls(context: Any, connection: socket.socket) -> None:
     """Run `function(context, descriptors, *arguments)` for each call, until `connection` closes."""
-    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    raise_open_file_limit()
     while header := connection.recv(CALL_HEADER.size):
         start, stop, descriptor_count = CALL_HEADER.unpack(header)
         descriptors: list[int] = []

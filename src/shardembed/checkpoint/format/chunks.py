@@ -36,10 +36,6 @@ REGION_FIELD_COUNT = len(Shard.__struct_fields__)
 ENTRY_FIELD_COUNT = REGION_FIELD_COUNT + len(ChunkEntry._fields) - 1
 
 
-def get_row_bytes(layout: TableLayout, column_count: int) -> int:
-    return 4 * (column_count + layout.get_state_width(column_count))
-
-
 def is_packed(layout: TableLayout, column_count: int) -> bool:
     return layout.weight_quantization_step > 0 and column_count >= LANE_COUNT
 
@@ -92,7 +88,7 @@ def is_entry_valid(entry: ChunkEntry, layouts: Sequence[TableLayout], data_bytes
         and 0 < region.row_multiplier <= layout.row_count
         and math.gcd(region.row_multiplier, layout.row_count) == 1
         and 0 < entry.row_count <= region.row_count <= MAX_CHUNK_SPAN
-        and entry.row_count * get_row_bytes(layout, region.column_count) <= MAX_CHUNK_BYTES
+        and entry.row_count * layout.get_row_bytes(region.column_count) <= MAX_CHUNK_BYTES
         and 0 < entry.byte_count <= min(MAX_ENCODED_BYTES, data_bytes - entry.offset)
     )
 

@@ -5,8 +5,8 @@ from collections import deque
 
 import numpy as np
 
-from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.files import ByteArray, Bytes
+from shardembed.system.cancellation import Cancellation
 
 # More than one group of stripe units, so that the sender can always continue.
 MAX_BUFFERED_BYTES = 2**24

@@ -12,9 +12,12 @@ from shardembed.checkpoint.directory import CommitDirectory, DurableFile
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import STORE_ERRORS, Bytes
 from shardembed.checkpoint.format.names import parse_file_name
-from shardembed.checkpoint.format.records import Count, decode_record, encode_record
+from shardembed.checkpoint.format.records import Count
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
 from shardembed.errors import PeerError
+from shardembed.transport.methods import (
+    call_bulk_method,
+)
 from shardembed.transport.rpc import RpcClient
 
 FILE_METHOD = "checkpoint.file"
@@ -26,12 +29,16 @@ FAST_READ_TIMEOUT_SECONDS = 2
 
 
 class FileRequest(Struct, frozen=True, array_like=True):
-    """The reply's header is empty, or the message of the storage host's OSError."""
-
     operation: Literal["append", "finish", "discard", "read"]
     name: str
     offset: Count = 0
     byte_count: Count = 0
+
+
+class DiskResult(Struct, frozen=True):
+    """The reply of every checkpoint method. An error of the disk is no failure of the call."""
+
+    error_message: str | None = None
 
 
 @dataclass
@@ -62,8 +69,7 @@ class FileService:
         for name in names:
             self._discard_file(name)
 
-    def handle_request(self, header: bytes, payload: memoryview) -> tuple[bytes, Bytes]:
-        request = decode_record(header, FileRequest, "a file request")
+    def handle_request(self, request: FileRequest, payload: memoryview) -> tuple[DiskResult, Bytes]:
         name = parse_file_name(request.name)
         if name is None or name.job_tag != self._job_tag or request.byte_count > MAX_TRANSFER_BYTES:
             raise PeerError(f"invalid file request: {request}")
@@ -78,9 +84,9 @@ class FileService:
             else:
                 self._write_file(request, name.generation, payload)
         except (OSError, CorruptFileError) as error:
-            return (str(error) or repr(error)).encode(errors="replace"), b""
+            return DiskResult(str(error) or repr(error)), b""
         self._report_activity()
-        return b"", content
+        return DiskResult(), content
 
     def _write_file(self, request: FileRequest, generation: int, payload: memoryview) -> None:
         with self._lock:
@@ -136,11 +142,11 @@ class RemoteDirectory:
 
     def send_request(self, request: FileRequest, payload: Bytes = b"") -> memoryview:
         timeout = self._read_timeout if request.operation == "read" else WRITE_TIMEOUT_SECONDS
-        message, content = self._client.call(
-            self._address, FILE_METHOD, encode_record(request), payload, timeout=timeout
+        result, content = call_bulk_method(
+            self._client, self._address, FILE_METHOD, request, payload, DiskResult, timeout
         )
-        if message:
-            raise OSError(f"{self._address}: {bytes(message).decode(errors='replace')}")
+        if result.error_message:
+            raise OSError(f"{self._address}: {result.error_message}")
         return content
 
 

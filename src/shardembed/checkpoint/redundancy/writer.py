@@ -16,7 +16,6 @@ from typing import Self
 import numpy as np
 import xxhash
 
-from shardembed.checkpoint.cancellation import Cancellation, start_thread
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore, PieceWriter
 from shardembed.checkpoint.format.names import FileName
@@ -25,6 +24,8 @@ from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.byte_queue import BoundedByteQueue
 from shardembed.checkpoint.redundancy.locations import Locations, Placement
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_groups
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import start_thread
 
 # Below this rate, pacing would delay the commit without any effect on the step time.
 MIN_BYTES_PER_SECOND = 2**24
@@ -144,7 +145,7 @@ class RedundantWriter:
 
     def write_file(self, produce: Producer, rate_limit: RateLimit) -> StoredFile:
         """Store what `produce` appends. Return when every piece is durable."""
-        self._checksum = start_thread(lambda: self._write_copy(produce), "commit-write")
+        self._checksum = start_thread("commit-write", lambda: self._write_copy(produce))
         self._checksum.add_done_callback(lambda _: self._cancellation.notify())
         failed_addresses: set[str] = set()
         failure: DiskError | None = None

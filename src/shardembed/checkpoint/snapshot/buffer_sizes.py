@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from shardembed.checkpoint.format.chunks import get_row_bytes
 from shardembed.planner.cost.memory import SNAPSHOT_STEP_BYTES
 from shardembed.storage.shards import LocalShard
 
@@ -13,7 +12,7 @@ RESIDENT_BUFFER_FRACTION = 1 / 3
 
 
 def get_shard_row_bytes(local: LocalShard) -> int:
-    return get_row_bytes(local.layout, local.shard.column_count)
+    return local.layout.get_row_bytes(local.shard.column_count)
 
 
 def get_resident_bytes(buffer_bytes: int) -> int:

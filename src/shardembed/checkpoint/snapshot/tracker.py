@@ -3,12 +3,10 @@
 import mmap
 import threading
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.checkpoint.files import ByteArray
 from shardembed.checkpoint.format.chunks import (
@@ -16,7 +14,6 @@ from shardembed.checkpoint.format.chunks import (
     MAX_CHUNK_SPAN,
     ChunkEntry,
     build_entry,
-    get_row_bytes,
     is_packed,
 )
 from shardembed.checkpoint.redundancy.blocks import BlockStream
@@ -40,8 +37,10 @@ from shardembed.numerics.digest import DIGEST_MODULUS, RowHasher, create_row_has
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from shardembed.storage.slots import SlotChanges, SlotLayout
-from shardembed.system.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, libc, round_up
-from shardembed.system.linux import get_core_count
+from shardembed.system.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, round_up
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.linux import get_core_count, libc
+from shardembed.system.threads import map_in_threads
 
 SEEDED_VERSION = 0
 NO_SNAPSHOT = -1
@@ -194,8 +193,7 @@ class RowTracker:
             for local, offset in zip(self.shards, self.arrays.shards["row_offset"], strict=True)
             for start in range(0, local.shard.row_count, HASHED_ROW_COUNT)
         ]
-        with ThreadPoolExecutor(get_core_count()) as executor:
-            list(executor.map(lambda arguments: hash_range(*arguments), ranges))
+        map_in_threads(lambda arguments: hash_range(*arguments), ranges, get_core_count())
 
     def release_snapshot_pages(self) -> None:
         """Free the arrays that a baseline does not need. The generation must have been fenced."""
@@ -336,7 +334,7 @@ class RowTracker:
         hasher = create_row_hasher(
             layout, shard.table_index, shard.column_start, shard.column_count
         )
-        max_row_count = MAX_CHUNK_BYTES // get_row_bytes(layout, shard.column_count)
+        max_row_count = MAX_CHUNK_BYTES // layout.get_row_bytes(shard.column_count)
         for rows, indices in row_lists:
             while len(rows):
                 chunk_rows = rows[:max_row_count].astype(np.int64, copy=False)

@@ -1,6 +1,5 @@
 """The committed values of changed rows, in memory. A rollback that finds all reads no file."""
 
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +15,7 @@ from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.system.linux import get_core_count
+from shardembed.system.threads import map_in_threads
 
 ROW_MASK = (1 << ROW_KEY_BITS) - 1
 
@@ -126,6 +126,5 @@ class UndoLog:
             arrays.versions[indices], is_restored[indices] = saved.versions[is_selected], True
 
         # A row has at most one entry with a committed version.
-        with ThreadPoolExecutor(get_core_count()) as executor:
-            list(executor.map(restore_entry, self._entries))
+        map_in_threads(restore_entry, self._entries, get_core_count())
         return is_restored

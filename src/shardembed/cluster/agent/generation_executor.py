@@ -7,7 +7,6 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import FIRST_COMPLETED, Future, wait
 
 import msgspec
 
@@ -36,7 +35,6 @@ from shardembed.cluster.common.messages import (
     TrainResult,
     get_commit_key,
 )
-from shardembed.cluster.common.rpc import start_task
 from shardembed.cluster.coordinator.agent_registry import lengthen_switch_interval
 from shardembed.config.job import Route
 from shardembed.config.progress import TrainingProgress
@@ -48,6 +46,8 @@ from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import write_part
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import LinkDescription
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
     EvaluatedEvent,
     ShardsRestoredEvent,
@@ -78,9 +78,8 @@ class GenerationExecutor:
         self._coordinator_address = begin.coordinator_address
         self._commands: queue.SimpleQueue[Command | None] = queue.SimpleQueue()
         self._lock = threading.Lock()
-        self._is_aborted = False
         self._abort_time = 0.0
-        self._abort_signal: Future[None] = Future()
+        self._cancellation = Cancellation()
         self._is_replacing_workers = False
         self._owns_resources = False
         self._completed_work_count = 0
@@ -111,7 +110,7 @@ class GenerationExecutor:
 
     @property
     def is_aborted(self) -> bool:
-        return self._is_aborted
+        return self._cancellation.canceled.is_set()
 
     def enqueue_command(self, command: Command) -> None:
         self._commands.put(command)
@@ -150,18 +149,19 @@ class GenerationExecutor:
         """Return how long this generation, or the one that it waits for, has ignored its abort."""
         if previous := self._previous:
             return previous.get_stuck_seconds()
-        is_stuck = self._is_aborted and self._thread.is_alive()
+        is_stuck = self.is_aborted and self._thread.is_alive()
         return self._host.clock.get_time() - self._abort_time if is_stuck else 0.0
 
     def abort(self, reason: str | None, failure: Failure | None = None) -> None:
         """End the generation on this host, from any thread. Only the first call has an effect."""
         with self._lock:
-            if self._is_aborted:
+            if self.is_aborted:
                 return
             self.failure = failure
             self._abort_time = self._host.clock.get_time()
-            self._is_aborted = True
-            self._abort_signal.set_result(None)
+            self._cancellation.cancel(
+                AbortedError(f"generation {self.generation.number} has ended")
+            )
             if reason is not None and (failure or self.has_unfinished_work):
                 step = self._host.recorder.progress.step
                 self._host.events.append(
@@ -178,7 +178,7 @@ class GenerationExecutor:
             self._commands.put(None)
 
     def fail(self, error: Exception) -> None:
-        if not self._is_aborted:
+        if not self.is_aborted:
             failure = classify_error(error, self.addresses)
             self.abort(failure.message, failure)
 
@@ -197,10 +197,10 @@ class GenerationExecutor:
     def _run_commands(self) -> None:
         try:
             with self._lock:
-                self._check_aborted()
+                self._cancellation.raise_if_canceled()
                 self._owns_resources = True
             while command := self._commands.get():
-                self._check_aborted()
+                self._cancellation.raise_if_canceled()
                 self.command_name = name = type(command).__name__
                 reach_fault_point("cluster.command", command=name, host_index=self.host_index)
                 self._submit_result(name, self._run_command(command))
@@ -232,7 +232,9 @@ class GenerationExecutor:
                 return self._measure_link(host_count, stream_seconds)
             case MeasureKernels(vector_rates):
                 pool = self._prepared.workers.pool
-                return measure_kernels(self._host.job, pool, vector_rates, self._check_aborted)
+                return measure_kernels(
+                    self._host.job, pool, vector_rates, self._cancellation.raise_if_canceled
+                )
             case Restore():
                 return self._restore_shards(command)
             case Train():
@@ -256,7 +258,7 @@ class GenerationExecutor:
 
     def _connect_mesh(self, name: str, host_count: int, routes: set[Route]) -> Mesh:
         with self._lock:
-            self._check_aborted()
+            self._cancellation.raise_if_canceled()
             self.mesh = mesh = Mesh(
                 self._host.server,
                 f"{self.generation.generation_id}/{name}",
@@ -297,7 +299,7 @@ class GenerationExecutor:
         )
         with self._lock:
             self.trainer = trainer
-            self._check_aborted()
+            self._cancellation.raise_if_canceled()
         host.events.append(
             ShardsRestoredEvent(
                 connect_seconds=connect_time - start_time,
@@ -404,7 +406,7 @@ class GenerationExecutor:
             except Exception as error:
                 self.fail(error)
 
-        start_task("commit part", submit_part)
+        start_thread("commit part", submit_part)
 
     def _submit_result(self, key: str, result: object) -> None:
         self._record_work()
@@ -412,17 +414,11 @@ class GenerationExecutor:
         request = (header, msgspec.msgpack.encode(result))
         arguments = (self._coordinator_address, "result", request, None)
         # A hung coordinator never replies, and the next generation waits for this one to end.
-        call = start_task(
+        call = start_thread(
             "result", self._host.control_rpc.call, *arguments, self._host.timeouts.progress
         )
-        wait([call, self._abort_signal], return_when=FIRST_COMPLETED)
-        self._check_aborted()
-        call.result()
+        self._cancellation.get_result(call)
 
     def _record_work(self) -> None:
-        self._check_aborted()
+        self._cancellation.raise_if_canceled()
         self._completed_work_count += 1
-
-    def _check_aborted(self) -> None:
-        if self._is_aborted:
-            raise AbortedError(f"generation {self.generation.number} has ended")

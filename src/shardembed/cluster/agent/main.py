@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import resource
 from collections.abc import Callable
 from pathlib import Path
 
@@ -13,12 +12,15 @@ from shardembed.cluster.common.size_limits import check_min_host_count, check_pr
 from shardembed.cluster.common.workers import Workers
 from shardembed.config.job import Job
 from shardembed.errors import ShardembedError
+from shardembed.faults import FAULT_HANDLER_VARIABLE, load_environment_handlers
 from shardembed.metadata.store import MetadataStore
 from shardembed.system.garbage_collection import defer_garbage_collection
+from shardembed.system.linux import raise_open_file_limit
 from shardembed.telemetry.events import (
     AgentStartedEvent,
     AgentStoppedEvent,
     EventLog,
+    FaultHandlerLoadedEvent,
     JobFinishedEvent,
 )
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
@@ -35,15 +37,15 @@ def run_agent(
     check_min_host_count(settings.min_host_count)
     check_process_memory(1, settings.worker_count)
     directory = Path(settings.state_directory)
-    # An agent has a few sockets for each other host.
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_open_file_limit()
     with contextlib.ExitStack() as stack:
         leave_requested = stack.enter_context(catch_stop_signals())
         stack.enter_context(lock_directory(directory))
         disk_id = load_disk_id(directory, settings.job_id)
         events = EventLog(directory)
         events.append(AgentStartedEvent(pid=os.getpid()))
+        if load_environment_handlers():
+            events.append(FaultHandlerLoadedEvent(handler=os.environ[FAULT_HANDLER_VARIABLE]))
         try:
             workers = None
             if settings.worker_count:

@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import fcntl
-import os
 import secrets
 import stat
 import tempfile
@@ -15,6 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from shardembed.errors import InvalidJobError
+from shardembed.system.durability import fsync_file
 
 # The ID of a `train` job that begins without `commit.url`.
 LOCAL_JOB_ID = "local"
@@ -79,7 +79,7 @@ def load_disk_id(directory: Path, job_id: str) -> str:
         try:
             with path.open("wb", buffering=0) as file:
                 file.write(msgspec.json.encode(identity))
-                os.fsync(file.fileno())
+                fsync_file(file)
         except OSError as error:
             raise InvalidJobError(f"Cannot write {path}: {error}") from error
     if identity.job_id != job_id:

@@ -21,15 +21,15 @@ from shardembed.cluster.common.job_metadata import (
 )
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import AgedHeartbeat, Failure, ResultHeader
-from shardembed.cluster.common.rpc import start_task
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.common.workers import Workers
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
-from shardembed.errors import JobStoppedError, PeerError, RecoverableError
+from shardembed.errors import RESUMABLE_EXIT_STATUS, JobStoppedError, PeerError, RecoverableError
 from shardembed.export.inspection import has_model
 from shardembed.export.rollback import describe_replacement
 from shardembed.metadata.store import MetadataUnavailableError
+from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import ProgressEvent
 from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome, build_error_outcome
 from shardembed.telemetry.status import JobStatus, write_status
@@ -86,7 +86,7 @@ class Supervisor:
         control_rpc.register_method("status", type(None), lambda _: self.get_status())
 
     def run(self) -> Outcome:
-        start_task("join", self._join_job).add_done_callback(self._check_task)
+        start_thread("join", self._join_job).add_done_callback(self._check_task)
         try:
             while not self._ended.wait(PASS_SECONDS):
                 self._run_pass()
@@ -151,7 +151,7 @@ class Supervisor:
     def _join_job(self) -> None:
         host = self._host
         preparation = (
-            start_task("prepare", host.prepare_job, self._workers) if self._workers else None
+            start_thread("prepare", host.prepare_job, self._workers) if self._workers else None
         )
         if preparation:
             preparation.add_done_callback(self._check_task)
@@ -223,9 +223,11 @@ class Supervisor:
         blocked_seconds = failure.last_time - failure.first_time if failure else 0.0
         if max(now - self._heartbeat_client.contact_time, blocked_seconds) > timeouts.wait:
             message = f"Gave up after {timeouts.wait:g} s of waiting for {status.waiting_for}."
-            self._set_outcome(Outcome(exit_status=75, message=message, is_job_ended=False))
+            self._set_outcome(
+                Outcome(exit_status=RESUMABLE_EXIT_STATUS, message=message, is_job_ended=False)
+            )
         if self._check is None or self._check.done():
-            self._check = start_task("watchdog", self._check_progress, now)
+            self._check = start_thread("watchdog", self._check_progress, now)
             self._check.add_done_callback(self._check_task)
 
     def _check_progress(self, now: float) -> None:
@@ -236,7 +238,9 @@ class Supervisor:
         # New workers may have to import PyTorch, which is slow on a loaded machine.
         is_starting = executor is not None and executor.is_replacing_workers
         if stuck_seconds > (timeouts.wait if is_starting else timeouts.progress):
-            self._set_outcome(Outcome(exit_status=75, message=message, is_job_ended=False))
+            self._set_outcome(
+                Outcome(exit_status=RESUMABLE_EXIT_STATUS, message=message, is_job_ended=False)
+            )
         elif executor and stuck_seconds > timeouts.abort:
             executor.abort(message, Failure(kind="peer", message=message))
         elif self._watchdog and executor and not executor.is_aborted:
@@ -267,7 +271,12 @@ class Supervisor:
             summary = build_summary(head, "signal", self.get_status().recovery_count)
             message = "This host received a signal."
             self._set_outcome(
-                Outcome(exit_status=75, message=message, summary=summary, is_job_ended=False)
+                Outcome(
+                    exit_status=RESUMABLE_EXIT_STATUS,
+                    message=message,
+                    summary=summary,
+                    is_job_ended=False,
+                )
             )
 
     def _publish_status(self, status: JobStatus) -> None:

@@ -10,7 +10,6 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from shardembed.calibration.host import describe_host
-from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
@@ -20,7 +19,7 @@ from shardembed.cluster.common.identity import JobIdentity, build_identity, hash
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.listings import ListingProvider
 from shardembed.cluster.common.messages import PreloadRequest
-from shardembed.cluster.common.rpc import ControlRpcClient, start_task
+from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.workers import Workers
 from shardembed.config.deadline import parse_deadline
@@ -40,6 +39,8 @@ from shardembed.outages import Result, retry_during_outage
 from shardembed.planner.cluster import HostDescription
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import ShardStore
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
     EventLog,
     ShardsPreloadedEvent,
@@ -126,15 +127,15 @@ class Host:
     def prepare_job(self, workers: Workers) -> PreparedJob:
         """Check the input and the output while the workers start."""
         job, settings = self.job, self.settings
-        kernels = start_task("kernels", load_kernels)
+        kernels = start_thread("kernels", load_kernels)
         if output := settings.output:
             self.retry_storage(lambda: check_output(output))
         local_host_count = settings.min_host_count if settings.local_agent_count else 1
         description = describe_host(settings.worker_count, self.directory, local_host_count)
         listings = self.retry_storage(lambda: self.listing_provider.load_listings(self.timeouts))
         listing = listings.train
-        input_kernels = start_task("kernels", load_input_kernels, listing, listings.eval)
-        model = self._wait_for_kernels(start_task("workers", workers.describe_model))
+        input_kernels = start_thread("kernels", load_input_kernels, listing, listings.eval)
+        model = self._wait_for_kernels(start_thread("workers", workers.describe_model))
         self._wait_for_kernels(kernels)
         self._wait_for_kernels(input_kernels)
         self.retry_storage(lambda: check_group_column(job, listings.eval))

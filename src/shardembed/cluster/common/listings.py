@@ -23,7 +23,7 @@ from shardembed.cluster.common.listing_queue import (
     GroupRequest,
     ListingQueue,
 )
-from shardembed.cluster.common.rpc import ControlRpcClient, start_task
+from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.cluster.common.settings import Timeouts
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
@@ -39,6 +39,7 @@ from shardembed.data.listing import (
 )
 from shardembed.errors import InvalidInputError, PeerError
 from shardembed.faults import reach_fault_point
+from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import EventLog, InputListedEvent
 
 SPLITS: tuple[Split, ...] = ("train", "eval")
@@ -158,7 +159,7 @@ class ListingProvider:
                 reply = GroupReply(assigned_key=keys[-1] if works_alone else None)
             add_results(reply.results)
             if key := reply.assigned_key:
-                task = start_task("listing", self._describe_group, key, groups[key], timeouts)
+                task = start_thread("listing", self._describe_group, key, groups[key], timeouts)
             if missing and len(reply.results) < MAX_RETURNED_GROUP_COUNT:
                 poll_seconds = min(MIN_POLL_SECONDS + (now - start_time) / 20, MAX_POLL_SECONDS)
                 if task:

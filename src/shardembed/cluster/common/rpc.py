@@ -1,52 +1,27 @@
 """Typed calls between agents."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from threading import Thread
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 
 from shardembed.cluster.common.messages import Command, Envelope
 from shardembed.errors import PeerError
+from shardembed.system.threads import map_in_threads
+from shardembed.transport import methods
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
 
 # A command reaches 1,000 hosts in three hops, and no host sends it more than this many times.
 BROADCAST_FANOUT = 16
 MAX_CONCURRENT_CALLS = 128
-
-Item = TypeVar("Item")
-Value = TypeVar("Value")
+METHOD_PREFIX = "cluster."
 
 
-def start_task(name: str, function: Callable[..., Value], *arguments: object) -> Future[Value]:
-    """Call `function` in a thread that does not delay the exit of the process."""
-    future: Future[Value] = Future()
-
-    def run_task() -> None:
-        try:
-            future.set_result(function(*arguments))
-        except Exception as error:
-            future.set_exception(error)
-
-    Thread(target=run_task, name=name, daemon=True).start()
-    return future
-
-
-def map_concurrently(function: Callable[[Item], Value], items: Sequence[Item]) -> list[Value]:
-    if len(items) <= 1:
-        return [function(item) for item in items]
-    with ThreadPoolExecutor(min(len(items), MAX_CONCURRENT_CALLS)) as executor:
-        return list(executor.map(function, items))
-
-
-def call_method(
+def call_control_method(
     client: RpcClient, address: str, name: str, request: object, reply_type: Any, timeout: float
 ) -> Any:
-    payload = msgspec.msgpack.encode(request)
-    _, reply = client.call(address, f"cluster.{name}", b"", payload, timeout=timeout)
-    return msgspec.msgpack.decode(reply, type=reply_type)
+    return methods.call_method(client, address, METHOD_PREFIX + name, request, reply_type, timeout)
 
 
 class ControlRpcClient:
@@ -57,17 +32,12 @@ class ControlRpcClient:
         self.register_method("probe", tuple[list[str], float], self._handle_probe)
 
     def register_method(self, name: str, request_type: Any, handler: Callable[[Any], Any]) -> None:
-        decoder = msgspec.msgpack.Decoder(request_type)
-
-        def handle_request(_: bytes, payload: memoryview) -> tuple[bytes, bytes]:
-            return b"", msgspec.msgpack.encode(handler(decoder.decode(payload)))
-
-        self._server.register_method(f"cluster.{name}", handle_request)
+        methods.register_method(self._server, METHOD_PREFIX + name, request_type, handler)
 
     def call(
         self, address: str, name: str, request: object, reply_type: Any, timeout: float
     ) -> Any:
-        return call_method(self._client, address, name, request, reply_type, timeout)
+        return call_control_method(self._client, address, name, request, reply_type, timeout)
 
     def register_command_handler(
         self, handler: Callable[[str, Command], None], timeout: float
@@ -91,7 +61,7 @@ class ControlRpcClient:
                 return False
             return True
 
-        results = map_concurrently(is_reachable, addresses)
+        results = map_in_threads(is_reachable, addresses, MAX_CONCURRENT_CALLS)
         return [address for address, result in zip(addresses, results, strict=True) if not result]
 
     def _handle_probe(self, request: tuple[list[str], float]) -> list[str]:
@@ -103,4 +73,8 @@ class ControlRpcClient:
             request = (Envelope(envelope.generation_id, tuple(others)), command)
             self.call(root, "command", request, None, timeout)
 
-        map_concurrently(send_to_subtree, range(min(len(envelope.addresses), BROADCAST_FANOUT)))
+        map_in_threads(
+            send_to_subtree,
+            range(min(len(envelope.addresses), BROADCAST_FANOUT)),
+            MAX_CONCURRENT_CALLS,
+        )

@@ -21,7 +21,6 @@ from shardembed.cluster.common.messages import (
     HeartbeatResponse,
     ResultHeader,
 )
-from shardembed.cluster.common.rpc import start_task
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry, lengthen_switch_interval
@@ -53,6 +52,7 @@ from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.planner.search import InfeasiblePlanError
+from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
     CoordinatorElectedEvent,
     CoordinatorResignedEvent,
@@ -255,7 +255,7 @@ class Coordinator:
         if state.probe is None:
             ids_by_address = {registry.get_heartbeat(key).member.address: key for key in agent_ids}
             arguments = (ids_by_address, dict(registry.suspected_addresses), timeout)
-            state.probe = start_task("probe", probe_agents, self._host.control_rpc, *arguments)
+            state.probe = start_thread("probe", probe_agents, self._host.control_rpc, *arguments)
             state.probe.add_done_callback(lambda task: self._events.put(ProbeFinished(task)))
 
     def _start_generation(

@@ -19,6 +19,7 @@ from shardembed.cluster.coordinator.observation import (
     select_starting,
 )
 from shardembed.cluster.coordinator.straggler_policy import count_useful_hosts, is_commit_overdue
+from shardembed.errors import RESUMABLE_EXIT_STATUS
 from shardembed.telemetry.summary import StopReason
 
 MAX_LISTED_NAME_COUNT = 5
@@ -221,7 +222,10 @@ def decide_action(observation: Observation, policy: Policy) -> Decision:
         return decide_during_generation(observation, observation.generation, policy)
     decision = decide_between_generations(observation, policy)
     if isinstance(decision, Wait) and observation.idle_seconds > policy.timeouts.wait:
-        return End(75, f"Gave up after {policy.timeouts.wait:g} s of waiting: {decision.reason}")
+        return End(
+            RESUMABLE_EXIT_STATUS,
+            f"Gave up after {policy.timeouts.wait:g} s of waiting: {decision.reason}",
+        )
     return decision
 
 
@@ -358,7 +362,7 @@ def find_restart_delay(
 def decide_between_generations(observation: Observation, policy: Policy) -> Decision:
     connected = select_connected(observation, policy)
     if observation.is_stop_requested:
-        return End(75, "A stop was requested.", "stopped")
+        return End(RESUMABLE_EXIT_STATUS, "A stop was requested.", "stopped")
     if observation.retry_state and observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT:
         count, message = observation.repeated_fault_count, observation.retry_state.message
         return End(1, f"Training failed {count} times at the same step: {message}")
@@ -375,7 +379,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     ]
     leaving_flags = {agent.is_leaving for agent in alive if agent.worker_count}
     if leaving_flags == {True} and not observation.unconnected_agent_count:
-        return End(75, "All hosts received a signal.", "signal")
+        return End(RESUMABLE_EXIT_STATUS, "All hosts received a signal.", "signal")
     registered_count = observation.unconnected_agent_count + sum(
         a.is_registered for a in observation.agents
     )

@@ -8,7 +8,6 @@ from typing import Any
 
 import msgspec
 
-from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.fencing import RunFence, RunToken
 from shardembed.checkpoint.format.records import CommitHead, Inventory, select_latest_head
@@ -33,7 +32,7 @@ from shardembed.cluster.common.messages import (
     get_commit_key,
 )
 from shardembed.cluster.common.resume import check_commit
-from shardembed.cluster.common.rpc import map_concurrently
+from shardembed.cluster.common.rpc import MAX_CONCURRENT_CALLS
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.plan_search import release_heap_memory
 from shardembed.cluster.coordinator.planning import (
@@ -51,6 +50,8 @@ from shardembed.export.rollback import describe_replacement
 from shardembed.export.writer import publish_export
 from shardembed.faults import reach_fault_point
 from shardembed.storage.slots import has_relocation
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import map_in_threads
 from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
@@ -90,9 +91,9 @@ class GenerationDriver:
         self.request = request
         self.agent_ids = tuple(heartbeat.member.agent_id for heartbeat in request.members)
         self.addresses = tuple(heartbeat.member.address for heartbeat in request.members)
-        self.result_collector = ResultCollector(len(request.members))
-        self.deadline_reached = threading.Event()
         self._cancellation = Cancellation()
+        self.result_collector = ResultCollector(len(request.members), self._cancellation)
+        self.deadline_reached = threading.Event()
         self._state = GenerationState()
         self._fence: RunFence | None = None
         if (token := host.settings.run_token) and (
@@ -101,7 +102,6 @@ class GenerationDriver:
             self._fence = RunFence(store, host.settings.job_id, RunToken(*token))
 
     def abort(self) -> None:
-        self.result_collector.abort()
         self._cancellation.cancel()
 
     def run(self) -> Outcome | None:
@@ -194,13 +194,13 @@ class GenerationDriver:
         return self._state.generation
 
     def _enter_phase(self, phase: Phase) -> None:
-        self._cancellation.check()
+        self._cancellation.raise_if_canceled()
         reach_fault_point("cluster.phase", phase=phase)
         self._host.events.append(PhaseStartedEvent(phase=phase))
         self._update_state(phase=phase)
 
     def _broadcast_command(self, command: Command) -> None:
-        self._cancellation.check()
+        self._cancellation.raise_if_canceled()
         envelope = Envelope(self._get_generation().generation_id, self.addresses)
         self._host.control_rpc.broadcast_command(envelope, command, self._host.timeouts.progress)
 
@@ -220,7 +220,7 @@ class GenerationDriver:
                 len(request.members),
                 request.is_restart,
                 is_recovery,
-                self.result_collector.aborted,
+                self._cancellation.canceled,
             )
             self._update_state(generation=generation, head=head, store_call_time=None)
             begin = Begin(generation, host.member.address, self.addresses, request.pause_reason)
@@ -257,13 +257,15 @@ class GenerationDriver:
 
         addresses = (*self.addresses, *(spare.member.address for spare in self.request.spares))
         return [
-            inventory for inventory in map_concurrently(fetch_inventory, addresses) if inventory
+            inventory
+            for inventory in map_in_threads(fetch_inventory, addresses, MAX_CONCURRENT_CALLS)
+            if inventory
         ]
 
     def _publish_head(self, head: CommitHead) -> None:
         self._update_state(store_call_time=time.monotonic())
         self._metadata.publish_head(
-            self._get_generation(), self._state.head, head, self.result_collector.aborted
+            self._get_generation(), self._state.head, head, self._cancellation.canceled
         )
         self._update_state(head=head, store_call_time=None)
 
@@ -275,7 +277,7 @@ class GenerationDriver:
         result: TrainResult | None = None
         while result is None or self._state.commit_count < result.commit_count:
             key = get_commit_key(self._state.commit_count)
-            result_collector.wait_until(
+            self._cancellation.wait_until(
                 lambda: result_collector.is_complete(key) or result_collector.is_complete("Train")  # noqa: B023
             )
             if result_collector.is_complete(key):
@@ -345,7 +347,7 @@ class GenerationDriver:
                 commits.check_digests(self._run_command(ReturnRows(commits.manifest.segments), int))
             host_parts = self._run_command(Export(output), list[PartInfo])
             parts = [part for parts in host_parts for part in parts]
-            self._metadata.check_generation(self._get_generation(), self.result_collector.aborted)
+            self._metadata.check_generation(self._get_generation(), self._cancellation.canceled)
             if self._fence:
                 self._fence.check_token()
             publish_export(

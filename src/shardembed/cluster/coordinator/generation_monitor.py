@@ -10,7 +10,6 @@ import msgspec
 from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
-from shardembed.cluster.common.rpc import start_task
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.deadline import estimate_finish_seconds
 from shardembed.cluster.coordinator.decisions import GenerationView
@@ -19,6 +18,7 @@ from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.preloading import PreloadRound, preload_shards
 from shardembed.planner.search import InfeasiblePlanError
+from shardembed.system.threads import start_thread
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.summary import StopReason
 
@@ -42,7 +42,7 @@ class GenerationMonitor:
         self.is_stopping = False
         self.planned_ids: tuple[str, ...] = ()
         self._stop_time = math.inf
-        self.task: Future[Outcome | None] = start_task("generation", driver.run)
+        self.task: Future[Outcome | None] = start_thread("generation", driver.run)
 
     def request_stop(self, stop_reason: StopReason | None) -> None:
         self.is_stopping, self._stop_time = True, self._host.clock.get_time()
@@ -74,7 +74,7 @@ class GenerationMonitor:
             if beat.generation != self.state.generation
         }
         arguments = (search.result().plan, self.state.confirmed_manifest, head.sequence, addresses)
-        task = start_task("preload", preload_shards, self._host, *arguments)
+        task = start_thread("preload", preload_shards, self._host, *arguments)
         round_count = previous.round_count + 1 if previous else 1
         self._preload = PreloadRound(agent_ids, head.sequence, round_count, task)
 
@@ -148,8 +148,7 @@ class GenerationMonitor:
             return False
         prepared = host.get_prepared_job()
         model_bytes = sum(
-            4 * layout.row_count * (layout.width + layout.get_state_width(layout.width))
-            for layout in prepared.layouts
+            layout.row_count * layout.get_row_bytes(layout.width) for layout in prepared.layouts
         )
         finish_seconds = estimate_finish_seconds(
             model_bytes / len(self.driver.agent_ids),

@@ -10,7 +10,6 @@ import numpy as np
 
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import CommitPart
-from shardembed.cluster.common.rpc import start_task
 from shardembed.cluster.coordinator.plan_search import (
     PlanSearch,
     needs_process,
@@ -23,6 +22,7 @@ from shardembed.planner.drift import TrafficCounters, describe_imbalance, has_tr
 from shardembed.planner.review import Review, review_plan
 from shardembed.planner.search import PlanResult
 from shardembed.planner.statistics import SAMPLE_COUNT, Statistics, collect_statistics
+from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import LoadMeasuredEvent, PlanReviewedEvent
 
 MIN_STEP_COUNT = 8
@@ -80,7 +80,7 @@ class PlanReviewer:
             return
         if measurements := self._take_measurements(has_drifted):
             arguments = (measurements, step, commit_seconds, has_drifted)
-            self.proposal = start_task("plan review", self._review_plan, *arguments)
+            self.proposal = start_thread("plan review", self._review_plan, *arguments)
 
     def _check_traffic(self, parts: Sequence[CommitPart], step: int) -> bool:
         """Return whether the hosts' counters differ from the estimate."""

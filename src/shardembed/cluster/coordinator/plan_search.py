@@ -10,11 +10,10 @@ from typing import Generic, TypeVar
 
 import pyarrow
 
-from shardembed.cluster.common.rpc import start_task
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.faults import reach_fault_point
-from shardembed.system.arena import libc
-from shardembed.system.linux import exit_with_parent
+from shardembed.system.linux import exit_with_parent, libc
+from shardembed.system.threads import start_thread
 
 # For fewer hosts, a search takes less time than the imports of a new process.
 MIN_PROCESS_HOST_COUNT = 64
@@ -30,7 +29,7 @@ class PlanSearch(Generic[Result]):
         """`search` must be picklable."""
         self._canceled: Future[None] = Future()
         run = self._run_process if uses_process else run_search
-        self.task: Future[Result] = start_task("plan search", run, search)
+        self.task: Future[Result] = start_thread("plan search", run, search)
 
     def cancel(self) -> None:
         self._canceled.cancel()

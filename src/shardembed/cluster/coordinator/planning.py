@@ -12,7 +12,6 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from shardembed.checkpoint.cancellation import Cancellation
 from shardembed.checkpoint.format.records import Manifest, decode_record
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import JobIdentity, describe_plan_settings
@@ -23,7 +22,6 @@ from shardembed.cluster.common.messages import (
     MeasureKernels,
     MeasureLink,
 )
-from shardembed.cluster.common.rpc import start_task
 from shardembed.cluster.coordinator.plan_reviewer import PlanReviewer
 from shardembed.cluster.coordinator.plan_search import PlanSearch, needs_process
 from shardembed.config.identity import describe_arithmetic
@@ -38,6 +36,8 @@ from shardembed.planner.statistics import (
     list_vector_rates,
 )
 from shardembed.storage.plan import Plan
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import start_thread
 
 # The hosts of a larger cluster do not all connect to each other only for the measurement.
 LINK_MEASUREMENT_HOST_COUNT = 64
@@ -122,7 +122,7 @@ class Placement:
             "kernel_times": self.cluster.hosts[0].kernel_times,
             "core_count": self.cluster.hosts[0].core_count,
             "control_route": plan.control_route,
-            "table_routes": sorted({table.route for table in plan.tables[:-1]}),
+            "table_routes": sorted({table.route for table in plan.embedding_tables}),
             "round_count": plan.round_count,
             "hot_row_count": sum(len(table.hot_rows) for table in plan.tables),
             "guest_row_count": plan.relocation_pool_row_count,
@@ -147,7 +147,7 @@ class Planning:
         listings = self._host.listing_provider.listings
         if self._initial_statistics is None and listings:
             job = self._host.job
-            self._initial_statistics = start_task(
+            self._initial_statistics = start_thread(
                 "statistics", collect_statistics, job, listings.train
             )
 
@@ -205,7 +205,7 @@ class Planning:
     ) -> Placement:
         keys, statistics = list_member_keys(members), self._get_statistics(attachment)
         with self._lock:
-            cancellation.check()
+            cancellation.raise_if_canceled()
             self._reviewer, self._has_proposal = None, False
             if self._placement and self._placement.member_keys == keys:
                 self._cancel_search()
@@ -228,7 +228,7 @@ class Planning:
                     self._pending = None
         placement = Placement(keys, pending.cluster, hardware, statistics, result)
         with self._lock:
-            cancellation.check()
+            cancellation.raise_if_canceled()
             self._set_placement(placement)
         return placement
 

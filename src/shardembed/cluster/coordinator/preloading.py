@@ -9,9 +9,10 @@ from shardembed.checkpoint.assignment import assign_segments
 from shardembed.checkpoint.format.records import Manifest
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import PreloadRequest
-from shardembed.cluster.common.rpc import map_concurrently
+from shardembed.cluster.common.rpc import MAX_CONCURRENT_CALLS
 from shardembed.errors import ShardembedError
 from shardembed.storage.plan import Plan
+from shardembed.system.threads import map_in_threads
 
 # Each round after the first loads the commits that were made during the previous one.
 MAX_PRELOAD_ROUND_COUNT = 3
@@ -40,4 +41,4 @@ def preload_shards(
                 addresses[host_index], "preload", request, None, host.timeouts.wait
             )
 
-    map_concurrently(call_host, list(addresses))
+    map_in_threads(call_host, list(addresses), MAX_CONCURRENT_CALLS)

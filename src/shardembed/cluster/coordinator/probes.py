@@ -3,9 +3,10 @@
 import random
 from collections.abc import Mapping
 
-from shardembed.cluster.common.rpc import ControlRpcClient, map_concurrently
+from shardembed.cluster.common.rpc import MAX_CONCURRENT_CALLS, ControlRpcClient
 from shardembed.cluster.coordinator.observation import ProbeResult
 from shardembed.errors import PeerError
+from shardembed.system.threads import map_in_threads
 
 # In a larger cluster each host probes a sample, and every pair that has failed before.
 MAX_PROBE_TARGET_COUNT = 32
@@ -33,7 +34,9 @@ def probe_agents(
         except PeerError:
             return None
 
-    results = dict(zip(addresses, map_concurrently(probe_from, addresses), strict=True))
+    results = dict(
+        zip(addresses, map_in_threads(probe_from, addresses, MAX_CONCURRENT_CALLS), strict=True)
+    )
     pairs = [(source, target) for source in addresses for target in results[source] or ()]
     return ProbeResult(
         frozenset(ids_by_address.values()),

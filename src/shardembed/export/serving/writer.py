@@ -19,8 +19,8 @@ from shardembed.export.serving.index import ServingIndex, ServingTable, TableFil
 from shardembed.export.serving.program import export_program
 from shardembed.export.serving.serving_model import INDEX_FILE_NAME, PROGRAM_FILE_NAME
 from shardembed.export.serving.tables import ServedTables, TrainedTables, select_changed_rows
-from shardembed.export.threads import map_in_threads
 from shardembed.export.writer import translate_write_errors
+from shardembed.system.threads import map_lazily
 
 # Bounds the memory of each thread. It is part of the format: a base has the same ranges of rows.
 FILE_VALUE_COUNT = 2**22
@@ -140,6 +140,6 @@ def write_tables(
         for file_row_count in [FILE_VALUE_COUNT // table.embedding_dim]
         for start in range(0, table.num_embeddings, file_row_count)
     ]
-    for (table_index, _, _), file in zip(tasks, map_in_threads(write_file, tasks), strict=True):
+    for (table_index, _, _), file in zip(tasks, map_lazily(write_file, tasks), strict=True):
         if file.row_count:
             index.tables[table_index].files.append(file)

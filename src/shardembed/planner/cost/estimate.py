@@ -98,7 +98,7 @@ class CostModel(TimeModel):
         profile, loads = self.profile, self.loads
         shard_bytes = self.sum_by_host(loads.stored_bytes)
         replica_bytes = memory.compute_copy_bytes(
-            profile, self.plan.tables[:-1], self.plan.relocation_pool_row_count
+            profile, self.plan.embedding_tables, self.plan.relocation_pool_row_count
         )
         return {
             "shard_bytes": shard_bytes,
@@ -123,7 +123,7 @@ class CostModel(TimeModel):
         is_first_column = np.array(
             [
                 index % table.column_block_count == 0
-                for table in self.plan.tables[:-1]
+                for table in self.plan.embedding_tables
                 for index in range(len(table.hosts))
             ]
         )

@@ -86,7 +86,7 @@ def compute_copy_bytes(
 def get_pool_bytes(profile: AccessProfile, tables: Sequence[TablePlan]) -> int:
     """Return the size of one slot in the pool of each relocation class."""
     row_bytes = {
-        get_relocation_class(layout): 4 * (layout.width + layout.get_state_width(layout.width))
+        get_relocation_class(layout): layout.get_row_bytes(layout.width)
         for table, layout in zip(tables, profile.layouts, strict=False)
         if table.is_relocated
     }

@@ -83,7 +83,7 @@ class TrafficModel:
     def phases(self) -> list[Phase]:
         loads, phases = self.loads, self.list_control_phases()
         routes = np.array([table.route for table in self.plan.tables])[self.shapes.table_indices]
-        for route in sorted({table.route for table in self.plan.tables[:-1]}):
+        for route in sorted({table.route for table in self.plan.embedding_tables}):
             mask = routes == route
             owner_ids, requester_ids = self.split_by_direction(loads.id_bytes * mask)
             owner_replies, requester_replies = self.split_by_direction(loads.reply_bytes * mask)
@@ -110,7 +110,7 @@ class TrafficModel:
 
     @cached_property
     def dense_row_counts(self) -> FloatArray:
-        table = self.plan.tables[-1]
+        table = self.plan.dense_table
         row_counts = np.zeros(self.profile.host_count)
         row_counts[list(table.hosts)] = np.diff(table.position_boundaries)
         return row_counts

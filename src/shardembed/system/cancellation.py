@@ -2,13 +2,12 @@
 
 import contextlib
 import threading
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from typing import TypeVar
 
 from shardembed.errors import AbortedError
 
-Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
@@ -22,6 +21,7 @@ class Cancellation:
     def __init__(self) -> None:
         self._condition = threading.Condition()
         self._error: BaseException | None = None
+        self.canceled = threading.Event()
         self._accessor_count = 0
         # Each waiter has its own lock, so that `notify` wakes only those that can continue.
         self._waiters: dict[threading.Lock, Callable[[], object]] = {}
@@ -29,10 +29,11 @@ class Cancellation:
     def cancel(self, error: BaseException | None = None) -> None:
         """Make every current and later wait raise the first `error`."""
         with self._condition:
-            self._error = self._error or error or AbortedError("the commit or restore was aborted")
+            self._error = self._error or error or AbortedError("the generation has ended")
+            self.canceled.set()
             self.notify()
 
-    def check(self) -> None:
+    def raise_if_canceled(self) -> None:
         if self._error:
             raise self._error
 
@@ -54,7 +55,7 @@ class Cancellation:
         if not waiter.acquire(timeout=-1 if timeout is None else timeout):
             with self._condition:
                 self._waiters.pop(waiter, None)
-        self.check()
+        self.raise_if_canceled()
 
     def get_result(self, future: Future[Result]) -> Result:
         if not future.done():
@@ -62,20 +63,10 @@ class Cancellation:
         self.wait_until(future.done)
         return future.result()
 
-    def map_in_threads(
-        self, function: Callable[[Item], Result], items: Iterable[Item], thread_count: int
-    ) -> list[Result]:
-        executor = ThreadPoolExecutor(thread_count, "checkpoint")
-        try:
-            futures = [executor.submit(function, item) for item in items]
-            return [self.get_result(future) for future in futures]
-        finally:
-            executor.shutdown(wait=False, cancel_futures=True)
-
     @contextlib.contextmanager
     def access_rows(self) -> Iterator[None]:
         with self._condition:
-            self.check()
+            self.raise_if_canceled()
             self._accessor_count += 1
         try:
             yield
@@ -90,18 +81,3 @@ class Cancellation:
         self.cancel()
         with self._condition:
             self._condition.wait_for(lambda: self._accessor_count == 0)
-
-
-def start_thread(function: Callable[[], Result], name: str) -> Future[Result]:
-    """Run `function` in a daemon thread."""
-    future: Future[Result] = Future()
-    future.set_running_or_notify_cancel()
-
-    def run() -> None:
-        try:
-            future.set_result(function())
-        except BaseException as error:
-            future.set_exception(error)
-
-    threading.Thread(target=run, name=name, daemon=True).start()
-    return future

@@ -1,0 +1,43 @@
+"""The operations that commits, exports and predictions share on a PyArrow file system."""
+
+import contextlib
+from collections.abc import Iterator
+from typing import IO, TypeAlias
+
+import pyarrow as pa
+from pyarrow import fs
+
+from shardembed.system.durability import fsync_file
+
+OutputStream: TypeAlias = IO[bytes] | pa.NativeFile
+
+FLUSH_INTERVAL_BYTES = 2**25
+
+
+@contextlib.contextmanager
+def create_durable_file(filesystem: fs.FileSystem, path: str) -> Iterator[OutputStream]:
+    """Yield a stream whose contents are durable on exit. A local file must not exist yet."""
+    if isinstance(filesystem, fs.LocalFileSystem):
+        with open(path, "xb") as file:
+            yield file
+            fsync_file(file)
+    else:
+        with filesystem.open_output_stream(path) as stream:
+            yield stream
+
+
+def write_with_backpressure(stream: OutputStream, content: bytes | memoryview) -> None:
+    """Arrow uploads in the background from an unbounded queue. A flush waits for that queue."""
+    stream.write(content)
+    if stream.tell() % FLUSH_INTERVAL_BYTES < len(content):
+        stream.flush()
+
+
+def list_file_sizes(filesystem: fs.FileSystem, directory: str) -> dict[str, int]:
+    entries = filesystem.get_file_info(fs.FileSelector(directory, allow_not_found=True))
+    return {entry.base_name: entry.size for entry in entries if entry.is_file}
+
+
+def delete_if_exists(filesystem: fs.FileSystem, path: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        filesystem.delete_file(path)
