@@ -7,9 +7,14 @@ import pytest
 from shardembed.checkpoint.errors import CommitUnavailableError, RunSupersededError
 from shardembed.checkpoint.fencing import RunFence, acquire_run_token
 from shardembed.checkpoint.object_store import open_store
-from shardembed.checkpoint.reader import read_latest_head
 from shardembed.errors import InvalidInputError
-from tests.support.checkpoints import JOB_ID, CheckpointCluster, build_job, inject_faults
+from tests.support.checkpoints import (
+    JOB_ID,
+    CheckpointCluster,
+    build_job,
+    inject_faults,
+    read_latest_head,
+)
 
 
 def start_run(cluster, previous=None, head=None):

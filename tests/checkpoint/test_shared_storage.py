@@ -6,8 +6,8 @@ import pytest
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.object_store import open_store
-from shardembed.checkpoint.reader import open_commit, read_latest_head
-from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults
+from shardembed.checkpoint.reader import open_commit
+from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults, read_latest_head
 from tests.support.s3 import start_s3
 
 

@@ -6,9 +6,9 @@ import shutil
 import psutil
 import pytest
 
-from shardembed.checkpoint.reader import read_latest_head
 from shardembed.cluster.agent.state_directory import IDENTITY_FILE_NAME
 from shardembed.launcher.local_cluster import read_job_id
+from tests.support.checkpoints import read_latest_head
 from tests.support.clusters import JobHarness, wait_until
 
 

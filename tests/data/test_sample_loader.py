@@ -13,8 +13,8 @@ from shardembed.data.batch import concatenate_batches, permute_batch
 from shardembed.data.decode import decode_table
 from shardembed.data.files import InputFile
 from shardembed.data.interleaving import compute_interleaved_order
-from shardembed.data.listing import Listing, list_dataset
-from shardembed.data.reader import iterate_batches, iterate_file_batches
+from shardembed.data.listing import Listing, list_dataset, list_files
+from shardembed.data.reader import iterate_batches
 from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
@@ -318,5 +318,7 @@ def test_statistics_sample_is_distinct_and_spread(tmp_path, sample_count):
 def test_other_files_are_read_without_labels(tmp_path):
     job = create_numbered_job(tmp_path, [50])
     pq.write_table(pq.read_table(tmp_path / "train", columns=["index"]), tmp_path / "new.parquet")
-    batches = iterate_file_batches(job, [tmp_path / "new.parquet"], has_labels=False)
-    assert [batch.ids.tolist() for batch in batches] == [list(range(32)), list(range(32, 50))]
+    patterns = [str(tmp_path / "new.parquet")]
+    (file,) = list_files(job, patterns, False)
+    batches = FileReader(job, patterns, False).read_batches(file, 0, file.row_count)
+    assert concatenate_batches(list(batches)).ids.tolist() == list(range(50))

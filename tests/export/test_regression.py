@@ -8,6 +8,7 @@ import pytest
 
 import shardembed
 from shardembed.errors import InvalidJobError
+from shardembed.models.description import describe_model
 from shardembed.models.runner import DenseRunner
 from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command, write_sharded_export
@@ -51,13 +52,13 @@ def create_two_label_job(directory, expression, **model):
     ],
 )
 def test_output_type_is_inferred_from_the_loss(tmp_path, expression, is_raw):
-    layout = DenseRunner(create_two_label_job(tmp_path, expression)).describe_model().layout
+    layout = describe_model(DenseRunner(create_two_label_job(tmp_path, expression))).layout
     assert layout.raw_labels == (("seconds",) if is_raw else ())
 
 
 def test_setting_overrides_the_inference(tmp_path):
     job = create_two_label_job(tmp_path / "valid", "(output - label) ** 2", raw_outputs=["click"])
-    assert DenseRunner(job).describe_model().layout.raw_labels == ("click",)
+    assert describe_model(DenseRunner(job)).layout.raw_labels == ("click",)
     with pytest.raises(InvalidJobError, match=r"model\.raw_outputs.*'second'"):
         create_two_label_job(tmp_path / "misspelled", "0", raw_outputs=["second"])
     with pytest.raises(InvalidJobError, match=r"requires model\.loss"):

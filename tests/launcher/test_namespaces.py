@@ -36,6 +36,11 @@ def namespace_permission():
         pytest.skip(str(error))
 
 
+def read_byte_count(host, direction):
+    output = run_command(["ip", "-n", host.namespace, "-j", "-s", "link", "show", "eth0"])
+    return json.loads(output)[0]["stats64"][direction]["bytes"]
+
+
 def test_hosts_are_connected_limited_counted_and_deleted(namespace_permission):
     with create_test_hosts(2, 1e9) as (sender, receiver):
         command = [*receiver.command_prefix, sys.executable, "-c", RECEIVER_SCRIPT]
@@ -44,8 +49,8 @@ def test_hosts_are_connected_limited_counted_and_deleted(namespace_permission):
             command = [*sender.command_prefix, sys.executable, "-c", SENDER_SCRIPT]
             subprocess.run([*command, receiver.address, port], check=True)
             assert int(process.stdout.read()) == 10**6
-        assert sender.read_counters().sent_bytes >= 10**6
-        assert receiver.read_counters().received_bytes >= 10**6
+        assert read_byte_count(sender, "tx") >= 10**6
+        assert read_byte_count(receiver, "rx") >= 10**6
         output = run_command(["tc", "-n", sender.namespace, "-j", "qdisc", "show", "dev", "eth0"])
         assert json.loads(output)[0]["options"]["rate"] == 1e9 / 8
     assert not list(NAMESPACE_DIRECTORY.glob(sender.namespace.removesuffix("0") + "*"))

@@ -8,6 +8,7 @@ import torch
 
 from shardembed.errors import InvalidJobError
 from shardembed.models import runner as runner_module
+from shardembed.models.description import describe_model
 from shardembed.models.kernels.pairwise_sum import sum_pairwise
 from shardembed.models.loss import compute_default_loss
 from tests.support.models import compute_gradients, create_runner, draw_micro_batch
@@ -68,7 +69,7 @@ def test_kernels_give_the_bits_of_release_0_2(tmp_path, name, widths, sample_cou
         model={"name": name, "hidden_sizes": [130, 9], "group_count": 4},
         training={"batch_size": sample_count, "micro_batch_size": sample_count},
     )
-    assert runner.describe_model().fingerprint.startswith(expected)
+    assert describe_model(runner).fingerprint.startswith(expected)
 
 
 @pytest.mark.parametrize("count", [1, 7, 8, 75, 128, 129, 300, 5001])
@@ -82,13 +83,14 @@ def test_kernels_give_the_same_bits_without_vector_instructions(tmp_path):
     runner = create_runner(tmp_path, model={"name": "deepfm", "hidden_sizes": [70, 20]})
     script = (
         "import sys; from shardembed.config.loader import load_job;"
+        "from shardembed.models.description import describe_model;"
         "from shardembed.models.runner import DenseRunner;"
-        "print(DenseRunner(load_job(sys.argv[1])).describe_model().fingerprint)"
+        "print(describe_model(DenseRunner(load_job(sys.argv[1]))).fingerprint)"
     )
     variables = {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""}
     command = [sys.executable, "-c", script, tmp_path / "job.toml"]
     output = subprocess.check_output(command, env=os.environ | variables, text=True)
-    assert output.strip() == runner.describe_model().fingerprint
+    assert output.strip() == describe_model(runner).fingerprint
 
 
 def test_default_loss_equals_pytorch_over_the_whole_range(tmp_path):

@@ -6,6 +6,7 @@ import pytest
 
 import shardembed
 from shardembed.config.loader import load_job
+from shardembed.models.description import describe_model
 from shardembed.reference.trainer import run_reference
 from tests.support.clusters import JobHarness
 from tests.support.jobs import write_job
@@ -50,7 +51,7 @@ def build_model_section(operation):
 def test_only_models_that_mix_samples_are_interleaved(tmp_path, operation, micro_batch_size):
     model, training = build_model_section(operation), {"micro_batch_size": micro_batch_size}
     runner = create_runner(tmp_path, model=model, tables=TABLES, training=training)
-    assert runner.describe_model().is_interleaved == (operation in MIXING_OPERATIONS)
+    assert describe_model(runner).is_interleaved == (operation in MIXING_OPERATIONS)
 
 
 @pytest.mark.parametrize(
@@ -64,7 +65,7 @@ def test_only_models_that_mix_samples_are_interleaved(tmp_path, operation, micro
 )
 def test_only_losses_that_mix_samples_are_interleaved(tmp_path, model, loss, expected):
     runner = create_runner(tmp_path, model=model | {"loss": f"{MODULE}:{loss}"})
-    assert runner.describe_model().is_interleaved == expected
+    assert describe_model(runner).is_interleaved == expected
 
 
 @pytest.mark.parametrize("operation", ["batch_norm_layer", "untracked_batch_norm_layer"])
@@ -106,7 +107,7 @@ def test_model_that_mixes_in_evaluation_mode_has_equal_scores_in_cluster_and_exp
 
 
 def test_running_statistics_keep_predictions_in_input_order(tmp_path):
-    assert not create_runner(tmp_path, "NormalizedModel").describe_model().interleaves_predictions
+    assert not describe_model(create_runner(tmp_path, "NormalizedModel")).interleaves_predictions
 
 
 def test_in_batch_negatives_equal_the_reference_after_a_resume_on_fewer_hosts(tmp_path):

@@ -4,6 +4,7 @@ import sys
 import pytest
 
 from shardembed.errors import InvalidJobError
+from shardembed.models.description import describe_model
 from shardembed.models.runner import DenseRunner
 from tests.support.jobs import create_job
 from tests.support.models import create_runner
@@ -42,7 +43,7 @@ class Model(nn.Module):
 )
 def test_faulty_model_is_refused_before_training(tmp_path, fault, message):
     with pytest.raises(InvalidJobError, match=message):
-        create_runner(tmp_path, "FaultyModel", {"kwargs": {"fault": fault}}).describe_model()
+        describe_model(create_runner(tmp_path, "FaultyModel", {"kwargs": {"fault": fault}}))
 
 
 @pytest.mark.parametrize(
@@ -51,7 +52,7 @@ def test_faulty_model_is_refused_before_training(tmp_path, fault, message):
 )
 def test_caches_dropout_buffers_and_squeezed_outputs_are_accepted(tmp_path, factory, kwargs):
     runner = create_runner(tmp_path, factory, {"kwargs": kwargs})
-    assert runner.describe_model() == DenseRunner(runner.job).describe_model()
+    assert describe_model(runner) == describe_model(DenseRunner(runner.job))
 
 
 @pytest.mark.parametrize(
@@ -66,7 +67,7 @@ def test_caches_dropout_buffers_and_squeezed_outputs_are_accepted(tmp_path, fact
 )
 def test_invalid_reference_is_explained(tmp_path, model, message):
     with pytest.raises(InvalidJobError, match=message):
-        create_runner(tmp_path, model=model).describe_model()
+        describe_model(create_runner(tmp_path, model=model))
 
 
 def test_fingerprint_covers_imported_code_but_not_comments_or_paths(tmp_path):
@@ -77,7 +78,7 @@ def test_fingerprint_covers_imported_code_but_not_comments_or_paths(tmp_path):
         (package / "model.py").write_text(MODEL_SOURCE)
         (package / "scale.py").write_text(f"def get_scale(count):\n    return {expression}\n")
         job = create_job(package.parent, model={"factory": "ranking.model:Model"}, seed=seed)
-        return DenseRunner(job).describe_model().fingerprint
+        return describe_model(DenseRunner(job)).fingerprint
 
     original = get_fingerprint("original", "1")
     assert get_fingerprint("commented", "1  # A comment.") == original

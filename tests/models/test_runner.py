@@ -5,6 +5,7 @@ import pytest
 import torch
 
 from shardembed.errors import InvalidJobError
+from shardembed.models.description import describe_model
 from shardembed.models.module_state import allocate_dense_values
 from tests.support.models import compute_gradients, create_runner, draw_micro_batch, get_tensor
 
@@ -67,7 +68,7 @@ def test_bound_values_are_read_on_each_use_and_never_written(tmp_path, options, 
     runner.bind_values(values)
     inputs = draw_micro_batch(runner)
     loss = compute_gradients(runner, *inputs)[0]
-    runner.describe_model()
+    describe_model(runner)
     assert np.array_equal(values, initial)
     values *= 2
     assert compute_gradients(runner, *inputs)[0] != loss
@@ -104,7 +105,7 @@ def test_batch_normalization_without_running_statistics_accepts_one_sample(tmp_p
 
 def test_tied_unused_and_constant_tensors(tmp_path):
     runner = create_runner(tmp_path, "MixedTensorsModel")
-    layout, values = runner.describe_model().layout, runner.get_initial_values()
+    layout, values = describe_model(runner).layout, runner.get_initial_values()
     assert np.isfinite(values).all()
     assert get_tensor(runner, "left.weight").aliases == ("right.weight",)
     assert runner.module.left.weight is runner.module.right.weight
@@ -146,7 +147,7 @@ def test_outputs_are_matched_to_labels_by_name(tmp_path):
     check_equal(compute_gradients(named, *inputs), compute_gradients(plain, *inputs))
     misnamed = create_runner(tmp_path / "other", "NamedOutputsModel", data={"label": ["a", "b"]})
     with pytest.raises(InvalidJobError, match=r"no output for data\.label 'a'"):
-        misnamed.describe_model()
+        describe_model(misnamed)
 
 
 @pytest.mark.parametrize("options", MODELS, ids=str)

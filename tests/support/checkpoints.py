@@ -10,6 +10,7 @@ import numpy as np
 from shardembed import faults
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.reader import find_head, find_stores
 from shardembed.checkpoint.redundancy.retention import get_head_name
 from shardembed.config.job import (
     CommitConfig,
@@ -294,3 +295,7 @@ def flip_byte(path, offset):
     content = bytearray(path.read_bytes())
     content[offset] ^= 0x10
     path.write_bytes(content)
+
+
+def read_latest_head(location, job_id=None):
+    return find_head(find_stores(location), job_id)

@@ -1,15 +1,17 @@
+import itertools
 import random
+import types
 
 import pytest
 from xxhash import xxh3_64_intdigest
 
+from shardembed.transport import frames as frames_module
 from shardembed.transport.frames import (
     MessageReader,
-    OutgoingMessage,
     ProtocolError,
     compute_stream_id,
     encode_header,
-    get_byte_views,
+    send_messages,
 )
 from tests.support.mesh import (
     JOB_ID,
@@ -32,59 +34,41 @@ class FragmentingSocket:
         return length
 
 
+@pytest.fixture(autouse=True)
+def small_limits(monkeypatch):
+    monkeypatch.setattr(frames_module, "MAX_FRAME_BYTES", 20_000)
+    monkeypatch.setattr(frames_module, "MAX_MESSAGE_BYTES", 10**6)
+
+
 def draw_stream(generator):
-    """Return random messages by key, and a stream of their interleaved frames."""
-    payloads = {
-        (index, 1, 2, 0): generator.randbytes(generator.choice([0, 1, 50, 3000, 40_000]))
-        for index in range(4)
-    }
-    messages = [
-        OutgoingMessage(key, get_byte_views([data[:9], data[9:]])) for key, data in payloads.items()
-    ]
+    """Return random messages by index, and the stream that partial sends make of them."""
+    payloads = [generator.randbytes(generator.choice([0, 1, 50, 3000, 50_000])) for _ in range(4)]
     stream = bytearray()
-    while messages := [message for message in messages if not message.is_encoded]:
-        frame_bytes = generator.choice([100, 5000, 30_000])
-        header, *buffers = generator.choice(messages).encode_frame(STREAM_ID, frame_bytes)
-        payload = bytearray().join(buffers)
-        stream += header + payload
-    return payloads, stream
+
+    def send_prefix(buffers, ancillary_data, flags):
+        prefix = b"".join(buffers)[: generator.choice([1, 100, 5000, 10**6])]
+        stream.extend(prefix)
+        return len(prefix)
+
+    send_messages(types.SimpleNamespace(sendmsg=send_prefix), STREAM_ID, payloads)
+    return dict(enumerate(payloads)), stream
 
 
 def parse_stream(stream, generator):
     """Return the delivered messages and the error that ended the stream."""
-    memories, delivered = {}, {}
-
-    def allocate_message(key, byte_count):
-        if byte_count > 10**6:
-            raise ProtocolError("oversized")
-        memories[key] = memoryview(bytearray(byte_count))
-        return memories[key]
-
-    def deliver_message(key):
-        delivered[key] = bytes(memories[key])
-
-    reader = MessageReader(STREAM_ID, allocate_message, deliver_message)
-    connection = FragmentingSocket(stream, generator)
+    reader, delivered = MessageReader(FragmentingSocket(stream, generator), STREAM_ID), {}
     with pytest.raises(ConnectionError) as raised:
-        while True:
-            reader.receive(connection)
+        for index in itertools.count():
+            delivered[index] = bytes(reader.read_message(index))
     return delivered, raised.value
 
 
-def encode_frame(
-    payload=b"",
-    stream_id=STREAM_ID,
-    step=0,
-    hop=0,
-    is_last=True,
-    **lengths,
-):
-    fields = {"frame_bytes": len(payload), "message_bytes": len(payload), "offset": 0} | lengths
-    checksum = xxh3_64_intdigest(payload)
-    return encode_header(stream_id, step, 0, 0, hop, is_last, *fields.values(), checksum) + payload
+def encode_frame(payload, is_last, message_bytes, offset):
+    fields = (STREAM_ID, 0, is_last, len(payload), message_bytes, offset)
+    return encode_header(*fields, xxh3_64_intdigest(payload)) + payload
 
 
-def test_messages_survive_any_interleaving_and_fragmentation():
+def test_messages_survive_any_fragmentation():
     generator = random.Random(1)
     for _ in range(300):
         payloads, stream = draw_stream(generator)

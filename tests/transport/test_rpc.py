@@ -9,8 +9,7 @@ import pytest
 
 from shardembed.errors import AbortedError, InvalidInputError, InvalidJobError, PeerError
 from shardembed.transport import server as server_module
-from shardembed.transport.calls import MAX_CALL_BYTES
-from shardembed.transport.frames import compute_stream_id, encode_header
+from shardembed.transport.frames import MAX_MESSAGE_BYTES, compute_stream_id, encode_header
 from shardembed.transport.handshake import MAGIC, NONCE_BYTES, Handshake, Hello
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
@@ -58,11 +57,9 @@ def test_concurrent_calls_return_their_own_replies(server, client):
         payload = np.random.default_rng(index).random((index % 5 * 50_000, 2))
         header, reply = client.call(server.address, "echo", b"%d" % index, payload)
         assert (header, bytes(reply)) == (b"%d" % index, payload.tobytes())
-        return 2 * payload.nbytes
 
     with ThreadPoolExecutor(8) as executor:
-        payload_bytes = sum(executor.map(check_call, range(40)))
-    assert payload_bytes < client.get_transferred_bytes() < payload_bytes * 1.01
+        list(executor.map(check_call, range(40)))
 
 
 @pytest.mark.parametrize(
@@ -160,7 +157,7 @@ def test_recorded_handshake_has_no_token_and_is_valid_only_once(server):
 def test_server_continues_after_malformed_input(server, client):
     generator = random.Random(1)
     stream_id = compute_stream_id(JOB_ID, "")
-    oversized_header = encode_header(stream_id, 0, 0, 0, 0, False, 1, MAX_CALL_BYTES + 1, 0, 0)
+    oversized_header = encode_header(stream_id, 0, False, 1, MAX_MESSAGE_BYTES + 1, 0, 0)
     for index in range(90):
         with open_connection(server) as connection:
             data = generator.randbytes(generator.randrange(300))

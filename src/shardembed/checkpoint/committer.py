@@ -54,7 +54,6 @@ class HostCommitter:
         self._cancellation = cancellation
         self._rate_limit = RateLimit()
         self._writer: RedundantWriter | None = None
-        self._copy_seconds = 0.0
         self._written_commit: HostCommit | None = None
         # This host's part of `Segment.live_bytes` in the confirmed commit.
         _, self._committed_live_bytes = tracker.get_live_bytes()
@@ -78,7 +77,6 @@ class HostCommitter:
     def take_snapshot(
         self, progress: TrainingProgress, duration_seconds: float
     ) -> Future[HostCommit]:
-        start_time = time.perf_counter()
         self.remove_rate_limit()
         self._cancellation.wait_until(lambda: not self.is_commit_running)
         self.is_commit_running = True
@@ -91,8 +89,6 @@ class HostCommitter:
         sequence = get_next_sequence(self.view.head)
         name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
         writer = self._writer = self._create_writer(name)
-        copy_seconds = self._copy_seconds + time.perf_counter() - start_time
-        self._copy_seconds = 0.0
 
         def write_commit() -> HostCommit:
             try:
@@ -100,7 +96,6 @@ class HostCommitter:
             except BaseException as error:
                 self._cancellation.cancel(error)
                 raise
-            piece_indices = range(len(segment.file.pieces) if segment else 0)
             self._written_commit = HostCommit(
                 generation=self._generation,
                 sequence=sequence,
@@ -109,10 +104,6 @@ class HostCommitter:
                 segment=segment,
                 live_bytes=live_bytes,
                 corrupt_files=self._maintainer.collect_corruption(),
-                written_bytes=sum(
-                    get_piece_size(segment.file, i) for i in piece_indices if segment
-                ),
-                copy_seconds=copy_seconds,
             )
             return self._written_commit
 
@@ -137,11 +128,9 @@ class HostCommitter:
     @contextlib.contextmanager
     def _copy_rows(self) -> Iterator[None]:
         """Time a call that may wait for the sweep, which must then not wait for the link."""
-        start_time = time.perf_counter()
         if self._writer:
             self._writer.byte_queue.close()
         yield
-        self._copy_seconds += time.perf_counter() - start_time
 
     def _get_usages(self, live_bytes: dict[str, int]) -> list[SegmentUsage]:
         corrupt_files = self._maintainer.corrupt_files

@@ -98,12 +98,6 @@ def find_head(stores: Sequence[ManagedFileStore], job_id: str | None) -> CommitH
     return select_latest_head(heads)
 
 
-def read_latest_head(
-    location: str | os.PathLike[str], job_id: str | None = None
-) -> CommitHead | None:
-    return find_head(find_stores(location), job_id)
-
-
 class CommitPin:
     """Keeps a running job from deleting the files of commits up to `sequence`, until `close`."""
 

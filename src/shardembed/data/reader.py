@@ -1,16 +1,12 @@
 """Whole batches for a single process."""
 
-import itertools
-import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 from shardembed.config.job import Job
-from shardembed.config.loader import resolve_path
-from shardembed.data.batch import SampleBatch, rebatch_samples
+from shardembed.data.batch import SampleBatch
 from shardembed.data.invalid_rows import SkippedSampleQueue
-from shardembed.data.listing import Listing, Split, list_files
+from shardembed.data.listing import Listing, Split
 from shardembed.data.sample_loader import SampleLoader
-from shardembed.data.segments import FileReader
 
 
 def iterate_batches(
@@ -41,18 +37,3 @@ def iterate_loader(loader: SampleLoader) -> Iterator[SampleBatch]:
             yield loader.assemble_batch(step, loader.read_messages(step))
     finally:
         loader.close()
-
-
-def iterate_file_batches(
-    job: Job, paths: Sequence[str | os.PathLike[str]], has_labels: bool = True
-) -> Iterator[SampleBatch]:
-    """Yield all rows of other files in order, in batches of `training.batch_size`.
-
-    Each of `paths` is a file, directory, glob or URL, relative to the working directory. The files
-    have the format of `job.data`. Without `has_labels`, labels and sample weights are not read.
-    """
-    patterns = [resolve_path(os.fspath(path), os.getcwd()) for path in paths]
-    reader = FileReader(job, patterns, has_labels)
-    files = [file for file in list_files(job, patterns, has_labels) if file.row_count]
-    batches = (reader.read_batches(file, 0, file.row_count) for file in files)
-    return rebatch_samples(itertools.chain.from_iterable(batches), job.training.batch_size)

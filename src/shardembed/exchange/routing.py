@@ -58,13 +58,6 @@ class Routing:
         is_split = self.plan.tables[table_index].column_block_count > 1
         return is_split and layout.optimizer.name == "rowwise_adagrad" and not layout.is_frozen
 
-    def get_peer_starts(
-        self, group_starts: NDArray[np.int64], round_index: int, route_index: int
-    ) -> NDArray[np.int64]:
-        """Return the boundaries between hosts of the vectors of one all-to-all."""
-        first_group = round_index * self.channel_count + route_index * self.host_count
-        return group_starts[first_group : first_group + self.host_count + 1]
-
     def _build_table_routes(
         self, replica_sizes: list[int]
     ) -> tuple[NDArray[Any], NDArray[np.int64]]:

@@ -6,8 +6,8 @@ import numpy as np
 from numba import carray, types
 from numpy.typing import NDArray
 
-from shardembed.jit.compilation import inline_kernel, short_kernel
-from shardembed.jit.simd import CACHE_LINE_BYTES, get_address, intrinsic, load_scalar
+from shardembed.jit.compilation import inline_kernel
+from shardembed.jit.simd import CACHE_LINE_BYTES, intrinsic, load_scalar
 
 
 def allocate_aligned(byte_count: int, alignment: int = CACHE_LINE_BYTES) -> NDArray[np.uint8]:
@@ -23,12 +23,6 @@ def convert_to_pointer(typing_context: Any, address: Any) -> Any:
         return builder.inttoptr(arguments[0], context.get_value_type(types.voidptr))
 
     return types.voidptr(types.int64), generate
-
-
-@short_kernel
-def get_array_address(array: NDArray[np.uint8]) -> int:
-    """Return `array.ctypes.data`, in a tenth of the time."""
-    return get_address(array)
 
 
 @inline_kernel

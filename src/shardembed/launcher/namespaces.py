@@ -7,14 +7,12 @@ hosts can reach only each other.
 import contextlib
 import dataclasses
 import ipaddress
-import json
 import os
 import re
 import secrets
 import subprocess
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import NamedTuple
 
 import psutil
 
@@ -32,11 +30,6 @@ MTU = 9000
 TOKEN_BUCKET_OPTIONS = "burst 512kb limit 64mb"
 
 
-class InterfaceCounters(NamedTuple):
-    sent_bytes: int
-    received_bytes: int
-
-
 @dataclasses.dataclass(frozen=True)
 class TestHost:
     __test__ = False  # pytest does not collect this class.
@@ -46,11 +39,6 @@ class TestHost:
     # A command that follows these arguments runs on the host, with the same process ID.
     command_prefix: list[str]
     namespace: str
-
-    def read_counters(self) -> InterfaceCounters:
-        output = run_command(["ip", "-n", self.namespace, "-j", "-s", "link", "show", INTERFACE])
-        statistics = json.loads(output)[0]["stats64"]
-        return InterfaceCounters(statistics["tx"]["bytes"], statistics["rx"]["bytes"])
 
 
 def run_command(arguments: list[str], input_text: str = "") -> str:

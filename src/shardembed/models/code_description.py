@@ -1,19 +1,15 @@
 """What commits and exports record about the user's model code."""
 
-from typing import TYPE_CHECKING
-
 import msgspec
 
 from shardembed.models.layout import DenseLayout, ModelCode
 from shardembed.models.output_types import find_raw_labels
+from shardembed.models.runner import DenseRunner
 from shardembed.models.sources import find_sources, get_entry_modules, is_local_module
 from shardembed.models.user_code import register_sources
 
-if TYPE_CHECKING:
-    from shardembed.models.runner import DenseRunner
 
-
-def build_stored_layout(runner: "DenseRunner") -> DenseLayout:
+def build_stored_layout(runner: DenseRunner) -> DenseLayout:
     """Return `runner.layout` with its `code`, if the job has a factory or a loss."""
     if not (entry_modules := get_entry_modules(runner.job)):
         return runner.layout

@@ -5,7 +5,7 @@ again. Unless the model mixes samples, the summed results are equal up to roundi
 keeps its position, and so its dropout mask. See journal/sample-mixing.md.
 """
 
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -16,11 +16,9 @@ from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.probe import ProbeInput, draw_values
+from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
 from shardembed.models.vectors import index_engine_vectors
-
-if TYPE_CHECKING:
-    from shardembed.models.runner import DenseRunner
 
 MAX_SAMPLE_COUNT = 16
 BAG_LENGTH = 2
@@ -69,7 +67,7 @@ def create_grouped_input(
 
 
 def sum_results(
-    runner: "DenseRunner", groups: NDArray[np.int64], has_empty_bags: bool
+    runner: DenseRunner, groups: NDArray[np.int64], has_empty_bags: bool
 ) -> SummedResults:
     """Run the micro-batch of `groups` and its complement."""
     layout = runner.layout
@@ -107,7 +105,7 @@ def get_sample_count(job: Job) -> int:
     return min(job.training.micro_batch_size, job.training.batch_size, MAX_SAMPLE_COUNT)
 
 
-def bind_nonzero_values(runner: "DenseRunner") -> None:
+def bind_nonzero_values(runner: DenseRunner) -> None:
     """A gate or output layer that is initialized to zero would hide the layers before it."""
     values = runner.get_initial_values()
     for key, tensor in enumerate(runner.layout.tensors):
@@ -117,7 +115,7 @@ def bind_nonzero_values(runner: "DenseRunner") -> None:
     runner.bind_values(values)
 
 
-def detect_sample_mixing(runner: "DenseRunner") -> bool:
+def detect_sample_mixing(runner: DenseRunner) -> bool:
     """Return whether a step's result depends on which samples share a micro-batch.
 
     This binds `runner` to a temporary dense table.
@@ -143,7 +141,7 @@ def detect_sample_mixing(runner: "DenseRunner") -> bool:
     )
 
 
-def should_interleave_predictions(runner: "DenseRunner") -> bool:
+def should_interleave_predictions(runner: DenseRunner) -> bool:
     """Return whether an output in evaluation mode depends on the other samples of its micro-batch.
 
     This binds `runner` to a temporary dense table, and runs no backward pass.

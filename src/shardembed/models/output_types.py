@@ -1,15 +1,11 @@
 """Which outputs of a model are logits, and which are raw values. See journal/serving-safety.md."""
 
-from typing import TYPE_CHECKING
-
 import torch
 from torch import Tensor
 
 from shardembed.models.loss import LossFunction
 from shardembed.models.probe import MAX_PROBE_SAMPLE_COUNT, create_probe_input
-
-if TYPE_CHECKING:
-    from shardembed.models.runner import DenseRunner
+from shardembed.models.runner import DenseRunner
 
 # Both lie outside [0, 1]. A loss on logits moves them outward, and a loss on raw values inward.
 NEGATIVE_OUTPUT, POSITIVE_OUTPUT = -0.25, 1.25
@@ -18,7 +14,7 @@ MIN_SAMPLE_COUNT = 64
 LossArguments = tuple[dict[str, Tensor], dict[str, Tensor]]
 
 
-def find_raw_labels(runner: "DenseRunner") -> tuple[str, ...]:
+def find_raw_labels(runner: DenseRunner) -> tuple[str, ...]:
     """Return the labels whose output is served without a sigmoid."""
     job, loss_function = runner.job, runner.loss_function
     if job.model.raw_outputs is not None or loss_function is None:
@@ -29,9 +25,7 @@ def find_raw_labels(runner: "DenseRunner") -> tuple[str, ...]:
     )
 
 
-def record_loss_arguments(
-    runner: "DenseRunner", loss_function: LossFunction
-) -> list[LossArguments]:
+def record_loss_arguments(runner: DenseRunner, loss_function: LossFunction) -> list[LossArguments]:
     """Return the arguments of the loss on fixed micro-batches, with any additional outputs."""
     calls: list[LossArguments] = []
 

@@ -5,7 +5,7 @@ any other state or source of randomness would make the result depend on the clus
 """
 
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -18,13 +18,11 @@ from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
 from shardembed.models.compiled import compute_gradient_values
+from shardembed.models.runner import DenseRunner, build_parameter_write_error
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, read_normalized_sources
 from shardembed.models.vectors import index_engine_vectors
 from shardembed.numerics.rows import write_initial_rows
-
-if TYPE_CHECKING:
-    from shardembed.models.runner import DenseRunner
 
 MAX_PROBE_SAMPLE_COUNT = 256
 MAX_PROBE_BAG_LENGTH = 3
@@ -76,7 +74,7 @@ def hash_array(array: NDArray[Any]) -> str:
     return xxhash.xxh3_64_hexdigest(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
 
 
-def hash_training_result(runner: "DenseRunner", probe: ProbeInput) -> dict[str, str]:
+def hash_training_result(runner: DenseRunner, probe: ProbeInput) -> dict[str, str]:
     result = runner.train_micro_batch(probe.batch, probe.vectors, 0, 0)
     hashes = {
         "the loss": f"{result.loss_sum:.9g}",
@@ -116,7 +114,7 @@ def find_difference(first: Mapping[str, object], second: Mapping[str, object]) -
 
 
 def check_repeatability(
-    runner: "DenseRunner", probe: ProbeInput, expected: Mapping[str, str], logits: str
+    runner: DenseRunner, probe: ProbeInput, expected: Mapping[str, str], logits: str
 ) -> None:
     """Run other micro-batches and then `probe` again, twice. Caches are full after one round."""
     other = create_probe_input(runner.spec, min(3, probe.batch.sample_count), key=100)
@@ -142,15 +140,8 @@ def check_repeatability(
             )
 
 
-def build_parameter_write_error(name: str) -> InvalidJobError:
-    return InvalidJobError(
-        f"the model writes to parameter {name!r} in its forward pass; only the optimizer may "
-        "change a parameter"
-    )
-
-
-def check_initialization(runner: "DenseRunner") -> None:
-    repeated = type(runner)(runner.job)
+def check_initialization(runner: DenseRunner) -> None:
+    repeated = DenseRunner(runner.job)
     if repeated.layout != runner.layout or not np.array_equal(
         repeated.get_initial_values(), runner.get_initial_values()
     ):
@@ -160,7 +151,7 @@ def check_initialization(runner: "DenseRunner") -> None:
         )
 
 
-def probe_model(runner: "DenseRunner", values: NDArray[np.float32]) -> str:
+def probe_model(runner: DenseRunner, values: NDArray[np.float32]) -> str:
     """Check the model of `runner`, which is bound to `values`, and return its fingerprint."""
     job = runner.job
     probe = create_probe_input(runner.spec, get_probe_sample_count(job), key=0)

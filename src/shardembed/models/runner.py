@@ -11,15 +11,12 @@ from torch import Tensor
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
-from shardembed.models.code_description import build_stored_layout
+from shardembed.errors import InvalidJobError
 from shardembed.models.compiled import CompiledModel, DenseGradient, add_rounded_gradient
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_module
-from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
-from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.module_state import ModuleState, allocate_dense_values
-from shardembed.models.probe import build_parameter_write_error, probe_model
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, report_model_errors
 from shardembed.models.vectors import NO_ROUNDING, PooledVectors, ReusableBuffer
@@ -58,6 +55,10 @@ class DenseRunner:
         self._input_buffer = ReusableBuffer()
         self.module.train()
 
+    @property
+    def bound_values(self) -> NDArray[np.float32]:
+        return self._state.values
+
     def get_initial_values(self) -> NDArray[np.float32]:
         """Return a new dense table with the seeded values of all tensors."""
         values = allocate_dense_values(self.layout.row_count)
@@ -70,26 +71,6 @@ class DenseRunner:
         A table that is not aligned to 64 bytes gives the same results, but is copied for each use.
         """
         self._state.bind_values(values)
-
-    def describe_model(self) -> ModelDescription:
-        """Run fixed micro-batches on the initial values, and refuse an unrepeatable model."""
-        bound_values = self._state.values
-        values = self.get_initial_values()
-        self.bind_values(values)
-        try:
-            fingerprint = probe_model(self, values)
-            order = self.job.training.micro_batch_order
-            is_interleaved = (
-                detect_sample_mixing(self) if order == "auto" else order == "interleaved"
-            )
-            return ModelDescription(
-                build_stored_layout(self),
-                fingerprint,
-                is_interleaved,
-                should_interleave_predictions(self),
-            )
-        finally:
-            self.bind_values(bound_values)
 
     def train_micro_batch(
         self,
@@ -204,3 +185,10 @@ def take_gradient(parameter: Tensor) -> NDArray[np.float32]:
     """Remove the gradient from `parameter` and return it as a flat array."""
     gradient, parameter.grad = parameter.grad, None
     return NO_VALUES if gradient is None else gradient.to_dense().detach().numpy().ravel()
+
+
+def build_parameter_write_error(name: str) -> InvalidJobError:
+    return InvalidJobError(
+        f"the model writes to parameter {name!r} in its forward pass; only the optimizer may "
+        "change a parameter"
+    )

@@ -79,11 +79,13 @@ class ReferenceTrainer:
     def __init__(self, job: Job, step_count: int | None = None) -> None:
         """`step_count`, of the whole job, is required only by `training.lr_schedule`."""
         apply_arithmetic_environment(job)
-        from shardembed.models.runner import DenseRunner  # Imports torch, which reads the above.
+        # These import torch, which reads the above.
+        from shardembed.models.description import describe_model
+        from shardembed.models.runner import DenseRunner
 
         self.job, self._step_count = job, step_count
         self.runner = DenseRunner(job)
-        description = self.runner.describe_model()
+        description = describe_model(self.runner)
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self._interleaves_predictions = description.interleaves_predictions
         self._dense_layout = dense_layout

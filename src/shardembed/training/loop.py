@@ -33,7 +33,7 @@ class TrainingLoop:
         self._is_counted = (shards["column_start"] == 0) & (shards["table_index"] < dense_index)
         self._step_start_time = time.monotonic()
         self._busy_seconds = engine.monitor.get_busy_seconds()
-        self._read_seconds = self._commit_wait_seconds = 0.0
+        self._read_seconds = 0.0
         self._owner: OwnerIndex
         self._marked_time = 0.0
         self.waiting_for = "the first step"

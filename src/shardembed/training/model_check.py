@@ -10,6 +10,7 @@ import os
 from multiprocessing.connection import Connection
 
 from shardembed.errors import ShardembedError
+from shardembed.models.description import describe_model
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import compute_default_loss
 from shardembed.models.probe import create_probe_input, get_probe_sample_count
@@ -20,15 +21,15 @@ from shardembed.system.linux import exit_with_parent
 def send_description(runner: DenseRunner, connection: Connection, parent_pid: int) -> None:
     exit_with_parent(parent_pid)
     try:
-        connection.send(runner.describe_model())
+        connection.send(describe_model(runner))
     except ShardembedError as error:
         connection.send(error)
 
 
 def describe_model_before_fork(runner: DenseRunner) -> ModelDescription:
-    """Return `runner.describe_model()`. Raise EOFError if the model crashes the check's process."""
+    """Return `describe_model(runner)`. Raise EOFError if the model crashes the check's process."""
     if not runner.uses_autograd:
-        return runner.describe_model()
+        return describe_model(runner)
     context = multiprocessing.get_context("fork")
     receiver, sender = context.Pipe(duplex=False)
     process = context.Process(target=send_description, args=(runner, sender, os.getpid()))

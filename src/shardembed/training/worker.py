@@ -15,6 +15,7 @@ from shardembed.config.job import Job, ModelConfig
 from shardembed.engine.worker import load_engine_kernels
 from shardembed.errors import ShardembedError
 from shardembed.jit.compilation import load_kernel
+from shardembed.models.description import describe_model
 from shardembed.models.fast_products import install_fast_products
 from shardembed.models.network import has_compiled_tasks
 from shardembed.models.runner import DenseRunner
@@ -71,7 +72,7 @@ def load_template_kernels(job: Job) -> None:
     if job.model.factory is None:
         # Neither the user's code nor a large model may run in every process.
         small_job = replace(MINIMAL_JOB, model=ModelConfig(name=job.model.name))
-        loaders.append(lambda: DenseRunner(small_job).describe_model())
+        loaders.append(lambda: describe_model(DenseRunner(small_job)))
     loaders += [functools.partial(load_kernel, function, 0) for function in TASK_KERNELS]
     compile_in_parallel([*loaders, load_engine_kernels, load_arrow_kernels, load_worker_kernels])
     load_kernels()

@@ -6,20 +6,13 @@ from collections.abc import Iterator
 import msgspec
 
 from shardembed.errors import ShardembedError
-from shardembed.system.buffers import acquire_buffer
 from shardembed.transport.frames import (
-    MAX_FRAME_BYTES,
     Buffer,
-    MessageKey,
     MessageReader,
-    OutgoingMessage,
     ProtocolError,
     compute_stream_id,
-    get_byte_views,
-    skip_sent_bytes,
+    send_messages,
 )
-
-MAX_CALL_BYTES = 2**32
 
 
 class RemoteError(msgspec.Struct):
@@ -72,48 +65,15 @@ class CallChannel:
 
     def __init__(self, connection: socket.socket, job_id: str) -> None:
         self.connection = connection
-        self.transferred_bytes = 0
         self._stream_id = compute_stream_id(job_id, "")
-        self._reader = MessageReader(self._stream_id, self._allocate_part, self._count_part)
-        self._parts: list[memoryview] = []
-        self._complete_part_count = 0
+        self._reader = MessageReader(connection, self._stream_id)
 
     def send(self, envelope: Envelope, payload: Buffer) -> None:
-        parts = [get_byte_views([part]) for part in (msgspec.msgpack.encode(envelope), payload)]
-        if (byte_count := max(sum(map(len, views)) for views in parts)) > MAX_CALL_BYTES:
-            raise ShardembedError(f"a call has {byte_count} bytes; the limit is {MAX_CALL_BYTES}")
-        envelope_message, payload_message = (
-            OutgoingMessage((0, 0, index, 0), views) for index, views in enumerate(parts)
-        )
-        buffers = []
-        while not envelope_message.is_encoded:
-            buffers += envelope_message.encode_frame(self._stream_id, MAX_FRAME_BYTES)
-        while not payload_message.is_encoded:
-            buffers += payload_message.encode_frame(self._stream_id, MAX_FRAME_BYTES)
-            while buffers:
-                sent_bytes = self.connection.sendmsg(buffers, (), socket.MSG_NOSIGNAL)
-                self.transferred_bytes += sent_bytes
-                buffers = skip_sent_bytes(buffers, sent_bytes)
+        send_messages(self.connection, self._stream_id, [msgspec.msgpack.encode(envelope), payload])
 
     def receive(self) -> tuple[Envelope, memoryview]:
-        while self._complete_part_count < 2:
-            self.transferred_bytes += self._reader.receive(self.connection)
-        envelope, payload = self._parts
-        self._parts, self._complete_part_count = [], 0
+        envelope, payload = self._reader.read_message(0), self._reader.read_message(1)
         try:
             return msgspec.msgpack.decode(envelope, type=Envelope), payload
         except (ValueError, msgspec.DecodeError) as error:
             raise ProtocolError(f"the envelope of a call is invalid: {error}") from error
-
-    def _allocate_part(self, key: MessageKey, byte_count: int) -> memoryview:
-        index = len(self._parts)
-        if index > 1 or key != (0, 0, index, 0) or byte_count > MAX_CALL_BYTES:
-            raise ProtocolError(f"a call has the unexpected message {key} of {byte_count} bytes")
-        try:
-            self._parts.append(acquire_buffer(byte_count).data)
-        except (MemoryError, OSError) as error:
-            raise ProtocolError(f"cannot allocate {byte_count} bytes for a call") from error
-        return self._parts[-1]
-
-    def _count_part(self, key: MessageKey) -> None:
-        self._complete_part_count += 1

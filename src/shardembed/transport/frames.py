@@ -1,24 +1,25 @@
-"""The wire format of calls. A message is a sequence of frames."""
+"""The wire format of calls. A call is a few messages, and a message is a sequence of frames."""
 
 import socket
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Iterator, Sequence
 from typing import Any, TypeAlias
 
-from xxhash import xxh3_64, xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest
+
+from shardembed.errors import ShardembedError
+from shardembed.system.buffers import acquire_buffer
 
 # Any C-contiguous object with the buffer protocol. collections.abc.Buffer needs Python 3.12.
 Buffer: TypeAlias = Any
-MessageKey: TypeAlias = tuple[int, int, int, int]
 
-# Stream ID, message key, is_last, frame length, message length, offset.
-HEADER_FIELDS = struct.Struct("<QIIIH?xIQQ")
+# Stream ID, message index, is_last, frame length, message length, offset.
+HEADER_FIELDS = struct.Struct("<Q8xI2x?xIQQ")
 # The checksums of those fields and of the payload.
 CHECKSUMS = struct.Struct("<IQ")
 HEADER_BYTES = HEADER_FIELDS.size + CHECKSUMS.size
 MAX_FRAME_BYTES = 2**22
-# Frames of short buffers are joined: one copy is faster than a hash call and an iovec for each.
-MIN_MEAN_BUFFER_BYTES = 2**13
+MAX_MESSAGE_BYTES = 2**32
 STAGING_BYTES = 2**14
 
 
@@ -28,16 +29,6 @@ class ProtocolError(ConnectionError):
 
 def compute_stream_id(job_id: str, generation: str) -> int:
     return xxh3_64_intdigest(f"{len(job_id)}:{job_id}{generation}".encode())
-
-
-def get_byte_views(buffers: Iterable[Buffer]) -> list[memoryview]:
-    """Return a flat view of each non-empty buffer."""
-    views = []
-    for buffer in buffers:
-        view = memoryview(buffer)
-        if view.nbytes:
-            views.append(view.cast("B"))
-    return views
 
 
 def encode_header(*fields: int) -> bytearray:
@@ -55,149 +46,97 @@ def skip_sent_bytes(buffers: list[Buffer], byte_count: int) -> list[Buffer]:
     return []
 
 
-class OutgoingMessage:
-    """Cuts the concatenation of `views` into frames."""
+def iterate_frames(stream_id: int, index: int, message: memoryview) -> Iterator[list[Buffer]]:
+    """Yield the header and the payload of each frame of the message `index`."""
+    for offset in range(0, len(message) or 1, MAX_FRAME_BYTES):
+        payload = message[offset : offset + MAX_FRAME_BYTES]
+        is_last = offset + len(payload) == len(message)
+        fields = (stream_id, index, is_last, len(payload), len(message), offset)
+        yield [encode_header(*fields, xxh3_64_intdigest(payload)), payload]
 
-    __slots__ = ("_offset", "_views", "byte_count", "is_encoded", "key")
 
-    def __init__(self, key: MessageKey, views: list[memoryview]) -> None:
-        self.key = key
-        self._views = views[::-1]
-        self.byte_count = sum(map(len, views))
-        self._offset = 0
-        self.is_encoded = False
-
-    def encode_frame(self, stream_id: int, max_frame_bytes: int) -> list[Buffer]:
-        """Call `cut_frame`, and write the payload's XXH3 to the header."""
-        header, *buffers = self.cut_frame(stream_id, max_frame_bytes)
-        hasher = xxh3_64()
-        for buffer in buffers:
-            hasher.update(buffer)
-        header[-hasher.digest_size :] = hasher.intdigest().to_bytes(hasher.digest_size, "little")
-        return [header, *buffers]
-
-    def cut_frame(self, stream_id: int, max_frame_bytes: int) -> list[Buffer]:
-        """Return the next frame's header, without the payload's checksum, and payload buffers."""
-        offset = self._offset
-        frame_bytes = min(max_frame_bytes, self.byte_count - offset)
-        self._offset += frame_bytes
-        self.is_encoded = self._offset == self.byte_count
-
-        buffers: list[Buffer] = []
-        missing_bytes = frame_bytes
-        if self._offset == self.byte_count:
-            buffers, self._views, missing_bytes = self._views[::-1], [], 0
-        while missing_bytes:
-            view = self._views.pop()
-            if len(view) > missing_bytes:
-                self._views.append(view[missing_bytes:])
-                view = view[:missing_bytes]
-            buffers.append(view)
-            missing_bytes -= len(view)
-        if len(buffers) > 1 and frame_bytes < len(buffers) * MIN_MEAN_BUFFER_BYTES:
-            buffers = [b"".join(buffers)]
-        lengths = (frame_bytes, self.byte_count, offset)
-        return [encode_header(stream_id, *self.key, self.is_encoded, *lengths, 0), *buffers]
+def send_messages(connection: socket.socket, stream_id: int, messages: Sequence[Buffer]) -> None:
+    """Make one system call for each frame of the last message. The others join its first frame."""
+    views = [memoryview(message) for message in messages]
+    views = [view.cast("B") if view.nbytes else memoryview(b"") for view in views]
+    if (byte_count := max(map(len, views))) > MAX_MESSAGE_BYTES:
+        raise ShardembedError(f"a call has {byte_count} bytes; the limit is {MAX_MESSAGE_BYTES}")
+    buffers: list[Buffer] = []
+    for index, view in enumerate(views):
+        for frame in iterate_frames(stream_id, index, view):
+            buffers += frame
+            while buffers and index == len(views) - 1:
+                sent_bytes = connection.sendmsg(buffers, (), socket.MSG_NOSIGNAL)
+                buffers = skip_sent_bytes(buffers, sent_bytes)
 
 
 class MessageReader:
-    """Reassembles and verifies the messages of one connection.
+    """Reassembles and verifies the messages of one blocking connection."""
 
-    `allocate(key, byte_count)` returns the memory of a new message, or raises ProtocolError if the
-    message is not acceptable. `deliver(key)` is called when all of its frames have been verified.
-    """
-
-    def __init__(
-        self,
-        stream_id: int,
-        allocate: Callable[[MessageKey, int], memoryview],
-        deliver: Callable[[MessageKey], None],
-    ) -> None:
+    def __init__(self, connection: socket.socket, stream_id: int) -> None:
+        self._connection = connection
         self._stream_id = stream_id
-        self._allocate = allocate
-        self._deliver = deliver
         self._staging = memoryview(bytearray(STAGING_BYTES))
-        self._staged_bytes = 0
-        # The memory and the next offset of each incomplete message.
-        self._messages: dict[MessageKey, tuple[memoryview, int]] = {}
-        # The key, payload, checksum and is_last of the frame whose payload is incomplete.
-        self._frame: tuple[MessageKey, memoryview, int, bool]
-        self.missing_bytes = 0
+        self._staged = self._staging[:0]  # Received, but not yet read.
 
-    def get_buffers(self) -> tuple[memoryview, memoryview]:
-        """Return where the next bytes go: the rest of the current payload, then a staging area."""
-        if self.missing_bytes:
-            return self._frame[1][-self.missing_bytes :], self._staging[:HEADER_BYTES]
-        return self._staging[:0], self._staging[self._staged_bytes :]
+    def read_message(self, index: int) -> memoryview:
+        """Return the next message, which must have `index`."""
+        message, offset = None, 0
+        while message is None or offset < len(message):
+            stop, message_bytes, checksum = self._read_header(index, offset)
+            if message is None:
+                message = allocate_message(message_bytes)
+            if len(message) != message_bytes:
+                raise ProtocolError(f"message {index} has {len(message)} and {message_bytes} bytes")
+            self._read_into(message[offset:stop])
+            if xxh3_64_intdigest(message[offset:stop]) != checksum:
+                raise ProtocolError(f"the checksum of a frame of message {index} is wrong")
+            offset = stop
+        return message
 
-    def process_bytes(self, byte_count: int) -> None:
-        """Process the first `byte_count` bytes of the buffers of `get_buffers`."""
-        payload_bytes = min(byte_count, self.missing_bytes)
-        self._staged_bytes += byte_count - payload_bytes
-        self.missing_bytes -= payload_bytes
-        if payload_bytes and not self.missing_bytes:
-            self._finish_frame()
-        if self._staged_bytes >= HEADER_BYTES:
-            self._parse_staged_bytes()
-
-    def receive(self, connection: socket.socket) -> int:
-        """Wait for a whole payload, or any other bytes. Return their count, or raise at EOF."""
-        payload, staging = self.get_buffers()
-        flags = socket.MSG_WAITALL if payload else 0
-        if not (byte_count := connection.recv_into(payload or staging, 0, flags)):
-            raise ConnectionResetError("the peer closed the connection")
-        self.process_bytes(byte_count)
-        return byte_count
-
-    def _parse_staged_bytes(self) -> None:
-        staged = self._staging[: self._staged_bytes]
-        while len(staged) >= HEADER_BYTES:
-            payload = self._start_frame(staged)
-            prefix = staged[HEADER_BYTES : HEADER_BYTES + len(payload)]
-            payload[: len(prefix)] = prefix
-            staged = staged[HEADER_BYTES + len(prefix) :]
-            self.missing_bytes = len(payload) - len(prefix)
-            if not self.missing_bytes:
-                self._finish_frame()
-        self._staged_bytes = len(staged)
-        if staged:
-            self._staging[: len(staged)] = staged
-
-    def _start_frame(self, header: memoryview) -> memoryview:
-        header_checksum = xxh3_64_intdigest(header[: HEADER_FIELDS.size]) & 0xFFFFFFFF
-        expected_checksum, checksum = CHECKSUMS.unpack_from(header, HEADER_FIELDS.size)
-        if header_checksum != expected_checksum:
+    def _read_header(self, expected_index: int, expected_offset: int) -> tuple[int, int, int]:
+        """Return the next frame's end in its message, the message's length, and the checksum."""
+        header = memoryview(bytearray(HEADER_BYTES))
+        self._read_into(header)
+        header_checksum, checksum = CHECKSUMS.unpack_from(header, HEADER_FIELDS.size)
+        if xxh3_64_intdigest(header[: HEADER_FIELDS.size]) & 0xFFFFFFFF != header_checksum:
             raise ProtocolError("the checksum of a frame header is wrong")
         fields = HEADER_FIELDS.unpack_from(header)
-        key: Any = fields[1:5]
-        is_last, frame_bytes, message_bytes, offset = fields[5:]
-        if fields[0] != self._stream_id:
-            raise ProtocolError(f"a frame of message {key} is from another job or generation")
+        stream_id, index, is_last, frame_bytes, message_bytes, offset = fields
+        if stream_id != self._stream_id:
+            raise ProtocolError(f"a frame of message {index} is from another job")
         stop = offset + frame_bytes
-        memory, expected_offset = self._messages.pop(key, (None, 0))
         if (
-            frame_bytes > MAX_FRAME_BYTES
-            or offset != expected_offset
-            or stop > message_bytes
-            or (is_last and stop != message_bytes)
-            or (memory is not None and len(memory) != message_bytes)
+            (index, offset) != (expected_index, expected_offset)
+            or frame_bytes > MAX_FRAME_BYTES
+            or not stop <= message_bytes <= MAX_MESSAGE_BYTES
+            or is_last != (stop == message_bytes)
         ):
             raise ProtocolError(
-                f"a frame of message {key} has the invalid range [{offset}, {stop}) of "
-                f"{message_bytes} bytes; the expected offset is {expected_offset}"
+                f"a frame of message {index} has the range [{offset}, {stop}) of {message_bytes} "
+                f"bytes; expected the offset {expected_offset} of message {expected_index}"
             )
-        if memory is None:
-            memory = self._allocate(key, message_bytes)
-        if not is_last:
-            self._messages[key] = (memory, stop)
-        payload = memory[offset:stop]
-        self._frame = (key, payload, checksum, is_last)
-        return payload
+        return stop, message_bytes, checksum
 
-    def _finish_frame(self) -> None:
-        key, payload, checksum, is_last = self._frame
-        del self._frame
-        if xxh3_64_intdigest(payload) != checksum:
-            raise ProtocolError(f"the checksum of a frame of message {key} is wrong")
-        if is_last:
-            self._deliver(key)
+    def _read_into(self, target: memoryview) -> None:
+        while target:
+            if count := min(len(target), len(self._staged)):
+                target[:count] = self._staged[:count]
+                self._staged = self._staged[count:]
+            elif len(target) >= STAGING_BYTES:
+                count = self._receive_into(target, socket.MSG_WAITALL)
+            else:
+                self._staged = self._staging[: self._receive_into(self._staging, 0)]
+            target = target[count:]
+
+    def _receive_into(self, target: memoryview, flags: int) -> int:
+        if not (byte_count := self._connection.recv_into(target, 0, flags)):
+            raise ConnectionResetError("the peer closed the connection")
+        return byte_count
+
+
+def allocate_message(byte_count: int) -> memoryview:
+    try:
+        return acquire_buffer(byte_count).data
+    except (MemoryError, OSError) as error:
+        raise ProtocolError(f"cannot allocate {byte_count} bytes for a call") from error

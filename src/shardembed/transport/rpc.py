@@ -41,7 +41,6 @@ class RpcClient:
         self._lock = threading.Lock()
         self._idle_channels: defaultdict[str, list[CallChannel]] = defaultdict(list)
         self._active_channels: set[CallChannel] = set()
-        self._transferred_bytes = 0
         self._is_closed = False
 
     def call(
@@ -74,12 +73,6 @@ class RpcClient:
         if reply.error:
             raise decode_error(reply.error)
         return reply.header, reply_payload
-
-    def get_transferred_bytes(self) -> int:
-        """Return the bytes sent and received by all calls, including those in progress."""
-        with self._lock:
-            active_bytes = sum(channel.transferred_bytes for channel in self._active_channels)
-            return self._transferred_bytes + active_bytes
 
     def close(self) -> None:
         """Fail current and later calls with AbortedError."""
@@ -118,8 +111,6 @@ class RpcClient:
     def _release_channel(self, address: str, channel: CallChannel, is_reusable: bool) -> None:
         with self._lock:
             self._active_channels.discard(channel)
-            self._transferred_bytes += channel.transferred_bytes
-            channel.transferred_bytes = 0
             idle_channels = self._idle_channels[address]
             is_full = len(idle_channels) >= MAX_IDLE_CONNECTIONS_PER_ADDRESS
             if is_reusable and not is_full and not self._is_closed:

@@ -126,9 +126,6 @@ class HostCommit(Struct, frozen=True, kw_only=True):
     segment: Segment | None  # None if the host had no row to write.
     live_bytes: dict[str, int]  # Of each earlier segment that still has rows of this host.
     corrupt_files: frozenset[str]
-    written_bytes: int  # On all hosts, redundancy included.
-    # The time that training spent in snapshots and dirty marks since the previous snapshot.
-    copy_seconds: float
 
 
 class GenerationStart(Struct, frozen=True, kw_only=True):
