@@ -21,7 +21,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from shardembed.checkpoint.reader import open_commit
-from shardembed.cluster.coordinator.planning import ClusterState
+from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.synthetic import ROW_GROUP_SIZE, generate_workload

@@ -13,8 +13,8 @@ from msgspec import inspect
 
 from shardembed.checkpoint.format.records import CommitHead, Manifest
 from shardembed.cluster.agent.state_directory import DiskIdentity
+from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
-from shardembed.cluster.coordinator.planning import ClusterState
 from shardembed.config import stored_job
 from shardembed.config.job import Job
 from shardembed.export.index import ExportIndex

@@ -15,7 +15,6 @@ from shardembed.checkpoint.format.names import FileName
 from shardembed.checkpoint.format.records import HostCommit, HostView, Segment, get_next_sequence
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
-from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.checkpoint.redundancy.writer import RateLimit, RedundantWriter
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress

@@ -8,9 +8,8 @@ from numpy.typing import NDArray
 
 from shardembed.data.batch import SampleBatch
 from shardembed.exchange import request_messages, requester_kernels
-from shardembed.exchange.relocation.move_kernels import RowQueries
 from shardembed.exchange.request_messages import MESSAGE_HEADER_BYTES, Incoming, Outgoing
-from shardembed.exchange.requester_kernels import REQUEST, RequestList
+from shardembed.exchange.requester_kernels import REQUEST, RequestList, RowQueries
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import SumList
 from shardembed.jit.simd import LANE_COUNT

@@ -24,9 +24,9 @@ from shardembed.checkpoint.reader import (
 )
 from shardembed.checkpoint.redundancy.retention import get_proven_sequence, select_job_files
 from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID
+from shardembed.cluster.common.cluster_state import decode_cluster_state
 from shardembed.cluster.common.identity import hash_value
 from shardembed.cluster.common.resume import check_same_warm_start, get_resumed_arithmetic
-from shardembed.cluster.coordinator.planning import decode_cluster_state
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.data.listing import check_same_listing, list_dataset

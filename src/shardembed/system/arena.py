@@ -27,8 +27,6 @@ MAP_FIXED = 0x10
 MADV_POPULATE_WRITE = 23
 MADV_COLLAPSE = 25
 
-# The mmap module cannot choose an address, and holds the GIL during madvise.
-
 
 def round_up(value: int, multiple: int) -> int:
     return -(-value // multiple) * multiple

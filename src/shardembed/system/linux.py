@@ -23,6 +23,7 @@ CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.syscall.argtypes = [ctypes.c_long] * 5
+# The mmap module cannot choose an address, and holds the GIL during madvise.
 libc.mmap.restype = ctypes.c_long
 libc.mmap.argtypes = [ctypes.c_long] * 6
 libc.madvise.argtypes = [ctypes.c_long] * 3

@@ -9,7 +9,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.checkpoint.snapshot.dirty_rows import PREFETCH_DISTANCE, copy_words
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
@@ -17,12 +16,20 @@ from shardembed.numerics import codec
 from shardembed.numerics.rows import multiply_modulo
 
 NEGATIVE_ZERO_BITS = 0x80000000
+PREFETCH_DISTANCE = 12
 
 
 class ChunkRows(NamedTuple):
     positions: NDArray[np.int64]  # Strictly increasing.
     weights: NDArray[np.float32]
     state: NDArray[np.float32]
+
+
+@inline_kernel
+def copy_words(target: int, source: int, count: int) -> None:
+    for index in range(0, count, LANE_COUNT):
+        words = simd.load_prefix(source + 4 * index, np.uint32, count - index)
+        simd.store_prefix(target + 4 * index, words, count - index)
 
 
 @inline_kernel

@@ -10,9 +10,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.checkpoint.format.chunk_kernels import PREFETCH_DISTANCE, copy_words
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.codec import prefetch_range
 
 SHARD_DTYPE = np.dtype(
@@ -30,7 +30,6 @@ SHARD_DTYPE = np.dtype(
 )
 # Shards with the same row size share a pool of slots, whose free indices form a stack.
 POOL_DTYPE = np.dtype([(name, np.int64) for name in ("address", "stack_offset", "free_count")])
-PREFETCH_DISTANCE = 12
 
 
 class SnapshotArrays(NamedTuple):
@@ -43,13 +42,6 @@ class SnapshotArrays(NamedTuple):
     # The next two are indexed by version.
     is_pending: NDArray[np.bool_]
     live_bytes: NDArray[np.int64]
-
-
-@inline_kernel
-def copy_words(target: int, source: int, count: int) -> None:
-    for index in range(0, count, LANE_COUNT):
-        words = simd.load_prefix(source + 4 * index, np.uint32, count - index)
-        simd.store_prefix(target + 4 * index, words, count - index)
 
 
 @inline_kernel

@@ -5,13 +5,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.checkpoint.format.chunk_kernels import encode_weights, write_positions
-from shardembed.checkpoint.snapshot.dirty_rows import (
+from shardembed.checkpoint.format.chunk_kernels import (
     PREFETCH_DISTANCE,
-    SnapshotArrays,
     copy_words,
-    prefetch_row,
+    encode_weights,
+    write_positions,
 )
+from shardembed.checkpoint.snapshot.dirty_rows import SnapshotArrays, prefetch_row
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
 from shardembed.jit.indexing import find_interval

@@ -5,12 +5,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.checkpoint.snapshot.dirty_rows import (
-    PREFETCH_DISTANCE,
-    SnapshotArrays,
-    copy_words,
-    prefetch_row,
-)
+from shardembed.checkpoint.format.chunk_kernels import PREFETCH_DISTANCE, copy_words
+from shardembed.checkpoint.snapshot.dirty_rows import SnapshotArrays, prefetch_row
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel

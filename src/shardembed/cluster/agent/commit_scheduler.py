@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from shardembed.checkpoint.format.records import HostCommit
 from shardembed.checkpoint.host import HostCheckpointer
-from shardembed.cluster.agent.step_recorder import StepRecorder
 from shardembed.cluster.common.commit_interval import (
     MIN_IDLE_STEP_COUNT,
     DurationStatistics,
@@ -18,6 +17,7 @@ from shardembed.cluster.common.commit_interval import (
     estimate_seconds_between_faults,
 )
 from shardembed.cluster.common.messages import CommitPart, StepTiming
+from shardembed.cluster.common.step_recorder import StepRecorder
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.faults import reach_fault_point

@@ -13,7 +13,6 @@ from shardembed.calibration.host import describe_host
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
-from shardembed.cluster.agent.step_recorder import StepRecorder
 from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.identity import JobIdentity, build_identity, hash_value
 from shardembed.cluster.common.job_metadata import MemberRecord
@@ -21,6 +20,7 @@ from shardembed.cluster.common.listings import ListingProvider
 from shardembed.cluster.common.messages import PreloadRequest
 from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.cluster.common.settings import AgentSettings
+from shardembed.cluster.common.step_recorder import StepRecorder
 from shardembed.cluster.common.workers import Workers
 from shardembed.config.deadline import parse_deadline
 from shardembed.config.job import Job

@@ -5,9 +5,9 @@ import os
 from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import Manifest
+from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.cluster.common.host import PreparedJob
 from shardembed.cluster.common.identity import JobIdentity, check_resumable
-from shardembed.cluster.coordinator.planning import ClusterState
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.errors import InvalidJobError

@@ -11,6 +11,7 @@ import msgspec
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.fencing import RunFence, RunToken
 from shardembed.checkpoint.format.records import CommitHead, Inventory, select_latest_head
+from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import describe_plan_settings
 from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata
@@ -35,11 +36,7 @@ from shardembed.cluster.common.resume import check_commit
 from shardembed.cluster.common.rpc import MAX_CONCURRENT_CALLS
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.plan_search import release_heap_memory
-from shardembed.cluster.coordinator.planning import (
-    ClusterState,
-    Planning,
-    decode_cluster_state,
-)
+from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.result_collector import ResultCollector
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows

@@ -9,12 +9,12 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import msgspec
-from msgspec import Struct
 from msgspec.structs import replace
 
-from shardembed.checkpoint.format.records import Manifest, decode_record
+from shardembed.checkpoint.format.records import Manifest
+from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.cluster.common.host import Host
-from shardembed.cluster.common.identity import JobIdentity, describe_plan_settings
+from shardembed.cluster.common.identity import describe_plan_settings
 from shardembed.cluster.common.messages import (
     Command,
     CommitPart,
@@ -24,9 +24,6 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.coordinator.plan_reviewer import PlanReviewer
 from shardembed.cluster.coordinator.plan_search import PlanSearch, needs_process
-from shardembed.config.identity import describe_arithmetic
-from shardembed.data.invalid_rows import SkippedRows
-from shardembed.export.quality_gate import Baseline
 from shardembed.planner.cluster import ClusterDescription, KernelTimes, LinkDescription
 from shardembed.planner.correction import Correction, Measurement, correct_cluster
 from shardembed.planner.search import PlanResult, create_plan, retain_plan
@@ -44,30 +41,6 @@ LINK_MEASUREMENT_HOST_COUNT = 64
 LINK_STREAM_SECONDS = 0.25
 # A job with fewer lookups takes seconds, so a better plan would not repay the measurements.
 MIN_MEASURED_LOOKUP_COUNT = 10**7
-
-
-class ClusterState(Struct, frozen=True):
-    """Stored in every manifest, so that a new coordinator needs no state of its own."""
-
-    identity: JobIdentity
-    statistics: Statistics
-    link: LinkDescription | None
-    plan_settings: str
-    # In the order of the host indices of the manifest's plan.
-    disk_ids: tuple[str, ...]
-    warm_start_report: tuple[str, ...]
-    kernel_times: dict[str, KernelTimes] = {}  # By disk ID.
-    warm_start_id: str | None = None  # The `export_id` of the export that step 0 loaded.
-    skipped_rows: SkippedRows = SkippedRows()
-    baseline: Baseline | None = None
-    correction: Correction = Correction()
-
-
-def decode_cluster_state(manifest: Manifest) -> ClusterState:
-    """Decode the attachment, and rebuild `identity.arithmetic` from the migrated job."""
-    attachment = decode_record(manifest.attachment, ClusterState, "the manifest's attachment")
-    identity = replace(attachment.identity, arithmetic=describe_arithmetic(manifest.job))
-    return replace(attachment, identity=identity)
 
 
 class Hardware(NamedTuple):

@@ -12,7 +12,7 @@ from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.exchange.owner_kernels import read_word
 from shardembed.exchange.relocation.location_kernels import ACCESS, KIND_BITS, READ, RECEIVE_EARLY
 from shardembed.exchange.request_messages import Outgoing
-from shardembed.exchange.requester_kernels import Routes, locate_row
+from shardembed.exchange.requester_kernels import Routes, RowQueries, locate_row
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import (
@@ -22,17 +22,6 @@ from shardembed.jit.indexing import (
 )
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.storage.slots import SlotArrays
-
-
-class RowQueries(NamedTuple):
-    """One query per distinct relocated row of a host's samples."""
-
-    lookup_queries: NDArray[np.int32]  # Undefined for the lookups of other tables.
-    keys: NDArray[np.int64]  # `shard << ROW_KEY_BITS | row` of the home slot, until resolved.
-    copies: NDArray[np.int64]  # The arena offset of a vacated slot that still has the row, or -1.
-    entries: NDArray[np.int32]  # Grouped by manager: the messages.
-    entry_queries: NDArray[np.int32]
-    manager_starts: NDArray[np.int64]
 
 
 class MoveOrders(NamedTuple):

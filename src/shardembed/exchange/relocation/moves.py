@@ -13,9 +13,10 @@ from shardembed.exchange.relocation.location_kernels import (
     RECEIVE_EARLY,
     SEND_EARLY,
 )
-from shardembed.exchange.relocation.move_kernels import MoveOrders, RowQueries
+from shardembed.exchange.relocation.move_kernels import MoveOrders
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.requester import create_hash_slots, create_outgoing
+from shardembed.exchange.requester_kernels import RowQueries
 from shardembed.exchange.routing import Routing
 from shardembed.storage.slots import SlotChanges
 from shardembed.system.arena import Scope

@@ -1,0 +1,37 @@
+"""What the cluster stores in each manifest, for the next coordinator."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from shardembed.checkpoint.format.records import Manifest, decode_record
+from shardembed.cluster.common.identity import JobIdentity
+from shardembed.config.identity import describe_arithmetic
+from shardembed.data.invalid_rows import SkippedRows
+from shardembed.export.quality_gate import Baseline
+from shardembed.planner.cluster import KernelTimes, LinkDescription
+from shardembed.planner.correction import Correction
+from shardembed.planner.statistics import Statistics
+
+
+class ClusterState(Struct, frozen=True):
+    """Stored in every manifest, so that a new coordinator needs no state of its own."""
+
+    identity: JobIdentity
+    statistics: Statistics
+    link: LinkDescription | None
+    plan_settings: str
+    # In the order of the host indices of the manifest's plan.
+    disk_ids: tuple[str, ...]
+    warm_start_report: tuple[str, ...]
+    kernel_times: dict[str, KernelTimes] = {}  # By disk ID.
+    warm_start_id: str | None = None  # The `export_id` of the export that step 0 loaded.
+    skipped_rows: SkippedRows = SkippedRows()
+    baseline: Baseline | None = None
+    correction: Correction = Correction()
+
+
+def decode_cluster_state(manifest: Manifest) -> ClusterState:
+    """Decode the attachment, and rebuild `identity.arithmetic` from the migrated job."""
+    attachment = decode_record(manifest.attachment, ClusterState, "the manifest's attachment")
+    identity = replace(attachment.identity, arithmetic=describe_arithmetic(manifest.job))
+    return replace(attachment, identity=identity)
