@@ -5,9 +5,6 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 
-import numpy as np
-from numpy.typing import NDArray
-
 from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
 from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.format.chunks import ChunkEntry, encode_index
@@ -18,6 +15,7 @@ from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.writer import RateLimit, RedundantWriter
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
+from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.slots import SlotChanges
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.linux import get_core_count
@@ -65,7 +63,7 @@ class HostCommitter:
         with self._copy_rows():
             self.tracker.record_moves(changes)
 
-    def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
+    def prepare_update(self, row_keys: RowKeys) -> None:
         with self._copy_rows():
             self.tracker.mark_rows(row_keys)
 

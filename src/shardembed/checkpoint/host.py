@@ -49,11 +49,12 @@ from shardembed.checkpoint.restore import Baseline, RowLoader, prepare_baseline
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
-from shardembed.config.tables import DENSE_TABLE_NAME, ROW_KEY_BITS
+from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import AbortedError, PeerError
 from shardembed.export.rows import RowChunk
 from shardembed.planner.cost.memory import MAX_DATA_STRIPE_COUNT, get_snapshot_budget
 from shardembed.storage.plan import Plan
+from shardembed.storage.row_keys import RowKeys, build_row_keys
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.storage.slots import SlotChanges
 from shardembed.system.cancellation import Cancellation
@@ -225,12 +226,12 @@ class HostCheckpointer:
     def load_rows(self, local: LocalShard, chunks: Iterable[RowChunk]) -> None:
         """Overwrite rows of one of the store's shards, as changes for the next commit."""
         tracker = self._get_committer().tracker
-        shard_key = tracker.shards.index(local) << ROW_KEY_BITS
+        shard_index = tracker.shards.index(local)
         for chunk in chunks:
             rows = local.get_local_rows(chunk.row_ids)
             if ((rows < 0) | (rows >= local.shard.row_count)).any():
                 raise ValueError(f"a row of the chunk is outside {local.shard}")
-            tracker.mark_rows(shard_key | rows)
+            tracker.mark_rows(build_row_keys(shard_index, rows))
             local.weights[rows] = chunk.weights
             local.state[rows] = chunk.state
             self._count_activity()
@@ -247,7 +248,7 @@ class HostCheckpointer:
     def record_moves(self, changes: SlotChanges) -> None:
         self._get_committer().record_moves(changes)
 
-    def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
+    def prepare_update(self, row_keys: RowKeys) -> None:
         """See `training.hooks.StepHooks`. Raises the error of a commit that has failed."""
         self._get_committer().prepare_update(row_keys)
 

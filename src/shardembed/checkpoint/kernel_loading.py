@@ -14,6 +14,7 @@ from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.storage.plan import Shard
+from shardembed.storage.row_keys import build_row_keys
 from shardembed.storage.shards import LocalShard
 from shardembed.system.cancellation import Cancellation
 
@@ -27,7 +28,7 @@ def load_checkpoint_kernels() -> None:
     local = LocalShard(Shard(0, 0, 1, 0, LANE_COUNT, 1), layout, weights, state)
     rows = np.zeros(1, np.int64)
     tracker = RowTracker([local], [], Cancellation())
-    tracker.mark_rows(rows)
+    tracker.mark_rows(build_row_keys(0, rows))
     tracker.allocate_buffer(1, None)
     tracker.begin_snapshot([])
     stream = BlockStream(BLOCK_BYTES, lambda block: None)

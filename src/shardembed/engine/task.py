@@ -11,7 +11,7 @@ from shardembed.engine.kernels import heap, messages
 from shardembed.engine.kernels.frames import MAX_PAYLOAD_BYTES
 from shardembed.engine.kernels.state import ENGINE, INSTANCE, SLOT, SLOT_COUNT, WORKER
 from shardembed.errors import PeerError, ShardembedError
-from shardembed.system.arena import Arena, GrowingBuffer, Scope
+from shardembed.system.arena import Address, Arena, GrowingBuffer, Scope
 from shardembed.workers.serialization import deserialize_value, serialize_value
 
 CACHED_RESULT_COUNT = 64
@@ -39,13 +39,15 @@ def create_record(scope: Scope, dtype: np.dtype, **fields: int | NDArray[Any]) -
 class HeapScope(Scope):
     """Blocks of the workers' heap, in the list at the address `block_list`."""
 
-    def __init__(self, arena: Arena, engine: int, block_list: int, child_list: int) -> None:
+    def __init__(
+        self, arena: Arena, engine: Address, block_list: Address, child_list: Address
+    ) -> None:
         self.arena, self._engine = arena, engine
         self._block_list, self._child_list = block_list, child_list
 
     def create_child(self) -> "HeapScope":
         """Return the worker's scope for temporary arrays, which the caller must free."""
-        return HeapScope(self.arena, self._engine, self._child_list, 0)
+        return HeapScope(self.arena, self._engine, self._child_list, Address(0))
 
     def create_array(self, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
         byte_count = int(math.prod(shape)) * np.dtype(dtype).itemsize
@@ -54,7 +56,7 @@ class HeapScope(Scope):
                 f"the steps need more than {GrowingBuffer.VIRTUAL_BYTES} bytes of buffers on this "
                 "host; lower training.batch_size or add hosts"
             )
-        return self.arena.get_array(address - self.arena.address, dtype, *shape)
+        return self.arena.get_array(self.arena.convert_address(Address(address)), dtype, *shape)
 
     def free(self) -> None:
         heap.free_blocks(self._engine, self._block_list)
@@ -67,18 +69,18 @@ class Task:
     `scope` last until the iteration ends. A task may change only nodes that depend on it.
     """
 
-    def __init__(self, context: Any, worker: int, instances: int) -> None:
+    def __init__(self, context: Any, worker: Address, instances: Address) -> None:
         self.context, self.arena = context, context.arena
         self._worker, self._instances = worker, instances
         self._words = self.arena.memory.cast("q")
-        self._engine = self.read_field(worker, WORKER, "engine")
+        self._engine = self.read_address(worker, WORKER, "engine")
         self._host_count = self.read_field(self._engine, ENGINE, "host_count")
         self._results: dict[tuple[int, int], Any] = {}
 
     def load_claim(self) -> int:
         """Become the task that the worker has just claimed, and return the index of its node."""
-        self._instance = self.read_field(self._worker, WORKER, "instance")
-        self._slot = self.read_field(self._instance, INSTANCE, "slot")
+        self._instance = self.read_address(self._worker, WORKER, "instance")
+        self._slot = self.read_address(self._instance, INSTANCE, "slot")
         self.index = self.read_field(self._worker, WORKER, "task")
         self.iteration = self.read_field(self._slot, SLOT, "iteration")
         return (self._instance - self._instances) // (SLOT_COUNT * INSTANCE.itemsize)
@@ -88,11 +90,14 @@ class Task:
         return HeapScope(
             self.arena,
             self._engine,
-            self._slot + get_field_offset(SLOT, "blocks"),
-            self._worker + get_field_offset(WORKER, "temporary_blocks"),
+            Address(self._slot + get_field_offset(SLOT, "blocks")),
+            Address(self._worker + get_field_offset(WORKER, "temporary_blocks")),
         )
 
-    def read_field(self, address: int, dtype: np.dtype, name: str) -> int:
+    def read_address(self, address: Address, dtype: np.dtype, name: str) -> Address:
+        return Address(self.read_field(address, dtype, name))
+
+    def read_field(self, address: Address, dtype: np.dtype, name: str) -> int:
         return self._words[(address - self.arena.address + get_field_offset(dtype, name)) >> 3]
 
     def store_result(self, value: object) -> None:
@@ -151,9 +156,9 @@ class Task:
         offset = self.read_field(self._slot, SLOT, "arguments") - self.arena.address
         self._words[offset // 8 + argument] = self.arena.address + self.arena.get_offset(record)
 
-    def _locate_instance(self, node: Node) -> int:
+    def _locate_instance(self, node: Node) -> Address:
         index = node.index * SLOT_COUNT + self.iteration % SLOT_COUNT
-        return self._instances + index * INSTANCE.itemsize
+        return Address(self._instances + index * INSTANCE.itemsize)
 
-    def _add_to_instance(self, instance: int, name: str, value: int) -> None:
+    def _add_to_instance(self, instance: Address, name: str, value: int) -> None:
         messages.add_to_field(self._engine, instance + get_field_offset(INSTANCE, name), value)

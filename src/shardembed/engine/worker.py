@@ -22,6 +22,7 @@ from shardembed.errors import PeerError, WorkerError
 from shardembed.faults import has_fault_handlers, reach_fault_point
 from shardembed.jit.compilation import load_kernel
 from shardembed.jit.records import get_function_address
+from shardembed.system.arena import Address
 from shardembed.system.threads import set_niceness
 
 # It runs for microseconds, and the links are idle while it waits for a core.
@@ -78,7 +79,7 @@ def link_kernels(setup: WorkerSetup) -> None:
             record["count_function"] = locate_kernel(node.action.count_tasks)
 
 
-def build_connection_error(task: Task, connection: int, addresses: list[str]) -> Exception:
+def build_connection_error(task: Task, connection: Address, addresses: list[str]) -> Exception:
     host, code = (task.read_field(connection, CONNECTION, name) for name in ("host_index", "error"))
     if code == errno.ENOMEM:
         return MemoryError(f"no memory is left for a frame from host {host}")
@@ -100,12 +101,12 @@ def run_engine(context: Any, descriptors: list[int], setup: WorkerSetup) -> None
     sockets = np.full(len(setup.addresses), -1)
     sockets[setup.peers] = descriptors[len(DESCRIPTOR_FIELDS) :]
 
-    def bind_record(record: NDArray[Any]) -> int:
+    def bind_record(record: NDArray[Any]) -> Address:
         for name, descriptor in zip(DESCRIPTOR_FIELDS, descriptors, strict=False):
             record[name] = descriptor
         record["descriptors"], record["scratch"] = sockets.ctypes.data, context.scratch
         record["start_time"] = time.monotonic_ns()
-        return record.ctypes.data
+        return Address(record.ctypes.data)
 
     def run_standby_poller() -> None:
         set_niceness(STANDBY_NICENESS)
@@ -115,7 +116,7 @@ def run_engine(context: Any, descriptors: list[int], setup: WorkerSetup) -> None
     setup.engine["returns_every_task"] = has_fault_handlers()
     worker = setup.workers[context.worker_index]
     address, task_result = bind_record(worker), worker["task_result"]
-    task = Task(context, address, setup.instances.ctypes.data)
+    task = Task(context, address, Address(setup.instances.ctypes.data))
     standby_poller = threading.Thread(target=run_standby_poller, daemon=True)
     if context.worker_index == 0:
         release_first_instances(address)
@@ -130,6 +131,6 @@ def run_engine(context: Any, descriptors: list[int], setup: WorkerSetup) -> None
         else:
             raise WorkerError(f"the task {node.name} ran out of memory or lost its agent")
     if connection := int(setup.engine["failed_connection"][0]):
-        raise build_connection_error(task, connection, setup.addresses)
+        raise build_connection_error(task, Address(connection), setup.addresses)
     if standby_poller.is_alive():
         standby_poller.join()

@@ -11,6 +11,7 @@ from shardembed.exchange.early_replies import split_replies
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.requester import create_incoming, create_outgoing
 from shardembed.exchange.routing import Routing
+from shardembed.storage.row_keys import RowKeys
 from shardembed.system.arena import Scope
 
 # At most 3% of the rows are false positives.
@@ -27,8 +28,8 @@ class OwnerIndex:
     served_row_count: int
 
     @property
-    def row_keys(self) -> NDArray[np.int64]:
-        return self.updates.sums.targets[: self.updates.group_starts[-1]]
+    def row_keys(self) -> RowKeys:
+        return RowKeys(self.updates.sums.targets[: self.updates.group_starts[-1]])
 
 
 def check_message(invalid_channel: int, host_count: int, contents: str) -> None:
@@ -93,7 +94,7 @@ def expect_split_replies(replies: Incoming) -> None:
 
 
 def take_early_replies(
-    routing: Routing, owner: OwnerIndex, updated_keys: NDArray[np.int64], scope: Scope
+    routing: Routing, owner: OwnerIndex, updated_keys: RowKeys, scope: Scope
 ) -> Outgoing:
     """Remove from `owner.replies` and return those that read no row in `updated_keys`."""
     sums, group_starts = owner.replies

@@ -5,10 +5,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.exchange import replica_kernels
 from shardembed.exchange.replica_kernels import WIDTH_BITS
 from shardembed.exchange.routing import Routing
+from shardembed.storage.row_keys import RowKeys, build_row_keys
 from shardembed.system.arena import Scope
 
 CHECKSUM_RUN_LENGTH = 2**15
@@ -22,7 +22,7 @@ class CopyList(NamedTuple):
     float_count: int
 
 
-def list_copies(routing: Routing, row_keys: NDArray[np.int64], scope: Scope) -> CopyList:
+def list_copies(routing: Routing, row_keys: RowKeys, scope: Scope) -> CopyList:
     """Select the replicated rows among `row_keys`."""
     sources, copies = scope.create_array(np.int64, 2, len(row_keys))
     count, float_count = replica_kernels.list_copies(
@@ -36,11 +36,11 @@ def list_all_copies(routing: Routing, scope: Scope) -> CopyList:
     for index, local in enumerate(routing.store.shards):
         table = routing.plan.tables[local.shard.table_index]
         if table.is_replicated:
-            keys.append(index << ROW_KEY_BITS | np.arange(local.shard.row_count))
+            keys.append(build_row_keys(index, np.arange(local.shard.row_count)))
         elif table.hot_rows:
             rows = local.get_local_rows(np.array(table.hot_rows, np.int64))
-            keys.append(index << ROW_KEY_BITS | rows[(rows >= 0) & (rows < local.shard.row_count)])
-    return list_copies(routing, np.concatenate(keys), scope)
+            keys.append(build_row_keys(index, rows[(rows >= 0) & (rows < local.shard.row_count)]))
+    return list_copies(routing, RowKeys(np.concatenate(keys)), scope)
 
 
 def compute_checksums(routing: Routing, owned: CopyList) -> NDArray[np.uint64]:

@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job, Route
 from shardembed.exchange.owner_kernels import OWNED_SHARD
 from shardembed.exchange.requester_kernels import SHARD_DESCRIPTOR, TABLE_DESCRIPTOR, Routes
+from shardembed.jit.records import build_record
 from shardembed.numerics.gradients import build_feature_arrays
 from shardembed.numerics.rows import permute_rows
-from shardembed.storage.plan import MAX_ROUND_COUNT, Plan
+from shardembed.storage.plan import MAX_ROUND_COUNT, Plan, Shard
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.system.arena import Scope
 
@@ -19,6 +20,18 @@ def list_routes(plan: Plan) -> list[Route]:
     """Return the routes that `plan` uses. The control route has index 0."""
     return list(
         dict.fromkeys([plan.control_route, *(table.route for table in plan.embedding_tables)])
+    )
+
+
+def describe_shard(shard: Shard, channel: int, local_index: int, weights: int) -> tuple[float, ...]:
+    return build_record(
+        SHARD_DESCRIPTOR,
+        channel=channel,
+        local_index=local_index,
+        column_start=shard.column_start,
+        column_count=shard.column_count,
+        weights=weights,
+        first_slot=0,
     )
 
 
@@ -103,31 +116,30 @@ class Routing:
             shard_counts[host] += 1
             if host == self.host_index:
                 weights = self.store.arena.get_offset(self.store.shards[local_index].weights)
-            columns = (shard.column_start, shard.column_count)
-            records.append((channel, local_index, *columns, weights, 0))
+            records.append(describe_shard(shard, channel, local_index, weights))
         pools = [item for item in self.slots.ranges if item.is_pool] if self.slots else []
         for pool in pools:
             weights = -1
             if pool.host_index == self.host_index:
                 weights = self.store.arena.get_offset(self.held_shards[pool.local_index].weights)
-            columns = (0, pool.shard.column_count)
             channel = self.relocation_route_index * self.host_count + pool.host_index
-            records.append((channel, pool.local_index, *columns, weights, 0))
+            records.append(describe_shard(pool.shard, channel, pool.local_index, weights))
         descriptors = np.array(records, SHARD_DESCRIPTOR)
         if self.slots:
             arrays = self.slots.arrays
             descriptors["first_slot"][arrays.range_shards] = arrays.range_starts[:-1]
         return descriptors
 
-    def _describe_owned_shard(self, local: LocalShard) -> tuple[int, ...]:
+    def _describe_owned_shard(self, local: LocalShard) -> tuple[float, ...]:
         shard, table = local.shard, self.plan.tables[local.shard.table_index]
-        return (
-            self.store.arena.get_offset(local.weights),
-            shard.row_count,
-            shard.column_count,
-            shard.table_index,
-            shard.position_start,
-            shard.column_start,
-            len(table.position_boundaries) == 2 and not table.hot_rows,
-            self.needs_block_sums(shard.table_index),
+        return build_record(
+            OWNED_SHARD,
+            weights=self.store.arena.get_offset(local.weights),
+            row_count=shard.row_count,
+            column_count=shard.column_count,
+            table_index=shard.table_index,
+            position_start=shard.position_start,
+            column_start=shard.column_start,
+            has_finished_sums=len(table.position_boundaries) == 2 and not table.hot_rows,
+            needs_block_sums=self.needs_block_sums(shard.table_index),
         )

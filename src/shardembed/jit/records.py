@@ -18,6 +18,14 @@ def define_record(*names: str) -> np.dtype:
     return np.dtype([(name, np.int64) for name in names], align=True)
 
 
+def build_record(dtype: np.dtype, **fields: float) -> tuple[float, ...]:
+    """Return all `fields` of `dtype` in its order, as an element for `np.array(..., dtype)`."""
+    names = dtype.names or ()
+    if fields.keys() != set(names):
+        raise TypeError(f"missing or unknown record fields: {sorted(fields.keys() ^ set(names))}")
+    return tuple(fields[name] for name in names)
+
+
 @intrinsic
 def view_record(typing_context: Any, address: Any, dtype: Any) -> Lowering:
     """Return the record at `address`. Assigning a field writes to that memory."""

@@ -9,6 +9,7 @@ from shardembed.config.tables import COLUMN_BLOCK_WIDTH, DENSE_TABLE_NAME, Table
 from shardembed.errors import NumericError
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
+from shardembed.jit.records import build_record
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.codec import (
     FLOAT64_HEADER,
@@ -72,12 +73,28 @@ def build_update_rule(
     is_adamw, weight_decay = optimizer.name == "adamw", optimizer.weight_decay
     if weight_decay is None:
         weight_decay = DEFAULT_ADAMW_WEIGHT_DECAY * is_adamw
-    return (
-        *(weights, state, column_count, layout.get_state_width(column_count), layout.width),
-        *(OPTIMIZER_CODES[optimizer.name], buffer_row_start, layout.name == DENSE_TABLE_NAME),
-        *(adam_step_offset, layout.learning_rate, optimizer.eps, *optimizer.betas),
-        *(layout.weight_quantization_step, layout.weight_limit, weight_decay, is_adamw),
-        *(0.0, 0.0, 0.0),
+    return build_record(
+        UPDATE_RULE,
+        weights=weights,
+        state=state,
+        column_count=column_count,
+        state_width=layout.get_state_width(column_count),
+        table_width=layout.width,
+        optimizer=OPTIMIZER_CODES[optimizer.name],
+        buffer_row_start=buffer_row_start,
+        is_dense=layout.name == DENSE_TABLE_NAME,
+        adam_step_offset=adam_step_offset,
+        learning_rate=layout.learning_rate,
+        epsilon=optimizer.eps,
+        beta1=optimizer.betas[0],
+        beta2=optimizer.betas[1],
+        grid=layout.weight_quantization_step,
+        weight_limit=layout.weight_limit,
+        weight_decay=weight_decay,
+        decouples_decay=is_adamw,
+        step_size=0.0,
+        step_epsilon=0.0,
+        step_decay=0.0,
     )
 
 

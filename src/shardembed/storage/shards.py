@@ -11,7 +11,7 @@ from shardembed.config.tables import TableLayout
 from shardembed.numerics.rows import initialize_rows, permute_rows
 from shardembed.storage.plan import Plan, Shard
 from shardembed.storage.slots import SlotLayout, has_relocation
-from shardembed.system.arena import Arena
+from shardembed.system.arena import Arena, ArenaOffset
 from shardembed.system.linux import get_core_count
 from shardembed.system.threads import map_in_threads
 
@@ -134,5 +134,7 @@ class ShardStore:
             shard,
             layout,
             self.arena.get_array(offset, np.float32, shard.row_count, shard.column_count),
-            self.arena.get_array(offset + weight_bytes, np.float32, shard.row_count, state_width),
+            self.arena.get_array(
+                ArenaOffset(offset + weight_bytes), np.float32, shard.row_count, state_width
+            ),
         )

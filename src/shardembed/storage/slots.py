@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from shardembed.config.tables import TableLayout, get_relocation_class
 from shardembed.errors import PeerError
 from shardembed.storage.plan import MAX_POOL_ROW_COUNT, MAX_RELOCATED_ROW_COUNT, Plan, Shard
+from shardembed.storage.row_keys import RowKeys
 
 BLOCKS_PER_RANGE = 16
 
@@ -133,6 +134,6 @@ class SlotLayout:
 class SlotChanges(NamedTuple):
     """The moves of one step on one host. The step updates every row that arrives."""
 
-    vacated_keys: NDArray[np.int64]  # `index in held_shards << ROW_KEY_BITS | row`
+    vacated_keys: RowKeys
     filled_slots: NDArray[np.int32]  # Local slots.
     filled_entries: NDArray[np.int32]  # The manager's index of the home slot of each one's row.

@@ -9,7 +9,7 @@ import threading
 import weakref
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, NewType
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -17,6 +17,11 @@ from numpy.typing import DTypeLike, NDArray
 from shardembed.errors import InvalidJobError
 from shardembed.system.buffers import HUGE_PAGE_BYTES
 from shardembed.system.linux import create_memfd, libc
+
+# Valid only in the process that computed it, because each process maps the arena elsewhere.
+Address = NewType("Address", int)
+# Bytes from the start of a host's arena. Valid in all processes of that host.
+ArenaOffset = NewType("ArenaOffset", int)
 
 # Virtual size. A page uses memory only after its first access.
 ARENA_BYTES = 2**43
@@ -78,33 +83,33 @@ class Arena:
             os.ftruncate(descriptor, ARENA_BYTES + HUGE_PAGE_BYTES)
         self.descriptor = descriptor
         self.memory = map_aligned(descriptor)
-        self.address = np.frombuffer(self.memory, np.uint8, 1).ctypes.data
+        self.address = Address(np.frombuffer(self.memory, np.uint8, 1).ctypes.data)
         self._lock = threading.Lock()
         self._next_offset = HUGE_PAGE_BYTES
-        self._block_sizes: dict[int, int] = {}
-        self._free_blocks: defaultdict[int, list[int]] = defaultdict(list)
+        self._block_sizes: dict[ArenaOffset, int] = {}
+        self._free_blocks: defaultdict[int, list[ArenaOffset]] = defaultdict(list)
         self._populated_pages: set[int] = set()
 
-    def allocate(self, byte_count: int) -> int:
+    def allocate(self, byte_count: int) -> ArenaOffset:
         """Return the offset of a resident, 256-byte-aligned block with undefined contents."""
         offset = self.reserve(byte_count)
         self.populate(offset, byte_count)
         return offset
 
-    def reserve(self, byte_count: int) -> int:
+    def reserve(self, byte_count: int) -> ArenaOffset:
         """Allocate without making the block resident. The caller populates what it uses."""
         block_size = get_block_size(byte_count)
         with self._lock:
             if free_blocks := self._free_blocks[block_size]:
                 return free_blocks.pop()
-            offset = self._next_offset
+            offset = ArenaOffset(self._next_offset)
             if offset + block_size > ARENA_BYTES:
                 raise MemoryError(f"{byte_count} more bytes exceed the {ARENA_BYTES}-byte arena")
             self._next_offset += block_size
             self._block_sizes[offset] = block_size
             return offset
 
-    def free(self, offset: int) -> None:
+    def free(self, offset: ArenaOffset) -> None:
         """Make a block available for reuse. Its pages stay resident."""
         with self._lock:
             self._free_blocks[self._block_sizes[offset]].append(offset)
@@ -123,7 +128,7 @@ class Arena:
                     self._populated_pages.difference_update(pages)
                     self._advise(mmap.MADV_REMOVE, start, len(pages) * HUGE_PAGE_BYTES)
 
-    def populate(self, offset: int, byte_count: int) -> None:
+    def populate(self, offset: ArenaOffset, byte_count: int) -> None:
         """Back a range with huge pages without changing its contents.
 
         Shared memory gets no huge pages by default, but MADV_COLLAPSE (Linux 6.1) converts any
@@ -138,19 +143,19 @@ class Arena:
                 self._advise(MADV_POPULATE_WRITE, page, mmap.PAGESIZE)
                 self._advise(MADV_COLLAPSE, page, HUGE_PAGE_BYTES)
 
-    def get_array(self, offset: int, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
+    def get_array(self, offset: ArenaOffset, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
         return np.ndarray(shape, dtype, self.memory, offset)
 
     def read_words(self, offsets: NDArray[np.int64], count: int) -> NDArray[np.int64]:
         """Return a copy of the `count` 8-byte words at each of the aligned `offsets`."""
-        words = self.get_array(0, np.int64, ARENA_BYTES // 8)
+        words = self.get_array(ArenaOffset(0), np.int64, ARENA_BYTES // 8)
         return words[offsets[:, None] // 8 + np.arange(count)]
 
-    def get_offset(self, array: NDArray[Any]) -> int:
-        return int(array.__array_interface__["data"][0] - self.address)
+    def get_offset(self, array: NDArray[Any]) -> ArenaOffset:
+        return self.convert_address(array.__array_interface__["data"][0])
 
-    def get_resident_bytes(self) -> int:
-        return os.fstat(self.descriptor).st_blocks * 512
+    def convert_address(self, address: Address) -> ArenaOffset:
+        return ArenaOffset(address - self.address)
 
     def _advise(self, advice: int, offset: int, byte_count: int) -> None:
         libc.madvise(self.address + offset, byte_count, advice)
@@ -161,7 +166,7 @@ class Scope:
 
     def __init__(self, arena: Arena, parent: "Scope | None" = None) -> None:
         self.arena = arena
-        self._blocks: list[int] = []
+        self._blocks: list[ArenaOffset] = []
         self._parent = parent
         self._children: set[Scope] = set()
 
@@ -197,7 +202,7 @@ class Scope:
         copy[...] = array
         return copy
 
-    def adopt(self, blocks: Iterable[int]) -> None:
+    def adopt(self, blocks: Iterable[ArenaOffset]) -> None:
         self._blocks.extend(blocks)
 
     def free(self) -> None:

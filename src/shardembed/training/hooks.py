@@ -2,11 +2,10 @@
 
 from typing import Protocol
 
-import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
 
 from shardembed.config.progress import TrainingProgress
+from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.slots import SlotChanges
 
 
@@ -47,7 +46,7 @@ class StepHooks(Protocol):
     def record_moves(self, changes: SlotChanges) -> None:
         """Precede a step's `prepare_update`. No vacated slot is overwritten before this returns."""
 
-    def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
+    def prepare_update(self, row_keys: RowKeys) -> None:
         """Mark rows dirty and copy those that a running snapshot has not read.
 
         A key is `local_shard_index << ROW_KEY_BITS | local_row`, where `local_shard_index` indexes

@@ -12,6 +12,7 @@ from shardembed.exchange.owner import OwnerIndex, build_owner_index
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.replicas import list_copies
 from shardembed.exchange.requester import NO_QUERIES, RequestBuilder, RequesterIndex
+from shardembed.storage.row_keys import RowKeys
 from shardembed.training import priorities
 from shardembed.training.relocation import RelocationNodes
 from shardembed.training.samples import StepInput
@@ -120,6 +121,6 @@ class IndexNodes:
             keys = owner.row_keys
             if not routing.has_replicated_embeddings:
                 start, stop = owner.updates.group_starts[routing.round_count :][:2]
-                keys = keys[start:stop]
+                keys = RowKeys(keys[start:stop])
             set_copy_list(task, self.replicated_rows, list_copies(routing, keys, task.scope))
         return owner

@@ -35,6 +35,7 @@ from shardembed.checkpoint.snapshot.undo_log import UndoLog
 from shardembed.config.tables import ROW_KEY_BITS, TableLayout
 from shardembed.numerics.digest import DIGEST_MODULUS, RowHasher, create_row_hasher, hash_rows
 from shardembed.storage.plan import Shard
+from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.shards import LocalShard
 from shardembed.storage.slots import SlotChanges, SlotLayout
 from shardembed.system.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, round_up
@@ -211,7 +212,7 @@ class RowTracker:
                 page = max(address, start - start % mmap.PAGESIZE)
                 libc.madvise(page, min(address + HUGE_PAGE_BYTES, stop) - page, MADV_POPULATE_WRITE)
 
-    def mark_rows(self, keys: NDArray[np.int64]) -> None:
+    def mark_rows(self, keys: RowKeys) -> None:
         """Mark rows dirty. Wait for the sweep while the buffer has no slot for a needed copy."""
         if self.undo_log:
             with self._cancellation.access_rows(), self._lock:

@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 
 import numpy as np
-from numpy.typing import NDArray
 
 from shardembed.checkpoint.format.records import HostCommit
 from shardembed.checkpoint.host import HostCheckpointer
@@ -22,6 +21,7 @@ from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.faults import reach_fault_point
 from shardembed.planner.drift import TrafficCounters
+from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.slots import SlotChanges
 from shardembed.telemetry.events import CommitCostEvent, EventLog
 from shardembed.training.hooks import CommitFlags, StepReport
@@ -90,7 +90,7 @@ class CommitScheduler:
     def record_moves(self, changes: SlotChanges) -> None:
         self._checkpointer.record_moves(changes)
 
-    def prepare_update(self, row_keys: NDArray[np.int64]) -> None:
+    def prepare_update(self, row_keys: RowKeys) -> None:
         self._checkpointer.prepare_update(row_keys)
 
     def take_snapshot(self, progress: TrainingProgress) -> None:

@@ -18,6 +18,7 @@ from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.requester import create_hash_slots, create_outgoing
 from shardembed.exchange.requester_kernels import RowQueries
 from shardembed.exchange.routing import Routing
+from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.slots import SlotChanges
 from shardembed.system.arena import Scope
 
@@ -103,4 +104,5 @@ def read_locations(
         one_group = scope.copy_array(installs.group_starts[[0, -1]])
         return Moves(sent, received, Outgoing(installs.sums, one_group))
 
-    return [list_moves(EARLY), list_moves(LATE)], SlotChanges(row_keys[:sent_count], *arrivals)
+    changes = SlotChanges(RowKeys(row_keys[:sent_count]), *arrivals)
+    return [list_moves(EARLY), list_moves(LATE)], changes
