@@ -248,8 +248,9 @@ class SparseFile(io.BufferedWriter):
 def test_last_row_of_a_table_with_more_than_2_to_the_31_values(tmp_path, monkeypatch):
     monkeypatch.undo()  # Restore the sizes of blocks and parts.
     monkeypatch.setattr(
-        "shardembed.export.directory.open_local_output",
-        lambda path: SparseFile(io.FileIO(path, "x")),
+        "shardembed.data.file_operations.open",
+        lambda path, mode: SparseFile(io.FileIO(path, mode)),
+        raising=False,
     )
     monkeypatch.setattr("shardembed.export.writer.verify_part", lambda *arguments: ())
     row_count = 2**31 // 1280 + 2
