@@ -209,6 +209,8 @@ def test_status_names_a_host_with_a_slow_reader(harness):
         return json.loads(status.wait_for_exit().stdout)["slow_hosts"]
 
     assert wait_until(get_slow_hosts, "a slow host") == ["host-1"]
+    handlers = {event["handler"] for event in harness.read_events("fault_handler_loaded")}
+    assert handlers == {"tests.support.cluster_faults:handle_fault"}
     harness.faults.release("slow")
     assert harness.check_result(command)["recovery_count"] == 0
 

@@ -212,6 +212,7 @@ def test_table_larger_than_the_memory_limit(tmp_path):
         from shardembed.export.model import load_model
         from shardembed.reference.trainer import ReferenceTrainer
         from shardembed.data.decode import decode_table
+        from shardembed.telemetry.summary import Summary
 
         job = load_job("job.toml")
         samples = pyarrow.parquet.read_table("eval", use_threads=False)
