@@ -76,3 +76,31 @@ percentile.
 On one core, a commit of `marketplace` took 3 s of CPU before the seeded hashes were kept. With a limit of
 20% it cost 1.7 to 4.3 s, and its longest step took 1.5 to 1.7 s against a median of 0.73 s. Steps
 between commits took up to 1.3 s in that run.
+
+## The cost in release 0.2.0
+
+```sh
+python -m benchmarks.throughput.commit_cost marketplace/job.toml --hosts 4 --workers-per-host 4 --pin-cores \
+    --link-bandwidth 5gbit --set training.epochs=100 --set training.max_steps=1750
+```
+
+The command compares the steps during commits with those between them, and samples memory and disk
+use. These figures are from one run of 300 s with the automatic interval of release 0.2.0, on 16 vCPUs of an AMD EPYC
+(family 25) whose hosts share one disk.
+
+| | |
+|---|---|
+| Intervals | 10, 30, 32, 74, 56 and 85 s |
+| Training time lost to commits, the short first intervals included | 5.1%, or about 2.4 s per commit |
+| Longest step of each commit, over the median of 167 ms | 1.5 to 1.8 |
+| Peak memory in each quarter of the commits | 14.9, 15.1, 15.1 and 15.1 GiB |
+| Peak disk use in each quarter | 13.5, 24.8, 20.2 and 20.2 GiB |
+
+A row of 516 bytes takes 422 in a file. A final commit of 1.1 GB per host takes 4.1 s on that
+machine, of which the link needs 2.7 s; it took up to 12 s when the virtual disk slowed down. At
+1 Gbit/s such a commit costs the 11 to 12 s for which it occupies the link.
+
+Memory and disk use stay bounded with a commit after every step. For 240 commits of 400,000 rows on
+4 hosts (`shardembed generate marketplace small --rows 400000 --files 2 --batch-size 512`, and
+`--set commit.interval_steps=1`), the peaks of the four quarters were 3.79, 3.89, 3.93 and 3.90 GiB of
+memory, and 0.87, 0.97, 0.98 and 0.98 GiB of disk.

@@ -57,3 +57,8 @@ rollback now leaves a marker for the model's digest in the output directory.
 
 `tensorboardX` was tried first for its few dependencies. It imports PyTorch, which took 1.8 s and
 which an agent otherwise never loads. The writer module imports in 0.2 s with `tensorboard`.
+
+## The HTML report, before release 0.3.0
+
+Events are streamed. For a job of 8 hours, the report took 1.4 s with 6 hosts and 4.2 s with 64, in
+63 MiB of memory, on one core of a busy AMD EPYC virtual machine.

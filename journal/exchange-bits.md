@@ -53,3 +53,8 @@ amplify the error of small gradient elements, and their quality was not measured
 
 The traffic test first gave 8 bits 63% of the bytes of 16. Its model had dead ReLU units, and the
 encoder sent a gradient of zeros as float32. Messages of a job with the setting now pack zeros.
+
+## Under faults
+
+With 16 bits, 7 jobs of the [fault injection](../docs/fault-testing.md) (`--exchange-bits 16`) had 86 faults, and
+all 557 commits had the reference's digest.

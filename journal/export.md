@@ -74,3 +74,25 @@ Four planted bugs were each caught: no tombstone, no deletion of pending indexes
 and no fsync of the directory. The price is that the old coordinator can delete the live attempt,
 which then fails and must be repeated. On S3 the rename is a copy and a deletion, and a copy that
 is already in flight is not fenced.
+
+## Every path, before release 0.3.0
+
+`python -m benchmarks.micro.export_paths DIR --rows 12000000 --samples 655360` times each path on the
+`marketplace` workload (600 tables, 300 lookups per sample). These are single runs on 16 cores of an
+AMD EPYC virtual machine that other jobs kept busy (load average about 50), with the files in the
+page cache. Commands include their start-up. Memory is the peak of anonymous memory, without the
+shards that are being written.
+
+| Path | 0.6 GB, 65,536 samples | 6.2 GB, 655,360 samples |
+|---|---|---|
+| Plain sequential write and fsync, for comparison | 2.9 s | 10.3 s |
+| Writing the export from one host | 1.1 s, 27 MiB | 10.7 s, 32 MiB |
+| `verify` | 3.0 s, 131 MiB | 6.8 s, 138 MiB |
+| `load_model` | 0.1 s, 53 MiB | 1.2 s, 74 MiB |
+| Reading all rows for a warm start | 3.8 s, 91 MiB | 10.9 s, 177 MiB |
+| `validate` | 7.5 s, 667 MiB | 7.1 s, 627 MiB |
+| `evaluate`, 16 workers | 9.1 s, 4.0 GiB | 16.8 s, 4.9 GiB |
+| `predict`, 16 workers | 10.7 s, 4.0 GiB | 21.7 s, 4.9 GiB |
+
+In three further runs the 6.2 GB export took 3.5 to 4.8 s, and the plain write 4.0 to 14.7 s.
+One core predicts a `marketplace` sample in 75 to 110 us.

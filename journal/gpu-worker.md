@@ -5,14 +5,13 @@
 A production-size dense model takes most of the CPU workers' time, and the target is 31,250 samples/s
 per host: 131 ms for a step of 4,096 samples.
 
-## Status: blocked, not merged
+## Status: a prototype, not in this repository
 
-Six requests for a GPU machine, spread over an hour, got none. **Nothing here has run on a GPU**, and
-whether micro-batches repeat their bits on one is unknown. `training.device` is therefore not a
-setting of this release. The implementation, its tests, its manual page and a plain PyTorch baseline
-are on the branch `device-worker`. Its device worker has run only with the CPU as its device.
+No GPU was available. **Nothing here has run on a GPU**, and whether micro-batches repeat their bits on
+one is unknown. The prototype was therefore not merged, and `training.device` is not a setting. Its
+device worker ran only with the CPU as its device. This file records the design for another attempt.
 
-## Design on the branch
+## Design of the prototype
 
 Each host has one more process, the device worker. A round has three nodes: CPU workers pool the
 vectors and apply means and weights, the device worker replaces the vectors by their gradients, and
@@ -60,10 +59,10 @@ run of 60 steps on 16 cores of a shared AMD EPYC: 1 host, 15 CPU workers, micro-
 Row and dense updates took 36% and 41% of the busy time, pooling 20% and 17%, and copying the dense
 table to its replica 15% and 19%. Eight pooling tasks cannot occupy 15 workers.
 
-## Before merging
+## What an implementation must still show
 
-1. Pass `pytest tests/device` on a GPU. The parts that emulation cannot check are repeatability,
+1. Reach the reference's digest on a GPU. The parts that emulation cannot check are repeatability,
    tensors left on the wrong device, and `cudaHostRegister` on arena ranges that share a page.
-2. Time both jobs with commits, against `benchmarks.throughput.plain_pytorch` with its tables in host
+2. Time both jobs with commits, against plain PyTorch with its tables in host
    memory and on the GPU. Compare micro-batches of 64 and 512.
 3. Fit the planner's three device constants and the host memory of a CUDA context. They are guesses.

@@ -35,7 +35,26 @@ The limit of 6% below which a slow CPU is removed instead of used is an estimate
 
 ## Results
 
-docs/stragglers.md has the run on separate machines. It misses the target of 90% with a spare for the
+`marketplace` with 3 million rows on 8 virtual machines of 2 cores, with default settings. One run had
+the four faults in this order. All 18 commits had the reference's digest, and no other host was named.
+
+| Fault | Spare | Named after | Training without it after | Samples/s before, after | Of the rate before; of the first rate | Replayed steps |
+|---|---|---|---|---|---|---|
+| Link at 96 of 960 Mbit/s | Yes | 6 s | 24 s | 11,900; 10,400 | 87%; 87% | 114 |
+| 20% packet loss | No | 8 s | 20 s | 10,400; 8,400 | 81%; 71% | 10 |
+| Disk at 1 MiB/s | Yes | 12 s | 35 s | 10,200; 9,200 | 90%; 77% | 90 |
+| A third of the CPU | No | 10 s | 30 s | 9,200; 9,800 | 107%; 83% | 0 |
+
+The machines differed in speed by up to 3 times and varied over time, and commits are more frequent
+after a recovery. Eight healthy hosts trained 11,900 samples/s at first and 10,200 later.
+
+On 4 hosts of 4 workers on one machine, a host at a third of its CPU stayed and got less work after
+29 s. The rate fell from 54,800 samples/s to 16,100, and was 30,200 for the 20 s after the change and
+41,300 (75%) in the 20 s after that.
+
+In 15 minutes without faults, on 4 hosts that shared 2 cores, no host was named.
+
+The run on separate machines misses the target of 90% with a spare for the
 slow link (87%). Relative to the first 47 s of the run, it also misses the targets for loss (71% against
 80%) and for the disk (77% against 90%). We did not separate the drift of the machines from the shorter
 commit interval after a recovery. Each fault was run either with a spare or without, once.

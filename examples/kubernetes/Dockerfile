@@ -1,4 +1,4 @@
-# Build from the repository root: docker build -f examples/kubernetes/Dockerfile -t shardembed:0.2.0 .
+# Build from the repository root: docker build -f examples/kubernetes/Dockerfile -t shardembed:0.3.0 .
 FROM python:3.11-slim
 COPY pyproject.toml README.md /source/
 COPY src /source/src
