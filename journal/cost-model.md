@@ -3,7 +3,7 @@
 ## Problem
 
 Plans are compared by predicted step time, and refused by predicted memory. The targets are 5% for
-bytes, 20% for time and 15% for memory. docs/planner.md has the current table. The first model was
+bytes, 20% for time and 15% for memory. The current table is [below](#accuracy-of-the-last-fit). The first model was
 fitted on cores shared with other work, at load averages from 13 to 139 on 32 vCPUs. Its bytes and
 memory were reliable, but it was 40% to 62% too fast wherever the workers were the limit.
 
@@ -109,7 +109,7 @@ interpreter, the old constants were up to 48% too slow, and the delay for the sl
 0.24 to 0.09 per root of the logarithm of the host count. The last fit, which also had four runs of
 `marketplace` with 16 million rows, is within -14% to +23% on its own runs.
 
-The table in docs/planner.md has other cases than the fit. They are not wholly unseen: runs of similar
+The accuracy table of release 0.2.0 had other cases than the fit. They were not wholly unseen: runs of similar
 cases, with the earlier pipeline, shaped the model's terms and gave the fit its starting values. The
 memory per dense parameter and the width of dense gradients were adjusted after that table.
 
@@ -146,3 +146,50 @@ So few runs do not determine all constants; the others stay near their earlier v
 - Hosts of one core are slower than predicted: `multihot` on 16 of them by 18% of the prediction.
 - The model counts the messages of each all-to-all separately, although [some are merged](message-batching.md).
 - The CPU time of commits is not modelled.
+
+## Accuracy of the last fit
+
+The runs used 16 vCPUs of an AMD EPYC (family 26) whose other cores were busy. Each has 4 hosts of 4
+workers in network namespaces, 16 million rows and batch 4,096, with about 2 s of timed steps and no
+commit during them. Peak memory includes the final commit. In parentheses is the error of the
+prediction from the job's own calibration. The constants were fitted to other runs of the same
+workloads. A row without a forced setting is the automatic plan.
+
+| Workload | Link, Gbit/s | Plan | kB per sample | Median step, ms | Peak memory per host, GiB |
+|---|---|---|---|---|---|
+| `marketplace` | 5 | 4 rounds, relocated | 50.5 (+4.0%) | 104 (-2%) | 4.07 (+2%) |
+| `marketplace` | none | `relocation=false` | | 85 (-30%) | 3.92 (+3%) |
+| `uniform` | 5 | 4 rounds, relocated | 59.4 (+6.8%) | 139 (-11%) | 4.04 (+5%) |
+| `multihot` | 1 | 3 rounds | 13.3 (+0.2%) | 116 (+2%) | 4.56 (+11%) |
+| `multihot` | 1 | `sharding=table_wise` | 13.4 (-0.1%) | 113 (+7%) | 4.60 (+10%) |
+| `multihot` | 5 | `round_count=8` | 14.6 (-0.3%) | 43 (-10%) | 3.52 (+7%) |
+| `mixed` | 1 | 4 rounds, relocated | 10.5 (-0.5%) | 92 (-3%) | 3.18 (+5%) |
+| `mixed` | 1 | `relocation=false` | 12.2 (-0.6%) | 106 (-4%) | 2.80 (+7%) |
+| `mixed` | 5 | `relocation=true` | 10.3 (+0.7%) | 47 (-22%) | 3.21 (+2%) |
+| `low_skew` | 1 | 1 round, relocated | 24.6 (+0.6%) | 214 (-2%) | 3.56 (+8%) |
+| `low_skew` | 1 | `round_count=8` | 24.5 (+0.9%) | 204 (+3%) | 3.63 (+6%) |
+| `low_skew` | 5 | 2 rounds, relocated | 24.7 (+0.0%) | 53 (-5%) | 3.58 (+8%) |
+| `low_skew` | 5 | `relocation=false` | 39.0 (+0.6%) | 68 (+3%) | 3.46 (+7%) |
+| `long_bags` | 5 | 4 rounds | 19.2 (-4.1%) | 88 (-20%) | 3.99 (+7%) |
+| `long_bags` | 5 | 4 rounds, again | 18.7 (-1.2%) | 106 (-23%) | 4.01 (+6%) |
+| `long_bags` | 5 | `round_count=1` | 18.6 (-1.2%) | 79 (+11%) | 4.02 (+6%) |
+| `long_bags` | 5 | `packing=false` | 22.6 (-0.1%) | 92 (-8%) | 4.06 (+6%) |
+
+Steps that the link limits are predicted within 7%. Those that the cores limit vary by 20% between
+runs on this machine, and so does the error. For `long_bags` the planner takes too many rounds: one
+round was at least 10% faster.
+
+## Balance in release 0.2.0
+
+Three runs of release 0.2.0 on 16 hosts of one worker at 1 Gbit/s, with batch 8,192, as the busiest host
+relative to the mean. `sorted` is `marketplace`
+with IDs in order of frequency. In `dominated`, one ID takes half of the lookups of a pooled and of
+a deduplicated table. Row operations are the sum of lookups, requests, served rows and updated rows.
+
+| Workload | Bytes sent | Row operations | Worker CPU time |
+|---|---|---|---|
+| `marketplace` | 1.015 | 1.031 | 1.12 |
+| `sorted` | 1.007 | 1.032 | 1.09 |
+| `dominated` | 1.006 | 1.052 | 1.11 |
+
+CPU time also varies between equal cores: by up to 12% in the 4-host runs with equal row operations.

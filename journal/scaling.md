@@ -1,6 +1,6 @@
 # What broke on 16 to 1,000 machines
 
-docs/scaling.md has the conditions and results. The runs on up to 256 hosts used an earlier cost
+The [last section](#the-runs-of-release-010) has the conditions and results. The runs on up to 256 hosts used an earlier cost
 model than the run on 1,000, and the model was refitted on one machine again after all of them.
 
 ## Memory: fixed
@@ -98,3 +98,93 @@ The planner charges `direct` a full message cost for each of its 1.3 million fra
   inputs were generated with `MALLOC_MMAP_MAX_=0` and a high trim threshold, in 5 s for a sixteenth.
 - The sizing table moved by 26% to 30% between two fits of the cost model on one day (16 workers at
   50 Gbit/s: 2.10, then 1.56 million samples/s). It shows the later fit.
+
+## The runs of release 0.1.0
+
+### Conditions
+
+The machines are virtual, on AMD EPYC (family 26), with 4 GiB per core. Their network is a tunnel
+that runs on their own cores: a host sends 130 to 226 MB/s with 8 cores, and at most 39 MB/s was
+measured with 1 core. Processor speeds differ by up to 2 times between machines, and link speeds
+between runs. Each figure is one run.
+
+The job is `marketplace` (600 tables, 300 lookups per sample) with `deepfm`,
+`training.portable_arithmetic`, three etcd members and default durability. The input repeats, so
+commits are smaller than those of a long single pass.
+
+| Hosts | Cores, workers | Rows per host | Samples per host and step | Steps per epoch | Commits |
+|---|---|---|---|---|---|
+| 8 to 64 | 8, 8 | 8 million | 512 | 16 | Every 60 s; runs on 8 to 32 hosts ended before that |
+| 256, 1,000 | 1, 2 | 4 million | 64, in micro-batches of 32 | 2 | Every 20 and 10 steps |
+
+### Weak scaling
+
+![Samples per second by host count](scaling.svg)
+
+| Hosts | Samples/s | Step, s | Predicted step, s | Exchange, kB/sample | Messages per step | Sent per host, MB/s |
+|---|---|---|---|---|---|---|
+| 8 | 17,700 | 0.23 | 0.36 | 73 | 1,072 | 153 |
+| 16 | 30,600 | 0.27 | 0.38 | 109 | 2,661 | 210 |
+| 32 | 54,100 | 0.30 | 0.98 | 117 | 10,970 | 200 |
+| 64 | 74,900 | 0.44 | 1.47 | 124 | 28,368 | 151 |
+| 256 | 16,900 | 0.97 | 0.31 | 405 | 71,540 | 27 |
+| 1,000 | 38,400 | 1.67 | 0.61 | 531 | 445,400 | 21 |
+
+Rates exclude the start and the final commit. Workers compute for 4% to 9% of a step, and otherwise
+wait for the network. The roofline divides the highest rate that each machine type sustained by the
+bytes per sample. On 256 and 1,000 hosts the planner chose `grid`, which sends most bytes twice.
+
+The planner predicted bytes within 4%, but **missed the step time by 42% to 237%**. These runs predate
+its [calibration](../docs/planner.md#calibration).
+
+### 64 hosts, 512 workers
+
+The exchange moves 145 MB/s per host, 94% of an all-to-all on plain sockets (155 MB/s). Step 4 has
+the reference's digest. These runs of 36 steps all end with one digest:
+
+| Route | Hot rows | Step p50, s | Exchange, kB/sample | Messages per step |
+|---|---|---|---|---|
+| `host` | none, as the planner chooses | 0.42 | 125 | 28,847 |
+| `host` | 64 per table | 0.42 | 153 | 28,847 |
+| `grid` | none | 0.88 | 210 | 18,144 |
+| `direct` | none | 1.03 | 142 | 1,322,944 |
+
+The busiest host sends 2% more than the mean, and 11% more with commits. Its workers' compute time
+is 2.0 times the mean, where the planner expects 1.8: it balances the links, which are the
+bottleneck, and not the unequal processors.
+
+| 400 steps, the same final digest | Committed samples/s | Step p50, s | Step p99, s |
+|---|---|---|---|
+| No failure | 68,900 | 0.43 | 0.89 |
+| Two machines destroyed, 120 s apart | 40,900 | 0.46 | 0.94 |
+
+Training resumed 10 and 12 s after the losses. Most of the cost is the 191 replayed steps: a commit
+is confirmed 40 s after its snapshot, so a failure loses up to 100 s of work. The rate was 73,500
+samples/s before the first loss, 65,200 (89%) on 63 hosts, and 69,000 (94%) on 62.
+
+### 256 and 1,000 hosts
+
+| | 256 hosts, 1.02 billion rows | 1,000 hosts, 4 billion rows |
+|---|---|---|
+| From the first agent's launch to training | 66 s | 82 s, of which 43 s until the last agent's launch |
+| From the loss of a machine to training | 19 s | 23 s: detection 12, planning 8, restore 4 |
+| Samples/s before and after the loss | 16,900; 16,000 | 38,400; 38,300 |
+| Step p50 and p99, s | 0.87, 5.4 | 1.36, 8.2 |
+| Digest of each commit, up to step 60 | The reference's | The reference's |
+
+Three of the 1,000 hosts had 4 cores and ran etcd; one of them was the coordinator. The job needs
+`commit.buffer_fraction = 0.0625` to fit 4 GiB per host. The fullest 1-core host used 3.5 GiB.
+
+### TorchRec on 16 machines
+
+Both systems ran on the same 8-core machines, with 16 million rows and batches of 8,192.
+[The baseline](../docs/benchmarking.md) has its batches in memory and saves nothing.
+
+| | Samples/s |
+|---|---|
+| shardembed, 150 steps with the final commit | 31,200; 33,200 |
+| TorchRec, 1 rank per host, 10 and 15 steps | 13,100; 11,200 |
+| TorchRec, 2 ranks per host, 10 steps | 8,000 |
+
+That is 2.4 to 3.0 times TorchRec's rate with 1 rank. On 16 other machines shardembed reached 25,300
+and 29,300.

@@ -1,6 +1,6 @@
 """Draw the weak-scaling plot.
 
-Usage: python -m benchmarks.multihost.plot_scaling docs/scaling.csv docs/scaling.svg
+Usage: python -m benchmarks.multihost.plot_scaling journal/scaling.csv journal/scaling.svg
 """
 
 import csv
