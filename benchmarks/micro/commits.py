@@ -110,7 +110,7 @@ class Host:
             for layout, owner in zip(self.store.layouts, owners, strict=True)
         )
         plan = Plan(host_count=host_count, tables=tables)
-        self.checkpointer.fence()
+        self.checkpointer.fence_generation()
         inventories = self.gather(self.checkpointer.get_inventory(), Inventory)[:host_count]
         if self.index == 0:
             self.coordinator = CommitCoordinator(self.checkpointer, self.head, inventories)

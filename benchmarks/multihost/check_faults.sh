@@ -14,7 +14,7 @@ run_stage() {
     echo "$name: $result after $SECONDS s" >> "$directory/results.txt"
 }
 
-run_campaign() {
+inject_faults() {
     run_stage "$1" tests.fault_injection.__main__ "$directory/$1" \
         --parallel-job-count "$parallel_job_count" "${@:2}"
 }
@@ -25,13 +25,13 @@ run_campaign() {
 # The short stages together take less time than the random jobs, so they run beside them.
 {
     run_stage tests pytest -q tests/fault_injection
-    run_campaign shared-storage --first-seed 14 --job-count 2 --fault-count 15 \
+    inject_faults shared-storage --first-seed 14 --job-count 2 --fault-count 15 \
         --agent-argument='--set=commit.url={directory}/commits'
-    run_campaign directed --first-seed 6 --job-count 3 --no-export \
+    inject_faults directed --first-seed 6 --job-count 3 --no-export \
         --scenario=flip_replica_bit{,,,,,,,} --scenario=lose_three_hosts --scenario=partition_pair{,,,}
 } &
-run_campaign random --job-count 14 --fault-count 38
-run_campaign features --first-seed 21 --job-count 7 --fault-count 15 --features
+inject_faults random --job-count 14 --fault-count 38
+inject_faults features --first-seed 21 --job-count 7 --fault-count 15 --features
 wait
 cat "$directory/results.txt"
 [[ $(grep -c ': passed' "$directory/results.txt") == 5 ]]

@@ -41,7 +41,7 @@ def inject_fault(scenarios, kind, host):
         send_signal(scenarios.testbed.list_workers(host)[:1], signal.SIGKILL)
     elif kind.endswith("hang"):
         send_signal([host.process], signal.SIGSTOP)
-    else:  # A dead machine is silent too: it does not close its connections.
+    else:  # A dead machine is unresponsive too: it does not close its connections.
         host.drop_all_packets()
     fault_time = scenarios.record_fault(kind, host)
     if kind.endswith("hang"):

@@ -262,15 +262,15 @@ def measure_case(directory: Path, case: Case) -> Record:
     with open_commit([str(state_directory)]) as commit:
         manifest = commit.manifest
     shutil.rmtree(state_directory)
-    attachment = msgspec.msgpack.decode(manifest.attachment, type=ClusterState)
+    cluster_state = msgspec.msgpack.decode(manifest.cluster_state, type=ClusterState)
     host = HostDescription(case.worker_count, core_count=events["plan_chosen"]["core_count"])
-    times = map(attachment.kernel_times.get, attachment.disk_ids)
+    times = map(cluster_state.kernel_times.get, cluster_state.disk_ids)
     return Record(
         manifest.job,
         manifest.dense_layout.row_count,
-        attachment.statistics,
+        cluster_state.statistics,
         tuple(msgspec.structs.replace(host, kernel_times=each) for each in times),
-        attachment.link or LinkDescription(),
+        cluster_state.link or LinkDescription(),
         manifest.plan,
         steps.tolist(),
         *increases.T.tolist(),

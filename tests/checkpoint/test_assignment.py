@@ -22,7 +22,7 @@ def build_manifest(job, plan):
         progress=TrainingProgress(),
         plans={1: plan},
         segments=segments,
-        attachment=b"",
+        cluster_state=b"",
     )
 
 

@@ -32,8 +32,8 @@ class RelocatingCluster(CheckpointCluster):
             for item, start in zip(self.slots.ranges, self.slots.arrays.range_starts, strict=False)
             for row in range(item.shard.row_count)
         }
-        homes = [slot for slot, (item, _) in self.slot_rows.items() if not item.is_pool]
-        self.locations = dict(zip(homes, homes, strict=True))
+        owner_slots = [slot for slot, (item, _) in self.slot_rows.items() if not item.is_pool]
+        self.locations = dict(zip(owner_slots, owner_slots, strict=True))
 
     def get_local_shard(self, item):
         return self.members[item.host_index].store.held_shards[item.local_index]
@@ -45,40 +45,46 @@ class RelocatingCluster(CheckpointCluster):
         ]
         return np.array(keys, np.int64)
 
-    def choose_moves(self, homes):
+    def choose_moves(self, owner_slots):
         free_slots, moves = {}, {}
         for slot in self.rng.permutation(sorted(self.slot_rows.keys() - self.locations.values())):
             group = (slot % len(self.members), self.slot_rows[slot][0].class_index)
             free_slots.setdefault(group, []).append(slot)
-        for home in homes:
-            group = (home % len(self.members), self.slot_rows[home][0].class_index)
+        for owner_slot in owner_slots:
+            group = (owner_slot % len(self.members), self.slot_rows[owner_slot][0].class_index)
             if free_slots.get(group):
-                moves[home] = free_slots[group].pop()
+                moves[owner_slot] = free_slots[group].pop()
         return moves
 
     def update_rows(self, fraction=0.3):
-        homes = self.rng.permutation(list(self.locations))[: int(fraction * len(self.locations))]
-        moves = self.choose_moves(homes)
-        vacated = [self.locations[home] for home in moves]
+        owner_slots = self.rng.permutation(list(self.locations))[
+            : int(fraction * len(self.locations))
+        ]
+        moves = self.choose_moves(owner_slots)
+        vacated = [self.locations[owner_slot] for owner_slot in moves]
         self.locations |= moves
         for index, host in enumerate(self.members):
             filled = [
-                (slot - host.store.slots.first_slot, home // len(self.members))
-                for home, slot in moves.items()
+                (slot - host.store.slots.first_slot, owner_slot // len(self.members))
+                for owner_slot, slot in moves.items()
                 if self.slot_rows[slot][0].host_index == index
             ]
             arrivals = np.array(filled, np.int32).reshape(-1, 2).T
             host.checkpointer.record_moves(SlotChanges(self.list_keys(vacated, index), *arrivals))
-            host.checkpointer.prepare_update(self.list_keys(map(self.locations.get, homes), index))
-        for home in homes:
-            self.write_random_row(*self.slot_rows[home], *self.slot_rows[self.locations[home]])
+            host.checkpointer.prepare_update(
+                self.list_keys(map(self.locations.get, owner_slots), index)
+            )
+        for owner_slot in owner_slots:
+            self.write_random_row(
+                *self.slot_rows[owner_slot], *self.slot_rows[self.locations[owner_slot]]
+            )
         for item, row in map(self.slot_rows.get, vacated):  # As the next step's early moves do.
             self.get_local_shard(item).weights[row] = np.nan
         self.step += 1
 
-    def write_random_row(self, home, home_row, holder, row):
-        (row_id,) = self.get_local_shard(home).get_row_ids(np.array([home_row]))
-        local, table_index = self.get_local_shard(holder), home.shard.table_index
+    def write_random_row(self, owner, owner_row, holder, row):
+        (row_id,) = self.get_local_shard(owner).get_row_ids(np.array([owner_row]))
+        local, table_index = self.get_local_shard(holder), owner.shard.table_index
         units = self.rng.integers(-(2**23), 2**23, local.layout.width)
         local.weights[row] = units * local.layout.weight_quantization_step
         local.state[row] = self.rng.random()

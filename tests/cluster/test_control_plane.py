@@ -9,7 +9,7 @@ import pytest
 from shardembed.cluster.agent.heartbeat_relay import HeartbeatRelay
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
 from shardembed.cluster.common.messages import (
-    Envelope,
+    CommandHeader,
     Export,
     Failure,
     Heartbeat,
@@ -59,7 +59,9 @@ def test_command_reaches_1000_hosts_with_a_bounded_fanout():
             lambda *message, address=address: received.append((address, *message)), 1
         )
     addresses = tuple(network.control_clients)
-    network.control_clients["500"].broadcast_command(Envelope("id", addresses), Export("out"), 1)
+    network.control_clients["500"].broadcast_command(
+        CommandHeader("id", addresses), Export("out"), 1
+    )
     assert sorted(received) == sorted((address, "id", Export("out")) for address in addresses)
     assert max(map(len, network.calls.values())) <= 2 * BROADCAST_FANOUT
 

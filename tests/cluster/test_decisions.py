@@ -43,7 +43,7 @@ def test_healthy_generation_continues_although_a_host_is_slow():
 def test_next_plan_is_searched_without_a_pause_while_a_host_timeout_runs():
     generation = GenerationView(IDS, stalled_seconds=60)
     observation = observe(changes={"b": {"heartbeat_age_seconds": 3.9}}, generation=generation)
-    assert decide_action(observation, POLICY) == decisions.Plan(("a", "c", "d"))
+    assert decide_action(observation, POLICY) == decisions.SearchPlan(("a", "c", "d"))
 
 
 @pytest.mark.parametrize(
@@ -134,7 +134,7 @@ def test_latecomer_joins_at_a_commit_unless_it_is_a_spare():
     assert decide_action(observation, replace(POLICY, max_host_count=4)) == decisions.Continue()
 
 
-def test_spare_fills_only_a_vacancy():
+def test_spare_joins_only_below_max_hosts():
     changes = {
         "a": {"has_trained": False},
         "b": {"has_trained": False},

@@ -35,7 +35,7 @@ def test_agent_that_resigned_finds_its_successor_despite_a_late_heartbeat_reply(
             wait_until(lambda: member in coordinators, "the election")
             membership.delay_candidacy()
             metadata.resign_coordinator(metadata.read_state())
-            wait_until(lambda: None in coordinators, "the vacancy")
+            wait_until(lambda: None in coordinators, "the deletion of the coordinator key")
             assert metadata.elect_coordinator(
                 metadata.read_state(), successor, store.grant_lease(600)
             )

@@ -3,7 +3,7 @@
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-# Each training file is one segment, so two hosts decode them.
+# Each training file is one extent, so two hosts decode them.
 INVALID_ROWS = {"train/part-00000": [200], "train/part-00001": [100], "eval/part-00000": [7]}
 
 

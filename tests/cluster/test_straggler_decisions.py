@@ -152,7 +152,9 @@ def build_observation(names, member_count, straggler_fields, **generation_fields
 def test_members_after_a_straggler(names, member_count, fields, expected_names):
     is_cpu = fields["resource"] == "cpu"
     observation = build_observation(names, member_count, fields, has_outdated_speeds=is_cpu)
-    expected = decisions.Plan(tuple(expected_names)) if expected_names else decisions.Continue()
+    expected = (
+        decisions.SearchPlan(tuple(expected_names)) if expected_names else decisions.Continue()
+    )
     assert decide_action(observation, Policy(max_host_count=member_count)) == expected
 
 

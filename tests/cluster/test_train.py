@@ -200,7 +200,7 @@ def test_status_names_a_slow_host_which_causes_no_recovery(harness):
 def test_status_names_a_host_with_a_slow_reader(harness):
     # The delay applies to each read, so only small files make it longer than a step.
     harness.write_job(sample_counts=(16,) * 240)
-    harness.faults.add_rule("slow", "feed_read", "delay", is_repeated=True, host_index=1)
+    harness.faults.add_rule("slow", "input.read", "delay", is_repeated=True, host_index=1)
     command = harness.start_train(3)
     harness.wait_for_event("progress", lambda event: event["step"] >= 4)
 

@@ -167,7 +167,7 @@ def test_corrupt_file_gives_the_samples_or_the_error_of_arrow(tmp_path, monkeypa
             except InvalidInputError as error:
                 outcomes.append(str(error))
         error_count += isinstance(outcomes[0], str)
-        # Arrow also refuses damage to fields that do not affect the values.
+        # Arrow also refuses corruption of fields that do not affect the values.
         assert outcomes[0] in (outcomes[1], intact), outcomes[1][:300]
     assert error_count > 0
 

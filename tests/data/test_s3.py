@@ -43,7 +43,7 @@ def test_page_decoder_reads_from_s3(tmp_path):
         filesystem, root = resolve_filesystem(f"{bucket_url}/train")
         fs.copy_files(str(tmp_path / "job/train"), root, destination_filesystem=filesystem)
         job = load_job(path, [f"data.train={bucket_url}/train"])
-        with mock.patch("shardembed.data.segments.FileReader.read_raw_rows", None):
+        with mock.patch("shardembed.data.extents.InputReader.read_raw_rows", None):
             assert convert_to_lists(read_split(job)) == expected
 
 

@@ -11,6 +11,7 @@ from shardembed.data import parquet
 from shardembed.data import sample_loader as loader_module
 from shardembed.data.batch import concatenate_batches, permute_batch
 from shardembed.data.decode import decode_table
+from shardembed.data.extents import InputReader
 from shardembed.data.files import InputFile
 from shardembed.data.interleaving import compute_interleaved_order
 from shardembed.data.listing import Listing, list_dataset, list_files
@@ -18,7 +19,6 @@ from shardembed.data.reader import iterate_batches
 from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
-from shardembed.data.segments import FileReader
 from shardembed.errors import AbortedError, InvalidInputError, PeerError
 from shardembed.faults import fault_handlers
 from tests.support.jobs import create_job, write_job
@@ -26,22 +26,22 @@ from tests.support.samples import convert_to_lists, list_bags, read_split
 
 
 @pytest.fixture(autouse=True)
-def use_small_segments(monkeypatch):
-    monkeypatch.setattr(parquet, "MIN_SEGMENT_ROW_COUNT", 10)
+def use_small_extents(monkeypatch):
+    monkeypatch.setattr(parquet, "MIN_EXTENT_ROW_COUNT", 10)
 
 
 @pytest.fixture
 def decoded_row_counts(monkeypatch):
     """The size of every batch that a file reader returns."""
     counts = []
-    read_raw_rows = FileReader.read_raw_rows
+    read_raw_rows = InputReader.read_raw_rows
 
     def count_rows(*arguments):
         for rows in read_raw_rows(*arguments):
             counts.append(rows.batch.num_rows)
             yield rows
 
-    monkeypatch.setattr(FileReader, "read_raw_rows", count_rows)
+    monkeypatch.setattr(InputReader, "read_raw_rows", count_rows)
     return counts
 
 
@@ -320,5 +320,5 @@ def test_other_files_are_read_without_labels(tmp_path):
     pq.write_table(pq.read_table(tmp_path / "train", columns=["index"]), tmp_path / "new.parquet")
     patterns = [str(tmp_path / "new.parquet")]
     (file,) = list_files(job, patterns, False)
-    batches = FileReader(job, patterns, False).read_batches(file, 0, file.row_count)
+    batches = InputReader(job, patterns, False).read_batches(file, 0, file.row_count)
     assert concatenate_batches(list(batches)).ids.tolist() == list(range(50))

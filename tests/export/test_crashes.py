@@ -163,33 +163,33 @@ class Scheduler:
 
     def __init__(self, rng, check_invariant):
         self.rng, self.check_invariant = rng, check_invariant
-        self.main_turn = threading.Semaphore(0)
-        self.turns = {}
+        self.main_semaphore = threading.Semaphore(0)
+        self.semaphores = {}
 
-    def yield_turn(self, *arguments, **context):
-        if turn := self.turns.get(threading.current_thread()):
-            self.main_turn.release()
-            turn.acquire()
+    def yield_control(self, *arguments, **context):
+        if semaphore := self.semaphores.get(threading.current_thread()):
+            self.main_semaphore.release()
+            semaphore.acquire()
 
     def run_task(self, function):
-        self.turns[threading.current_thread()].acquire()
+        self.semaphores[threading.current_thread()].acquire()
         try:
             function()
         finally:
-            del self.turns[threading.current_thread()]
-            self.main_turn.release()
+            del self.semaphores[threading.current_thread()]
+            self.main_semaphore.release()
 
     def run_all(self, functions):
         for function in functions:
             thread = threading.Thread(target=self.run_task, args=(function,), daemon=True)
-            self.turns[thread] = threading.Semaphore(0)
+            self.semaphores[thread] = threading.Semaphore(0)
             thread.start()
         choice = 0
-        while self.turns:
+        while self.semaphores:
             if self.rng.random() < 0.25:
                 choice = self.rng.integers(len(functions))
-            list(self.turns.values())[choice % len(self.turns)].release()
-            self.main_turn.acquire()
+            list(self.semaphores.values())[choice % len(self.semaphores)].release()
+            self.main_semaphore.acquire()
             self.check_invariant()
 
 
@@ -200,10 +200,10 @@ def test_concurrent_publishers_never_break_the_export(tmp_path, monkeypatch, fau
     values, rng = write_sharded_export(directory, job), np.random.default_rng(0)
     export = ExportDirectory(directory)
     scheduler = Scheduler(rng, lambda: export.check_file_sizes(export.read_index().get_files()))
-    fault_handlers.append(scheduler.yield_turn)
+    fault_handlers.append(scheduler.yield_control)
     list_files = ExportDirectory.list_files
     monkeypatch.setattr(
-        ExportDirectory, "list_files", lambda self: scheduler.yield_turn() or list_files(self)
+        ExportDirectory, "list_files", lambda self: scheduler.yield_control() or list_files(self)
     )
     outcomes = []
 

@@ -1,4 +1,4 @@
-"""What an export contains, and how a damaged one is refused."""
+"""What an export contains, and how a corrupt one is refused."""
 
 import io
 import json
@@ -48,12 +48,12 @@ def read_table_with_safetensors(directory, table_index):
     table = np.full((row_count, width), np.nan, np.float32)
     for part in index["parts"]:
         with safetensors.safe_open(directory / part["weight_file"]["name"], "numpy") as file:
-            for piece in part["pieces"]:
-                if piece["table_index"] == table_index:
-                    positions = np.arange(piece["position_start"], piece["position_stop"])
-                    rows = positions * pow(piece["row_multiplier"], -1, row_count) % row_count
-                    columns = slice(piece["column_start"], piece["column_stop"])
-                    table[rows, columns] = file.get_tensor(piece["weights"]["name"])
+            for entry in part["pieces"]:
+                if entry["table_index"] == table_index:
+                    positions = np.arange(entry["position_start"], entry["position_stop"])
+                    rows = positions * pow(entry["row_multiplier"], -1, row_count) % row_count
+                    columns = slice(entry["column_start"], entry["column_stop"])
+                    table[rows, columns] = file.get_tensor(entry["weights"]["name"])
     return table
 
 

@@ -90,7 +90,7 @@ def test_three_nights_equal_uninterrupted_training(tmp_path, optimizer):
         digest = trainer.get_digest()
         trainer = ReferenceTrainer(add_warm_start(job, tmp_path / "model"))
         assert trainer.get_digest() == digest and trainer.progress.step == 0
-    # The gradient grids restart, which changes only the rounding.
+    # The gradient quantization steps restart, which changes only the rounding.
     np.testing.assert_allclose(trainer.dense_values, uninterrupted.dense_values, atol=1e-6)
     assert trainer.progress.adam_step_offsets == (*[6 * (optimizer == "adam")] * 3, 6)
 
@@ -160,13 +160,17 @@ def test_changes_that_remap_rows_are_refused(tmp_path, old, new, message):
 def test_host_reads_only_its_blocks(tmp_path, monkeypatch):
     job = create_job(tmp_path, tables=[{**ITEM, "num_embeddings": 4000}, USER])
     write_sharded_export(tmp_path / "model", job, seed=1)
-    pieces = [
-        piece
+    tensor_slices = [
+        tensor_slice
         for part in ExportDirectory(tmp_path / "model").read_index().parts
-        for piece in part.pieces
+        for tensor_slice in part.tensor_slices
     ]
     multiplier = choose_row_multiplier(4000)
-    assert {piece.row_multiplier for piece in pieces if piece.table_index == 0} == {multiplier}
+    assert {
+        tensor_slice.row_multiplier
+        for tensor_slice in tensor_slices
+        if tensor_slice.table_index == 0
+    } == {multiplier}
     warm_start, _ = open_warm_start(job, tmp_path / "model")
     byte_counts, read_verified = [], ExportDirectory.read_verified
 
@@ -188,7 +192,7 @@ def test_untouched_rows_are_not_allocated(tmp_path):
     assert set(trainer.get_chunks()[0].row_ids) == set(touched_ids)
 
 
-def test_weights_are_rounded_to_a_coarser_grid_or_refused(tmp_path):
+def test_weights_are_rounded_to_a_coarser_quantization_step_or_refused(tmp_path):
     rng = np.random.default_rng(0)
     values = draw_model_values(create_job(tmp_path / "old", tables=[USER]), rng)
     values.weights[0][:] = [100.0, -1e-12, 3e-9, 0.3]

@@ -144,7 +144,7 @@ def run_job(settings):
         except ViolationError as error:
             violations.append(error.args[0])
         except Exception:
-            violations.append(Violation("campaign error", traceback.format_exc()))
+            violations.append(Violation("harness error", traceback.format_exc()))
     record = testbed.record
     record.read_new_events()
     steps = {event["step"] for event in record.list_events("step_committed")}

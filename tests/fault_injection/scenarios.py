@@ -1,6 +1,6 @@
 """The faults. Each scenario injects some, requires the promised reaction, and repairs the host.
 
-A scenario never damages more than two disks between two commits with full redundancy, so the job
+A scenario never corrupts more than two disks between two commits with full redundancy, so the job
 must always continue. While at least three connected hosts remain, it must continue before the
 repair.
 """

@@ -198,7 +198,7 @@ class Testbed:
         self.directory, self.hosts, self.etcd_members = directory, hosts, etcd_members
         self.record = Record(directory)
         urls = ",".join(member.url for member in etcd_members)
-        self.agent_arguments = [*agent_arguments, "--job-id", "campaign", "--etcd", urls]
+        self.agent_arguments = [*agent_arguments, "--job-id", "fault-injection", "--etcd", urls]
         python_path = [*filter(None, [os.environ.get("PYTHONPATH")]), str(REPOSITORY_DIRECTORY)]
         self._environment = environment | {
             "SHARDEMBED_TOKEN": secrets.token_hex(16),

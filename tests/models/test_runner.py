@@ -166,7 +166,7 @@ def test_non_finite_input_gives_infinite_magnitude(tmp_path, options, value):
 
 
 @pytest.mark.parametrize("options", MODELS, ids=str)
-def test_dense_sums_are_on_the_grid_and_independent_of_order(tmp_path, options):
+def test_dense_sums_are_quantized_and_independent_of_order(tmp_path, options):
     runner = create_runner(tmp_path, **options)
     tensors, outcomes = runner.layout.tensors, []
     for order in ([0, 1, 2, 3], [2, 0, 3, 1]):

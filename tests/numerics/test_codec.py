@@ -82,7 +82,7 @@ def test_size_follows_the_bit_count(bit_count):
 
 
 @pytest.mark.parametrize("outlier", [0.0, 1e-30, 1e-300, 1e30, np.inf, np.nan])
-def test_values_without_a_common_grid_are_lossless(outlier):
+def test_values_without_a_common_quantization_step_are_lossless(outlier):
     for values in (np.zeros(128), np.ones(128), np.random.default_rng(0).normal(size=128)):
         values[7] = outlier
         measure_round_trip(values)

@@ -14,7 +14,7 @@ from shardembed.numerics.gradient_exponents import (
 TENSOR_NAMES = ["head.weight"]
 
 
-def test_accepted_grids_are_exact_and_precise_after_at_most_one_redo():
+def test_accepted_quantization_steps_are_exact_and_precise_after_at_most_one_redo():
     rng = np.random.default_rng(0)
     exponents = get_initial_exponents(len(TENSOR_NAMES))
     for step in range(2000):
@@ -26,9 +26,9 @@ def test_accepted_grids_are_exact_and_precise_after_at_most_one_redo():
             decision = adapt_exponents(exponents, magnitudes, count, step, TENSOR_NAMES)
         assert not decision.must_redo
         for magnitude, exponent in zip(magnitudes, exponents, strict=True):
-            grid_units = magnitude * count / 2.0**exponent
-            assert grid_units <= 2**51
-            assert grid_units >= 2**33 or magnitude == 0 or exponent == MIN_EXPONENT
+            quantization_units = magnitude * count / 2.0**exponent
+            assert quantization_units <= 2**51
+            assert quantization_units >= 2**33 or magnitude == 0 or exponent == MIN_EXPONENT
         exponents = decision.exponents
 
 

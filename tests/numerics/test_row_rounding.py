@@ -12,7 +12,7 @@ WIDTHS = [1, 8, 16, 17, 32, 48, 100, 128, 256]
 
 
 def round_block(block, bit_count):
-    """Return `block` on the finest grid whose integers have `bit_count` bits, by trial."""
+    """Return the finest quantization of `block` whose integers have `bit_count` bits, by trial."""
     exponent = np.frexp(abs(block).max())[1] - bit_count - 2
     while abs(integers := np.rint(np.ldexp(block, -exponent))).max() >= 2 ** (bit_count - 1):
         exponent += 1
@@ -28,7 +28,7 @@ def round_rows(rows, bit_count):
 
 
 def draw_rows(width, bit_count):
-    """Return rows on the weight grid, with ties, zeros and maxima that round to a power of two."""
+    """Return quantized rows, with ties, zeros and maxima that round to a power of two."""
     rng = np.random.default_rng([width, bit_count])
     rows = rng.uniform(-1, 1, (24, width))
     rows[:6] = np.rint(rows[:6] * 2**bit_count) / 2**bit_count

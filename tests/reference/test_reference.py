@@ -160,7 +160,7 @@ def test_warm_start_continues_with_the_optimizer_state(tmp_path, optimizer):
     assert (loaded["model_digest"], loaded["stop_reason"]) == (first["model_digest"], "max_steps")
     continued = run_reference(load_job(path, [warm_start]))
     uninterrupted = run_reference(load_job(path, ["training.epochs=2"]))
-    # A warm start begins with new gradient grids, so only the last bits differ.
+    # A warm start begins with new gradient quantization steps, so only the last bits differ.
     expected = uninterrupted["eval_metrics"]["label"]["log_loss"]
     assert continued["eval_metrics"]["label"]["log_loss"] == pytest.approx(expected, rel=1e-5)
 

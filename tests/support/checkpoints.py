@@ -210,7 +210,7 @@ class CheckpointCluster:
             if number not in self.hosts:
                 self.hosts[number] = Host(self.job, self.layouts, self.directory / f"host-{number}")
         for host in self.hosts.values():
-            host.checkpointer.fence()
+            host.checkpointer.fence_generation()
         self.members = [self.hosts[number] for number in numbers]
         self.generation += 1
         plan = plan or build_row_wise_plan(self.layouts, len(numbers))

@@ -38,7 +38,7 @@ class ForkedPool(WorkerPool):
             self._worker_sockets.append(own_end)
             self.worker_descriptors[process.pid] = open_pidfd(process.pid)
 
-    def fence(self):
+    def fence_workers(self):
         assert self.is_idle
 
     def close(self):

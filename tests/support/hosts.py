@@ -30,11 +30,11 @@ from shardembed.workers.pool import WorkerPool
 from tests.support.mesh import connect_meshes
 
 ROUTES = ("host", "direct", "grid")
-VACANT = -1
+EMPTY_SLOT = -1
 
 
 class RecordingHooks:
-    """Records each snapshot's digest, and checks that only announced rows changed before it."""
+    """Records each snapshot's digest, and checks that only marked rows changed before it."""
 
     def __init__(self, store, choose_commit_flags):
         self.store, self.choose_commit_flags = store, choose_commit_flags
@@ -44,9 +44,9 @@ class RecordingHooks:
         ]
         self.is_marked = [np.zeros(len(rows), bool) for rows in self.contents]
         if store.slots:
-            self.entries = store.slots.list_home_entries()
+            self.entries = store.slots.list_initial_entries()
             for index in range(len(store.shards), len(store.held_shards)):
-                self.get_entries(index)[:], self.is_marked[index][:] = VACANT, True
+                self.get_entries(index)[:], self.is_marked[index][:] = EMPTY_SLOT, True
 
     def get_entries(self, shard_index):
         start = self.store.slots.local_starts[shard_index]
@@ -57,9 +57,9 @@ class RecordingHooks:
 
     def record_moves(self, changes):
         self.prepare_update(changes.vacated_keys)
-        assert (self.entries[changes.filled_slots] == VACANT).all()
+        assert (self.entries[changes.filled_slots] == EMPTY_SLOT).all()
         for key in changes.vacated_keys.tolist():
-            self.get_entries(key >> ROW_KEY_BITS)[key & ROW_MASK] = VACANT
+            self.get_entries(key >> ROW_KEY_BITS)[key & ROW_MASK] = EMPTY_SLOT
         self.entries[changes.filled_slots] = changes.filled_entries
 
     def prepare_update(self, row_keys):
@@ -74,7 +74,7 @@ class RecordingHooks:
             assert ((contents == self.contents[index]).all(axis=1) | self.is_marked[index]).all()
             self.contents[index], self.is_marked[index][:] = contents, False
             if slots and index in slots.local_starts:
-                self.is_marked[index] = self.get_entries(index) == VACANT
+                self.is_marked[index] = self.get_entries(index) == EMPTY_SLOT
                 digest += self.hash_slots(index)
             else:
                 digest += hash_held_rows(local, np.arange(len(contents)), local, slice(None))
@@ -82,24 +82,24 @@ class RecordingHooks:
 
     def hash_slots(self, shard_index):
         slots, entries, digest = self.store.slots, self.get_entries(shard_index), 0
-        rows = np.flatnonzero(entries != VACANT)
-        homes = slots.get_home_slots(slots.local_starts[shard_index] + rows, entries[rows])
+        rows = np.flatnonzero(entries != EMPTY_SLOT)
+        owner_slots = slots.get_owner_slots(slots.local_starts[shard_index] + rows, entries[rows])
         for item, start in zip(slots.ranges, slots.arrays.range_starts, strict=False):
-            is_member = (homes >= start) & (homes < start + item.shard.row_count)
-            home = LocalShard(item.shard, self.store.layouts[item.shard.table_index], None, None)
+            is_member = (owner_slots >= start) & (owner_slots < start + item.shard.row_count)
+            owner = LocalShard(item.shard, self.store.layouts[item.shard.table_index], None, None)
             holder = self.store.held_shards[shard_index]
-            digest += hash_held_rows(home, homes[is_member] - start, holder, rows[is_member])
+            digest += hash_held_rows(owner, owner_slots[is_member] - start, holder, rows[is_member])
         return digest
 
     def report_step(self, report):
         self.reports.append(report)
 
 
-def hash_held_rows(home, home_rows, holder, held_rows):
-    """Return the digest of rows of the shard `home`, whose values are in the shard `holder`."""
-    shard, row_ids = home.shard, home.get_row_ids(home_rows)
+def hash_held_rows(owner, owner_rows, holder, held_rows):
+    """Return the digest of rows of the shard `owner`, whose values are in the shard `holder`."""
+    shard, row_ids = owner.shard, owner.get_row_ids(owner_rows)
     values = (holder.weights[held_rows], holder.state[held_rows])
-    hashes = hash_rows(home.layout, shard.table_index, row_ids, shard.column_start, *values)
+    hashes = hash_rows(owner.layout, shard.table_index, row_ids, shard.column_start, *values)
     return int(hashes.sum())
 
 
@@ -127,7 +127,7 @@ class ThreadCluster:
         dense_values = self.pools[0].get_initial_dense_values()
         for host in hosts:
             store = self.stores[host]
-            self.pools[host].fence()
+            self.pools[host].fence_workers()
             store.apply_plan(plan, host)
             for local in store.shards:
                 if local.layout is self.layouts[-1]:

@@ -39,7 +39,7 @@ def test_long_bags_equal_the_reference_under_random_plans(tmp_path, pooling):
 
 
 def test_sum_beyond_float64_precision_does_not_depend_on_the_plan(tmp_path, monkeypatch):
-    """In input order, the rows of one grid unit are lost. Sums per shard would keep them."""
+    """In input order, rows of one quantization step are lost. Sums per shard would keep them."""
     weights = np.full((ROW_COUNT, 40), 2.0**-31, np.float32)
     weights[0], weights[1] = 250, -250
     job = create_bag_job(tmp_path, [np.repeat([0, ROW_COUNT - 1, 1], 50_000)])

@@ -21,7 +21,7 @@ STREAM_ID = compute_stream_id(JOB_ID, "1")
 
 
 class FragmentingSocket:
-    """Returns `data` in pieces of random length, then EOF."""
+    """Returns `data` in chunks of random length, then EOF."""
 
     def __init__(self, data, generator):
         self._data = memoryview(data)

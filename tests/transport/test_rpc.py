@@ -47,8 +47,8 @@ def open_connection(server):
 def read_until_closed(connection):
     data = b""
     with contextlib.suppress(ConnectionResetError):
-        while piece := connection.recv(4096):
-            data += piece
+        while chunk := connection.recv(4096):
+            data += chunk
     return data
 
 

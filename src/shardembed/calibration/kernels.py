@@ -31,14 +31,14 @@ VECTOR_COUNT = 2**11
 BAG_LENGTH = 8
 WEIGHT_BIT_COUNT = 26
 INTERPRETER_OPERATION_COUNT = 5000
-PROBE_SECONDS = 0.25
+BENCHMARK_SECONDS = 0.25
 ABORT_POLL_SECONDS = 0.02
 
 # Returns the times of one repetition.
-Probe = Callable[[], list[float]]
+Benchmark = Callable[[], list[float]]
 
 
-class ProbeMemory(NamedTuple):
+class BenchmarkMemory(NamedTuple):
     """Arrays in the arena."""
 
     table: NDArray[np.float32]  # All workers share it.
@@ -57,9 +57,9 @@ def build_sums(sources: NDArray[np.int64], bag_length: int, width: int) -> sums.
     return sums.SumList(starts, sources, widths, width * np.arange(len(starts)))
 
 
-def build_row_probe(
+def build_row_benchmark(
     context: WorkerContext, table: NDArray[np.float32], buffers: Iterator[int], layout: TableLayout
-) -> Probe:
+) -> Benchmark:
     """Time the fields of RowTimes on random rows with the width and the optimizer of `layout`."""
     arena, width, rng = context.arena, layout.width, np.random.default_rng()
     row_count = len(table) // (width + layout.get_state_width(width))
@@ -107,10 +107,10 @@ def run_interpreter_loop() -> None:
         values[index & 255] = abs(index)
 
 
-def build_model_probe(context: WorkerContext, vector_rates: Sequence[float]) -> Probe:
+def build_model_benchmark(context: WorkerContext, vector_rates: Sequence[float]) -> Benchmark:
     """Time a micro-batch with `vector_rates` vectors per feature and sample."""
     # The agent imports this module, but not torch.
-    from shardembed.models.probe import PROBE_VECTOR_SCALE, create_probe_input
+    from shardembed.models.determinism import SYNTHETIC_VECTOR_SCALE, create_synthetic_input
     from shardembed.models.vectors import index_engine_vectors
 
     runner, rng = context.runner, np.random.default_rng(0)
@@ -119,12 +119,12 @@ def build_model_probe(context: WorkerContext, vector_rates: Sequence[float]) -> 
     context.bound_dense_offset = -1
     rates = np.repeat(vector_rates, sample_count)
     offsets = np.append(0, (rates + rng.random(len(rates))).astype(int)).cumsum(dtype=np.int32)
-    batch = create_probe_input(runner.spec, 1, key=0).batch
+    batch = create_synthetic_input(runner.spec, 1, key=0).batch
     labels, weights, dense = (values.repeat(sample_count, axis=0) for values in batch[:3])
     ids = np.zeros(offsets[-1], np.int64)
     batch = type(batch)(labels, weights, dense, offsets, ids, np.ones(len(ids), np.float32))
     value_count = index_engine_vectors(runner.spec, batch).value_starts[-1]
-    inputs = np.resize(rng.normal(0, PROBE_VECTOR_SCALE, 4099).astype(np.float32), value_count)
+    inputs = np.resize(rng.normal(0, SYNTHETIC_VECTOR_SCALE, 4099).astype(np.float32), value_count)
     vectors, exponents = (
         inputs.copy(),
         gradient_exponents.get_initial_exponents(len(runner.layout.tensors)),
@@ -150,7 +150,7 @@ def build_model_probe(context: WorkerContext, vector_rates: Sequence[float]) -> 
 def time_worker(
     context: WorkerContext,
     descriptors: list[int],
-    memory: ProbeMemory,
+    memory: BenchmarkMemory,
     vector_rates: Sequence[float],
 ) -> list[float]:
     """Return the median of each time of KernelTimes, in the order of its fields."""
@@ -159,23 +159,23 @@ def time_worker(
     buffers = itertools.cycle(
         [arena.get_offset(buffer) for buffer in memory.buffers[context.worker_index]]
     )
-    # The probes take turns, so that each evicts the others' data from the caches, as tasks do.
-    probes = [
-        build_row_probe(context, memory.table, buffers, replace(layout, width=REFERENCE_WIDTH)),
-        build_row_probe(context, memory.table, buffers, replace(layout, width=NARROW_WIDTH)),
+    # The benchmarks alternate, so that each evicts the others' data from the caches, as tasks do.
+    benchmarks = [
+        build_row_benchmark(context, memory.table, buffers, replace(layout, width=REFERENCE_WIDTH)),
+        build_row_benchmark(context, memory.table, buffers, replace(layout, width=NARROW_WIDTH)),
         lambda: [time_call(run_interpreter_loop) / INTERPRETER_OPERATION_COUNT],
-        build_model_probe(context, vector_rates),
+        build_model_benchmark(context, vector_rates),
     ]
-    stop_time, results = time.perf_counter() + PROBE_SECONDS, list[list[float]]()
+    stop_time, results = time.perf_counter() + BENCHMARK_SECONDS, list[list[float]]()
     # The first repetition faults in pages.
     while len(results) < 2 or time.perf_counter() < stop_time:
-        results.append([seconds for probe in probes for seconds in probe()])
+        results.append([seconds for benchmark in benchmarks for seconds in benchmark()])
     return np.median(results[1:], axis=0).tolist()
 
 
-def create_probe_memory(
+def create_benchmark_memory(
     scope: Scope, worker_count: int, weight_quantization_step: float
-) -> ProbeMemory:
+) -> BenchmarkMemory:
     table = scope.create_array(np.float32, TABLE_BYTES // 4)
     # Non-negative, since a part of the table serves as optimizer state.
     values = np.random.default_rng(0).integers(2 ** (WEIGHT_BIT_COUNT - 1), size=VECTOR_COUNT)
@@ -183,7 +183,7 @@ def create_probe_memory(
     value_count = VECTOR_COUNT * (REFERENCE_WIDTH + 1)
     # A message must outlast the use of the next buffer.
     buffer_count = max(BUFFER_BYTES // (4 * value_count * worker_count), 2)
-    return ProbeMemory(
+    return BenchmarkMemory(
         table, scope.create_array(np.float32, worker_count, buffer_count, value_count)
     )
 
@@ -202,14 +202,14 @@ def measure_kernels(
         weight_quantization_step = build_embedding_layout(
             job, job.tables[0]
         ).weight_quantization_step
-        memory = create_probe_memory(scope, pool.worker_count, weight_quantization_step)
+        memory = create_benchmark_memory(scope, pool.worker_count, weight_quantization_step)
         try:
             call = pool.start_call(time_worker, [], memory, vector_rates)
             while not call.is_finished:
                 check_aborted()
                 call.wait_for_descriptors([], ABORT_POLL_SECONDS)
         finally:
-            pool.fence()  # No worker may write to the blocks of `scope` after they are freed.
+            pool.fence_workers()  # No worker may write to the freed blocks of `scope`.
     *row_times, operation_seconds, model_seconds = np.mean(call.results, axis=0).tolist()
     wide, narrow = (RowTimes(*times) for times in np.reshape(row_times, (2, -1)).tolist())
     return KernelTimes(wide, narrow, operation_seconds, model_seconds)

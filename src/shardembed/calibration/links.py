@@ -87,7 +87,7 @@ class SeriesGraph:
             task.send_messages(self._received[index], Ranges(offsets, lengths))
 
 
-class LinkProbe:
+class LinkBenchmark:
     def __init__(self, mesh: Mesh, pool: WorkerPool, scope: Scope) -> None:
         payload = scope.arena.get_offset(scope.create_zeros(np.uint8, EXCHANGE_BYTES))
         self._gather = GatherGraph(mesh.host_count, "host")
@@ -142,9 +142,9 @@ def measure_link(mesh: Mesh, pool: WorkerPool, stream_seconds: float) -> LinkDes
     if mesh.host_count == 1:
         return LinkDescription()
     with Scope(pool.arena) as scope, contextlib.ExitStack() as stack:
-        stack.callback(pool.fence)
-        probe = LinkProbe(mesh, pool, scope)
-        stack.callback(probe.engine.close)
-        link = probe.measure_link(mesh.host_count - 1, stream_seconds)
-        probe.engine.stop_workers(STOP_TIMEOUT_SECONDS)
+        stack.callback(pool.fence_workers)
+        benchmark = LinkBenchmark(mesh, pool, scope)
+        stack.callback(benchmark.engine.close)
+        link = benchmark.measure_link(mesh.host_count - 1, stream_seconds)
+        benchmark.engine.stop_workers(STOP_TIMEOUT_SECONDS)
         return link

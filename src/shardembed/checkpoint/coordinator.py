@@ -146,7 +146,11 @@ class CommitCoordinator:
             raise DigestMismatchError(f"the restored model has the digest {actual}, not {expected}")
 
     def write_manifest(
-        self, commits: Sequence[HostCommit], job: Job, dense_layout: DenseLayout, attachment: bytes
+        self,
+        commits: Sequence[HostCommit],
+        job: Job,
+        dense_layout: DenseLayout,
+        cluster_state: bytes,
     ) -> CommitHead:
         """Store the manifest of the members' `commits`. Return the head to compare and swap."""
         sequence, progress = get_next_sequence(self.head), commits[0].progress
@@ -166,7 +170,7 @@ class CommitCoordinator:
             progress=progress,
             plans={generation: plans[generation] for generation in sorted(generations)},
             segments=tuple(segments),
-            attachment=attachment,
+            cluster_state=cluster_state,
         )
         self._corrupt_files.update(*(commit.corrupt_files for commit in commits))
         shared_sizes = self._checkpointer.list_shared_files()

@@ -45,7 +45,7 @@ from shardembed.checkpoint.redundancy.retention import (
 )
 from shardembed.checkpoint.redundancy.stripes import FileReader
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
-from shardembed.checkpoint.restore import Baseline, RowLoader, prepare_baseline
+from shardembed.checkpoint.restore import RetainedState, RowLoader, prepare_retained_state
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
@@ -75,7 +75,7 @@ class HostCheckpointer:
     """Serves and maintains the agent's commit files; on a member, also commits and restores.
 
     A generation is `restore`, any number of `prepare_update` and `take_snapshot` calls, `abort`
-    and `fence`. `CommitCoordinator` begins generations and confirms commits through RPC.
+    and `fence_generation`. `CommitCoordinator` begins generations and confirms commits through RPC.
     """
 
     def __init__(
@@ -104,7 +104,7 @@ class HostCheckpointer:
         self._generation = -1
         self._view: HostView | None = None
         self._committer: HostCommitter | None = None
-        self._preloaded: Baseline | None = None
+        self._preloaded: RetainedState | None = None
         self._latest_tracker: RowTracker | None = None  # Also that of a load that failed.
         self._activity_counter = 0
         self._sent_bytes = 0
@@ -186,11 +186,15 @@ class HostCheckpointer:
         cancellation.raise_if_canceled()
         if view is None or view.generation != generation:
             raise AbortedError(f"generation {generation} is not current on this host")
-        baseline = self._take_baseline()
-        baseline = None if is_full else prepare_baseline(baseline, get_next_sequence(view.head) - 1)
+        retained_state = self._take_retained_state()
+        retained_state = (
+            None
+            if is_full
+            else prepare_retained_state(retained_state, get_next_sequence(view.head) - 1)
+        )
         self._restore_arguments = (generation, store, plan, host_index)
         store.assign_shards(plan, host_index)
-        tracker = self._load_shards(store, view.segments, baseline, cancellation)
+        tracker = self._load_shards(store, view.segments, retained_state, cancellation)
         self._committer = HostCommitter(
             tracker,
             view,
@@ -212,10 +216,10 @@ class HostCheckpointer:
         cancellation: Cancellation,
     ) -> None:
         """Outside a generation, load commit `sequence`. Then `restore` reads only later ones."""
-        baseline = prepare_baseline(self._take_baseline(), sequence)
+        retained_state = prepare_retained_state(self._take_retained_state(), sequence)
         store.assign_shards(plan, host_index)
-        tracker = self._load_shards(store, segments, baseline, cancellation)
-        self._preloaded = Baseline(tracker, sequence)
+        tracker = self._load_shards(store, segments, retained_state, cancellation)
+        self._preloaded = RetainedState(tracker, sequence)
 
     def return_rows(self, segments: tuple[Segment, ...]) -> int:
         """After the last commit, reload relocated rows into their shards. Return their digest."""
@@ -267,17 +271,17 @@ class HostCheckpointer:
             committer.remove_rate_limit()
 
     def abort(self) -> None:
-        """Make running calls, and later calls until `fence`, raise AbortedError."""
+        """Make running calls, and later calls until `fence_generation`, raise AbortedError."""
         self.cancellation.cancel()
 
-    def fence(self) -> None:
+    def fence_generation(self) -> None:
         """Abort, and return when no thread of this generation accesses rows or will do so."""
-        self.cancellation.fence()
+        self.cancellation.fence_accessors()
         self.cancellation = Cancellation()
 
     def close(self) -> None:
         """Abort, and finish deleting obsolete files."""
-        self.cancellation.fence()
+        self.cancellation.fence_accessors()
         self._service.set_generation(-1)
         self.maintainer.close()
 
@@ -301,19 +305,19 @@ class HostCheckpointer:
             self.locations, candidates, stripe_count, name, cancellation, self._count_activity
         )
 
-    def _take_baseline(self) -> Baseline | None:
+    def _take_retained_state(self) -> RetainedState | None:
         """If the caller's load fails, no row is known to be intact, and the next one loads all."""
-        baseline, committer = self._preloaded, self._committer
+        retained_state, committer = self._preloaded, self._committer
         self._preloaded = self._committer = None
         if committer:
-            return Baseline(committer.tracker, get_next_sequence(committer.view.head) - 1)
-        return baseline
+            return RetainedState(committer.tracker, get_next_sequence(committer.view.head) - 1)
+        return retained_state
 
     def _load_shards(
         self,
         store: ShardStore,
         segments: Sequence[Segment],
-        baseline: Baseline | None,
+        retained_state: RetainedState | None,
         cancellation: Cancellation,
     ) -> RowTracker:
         """Two trackers together never use more memory than the plan has for one."""
@@ -335,7 +339,7 @@ class HostCheckpointer:
             self.create_reader(),
             cancellation,
             store.initialize_range,
-            baseline,
+            retained_state,
             self._count_activity,
         )
         try:

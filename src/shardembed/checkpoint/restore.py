@@ -39,20 +39,22 @@ THREAD_COUNT = min(max(8, 2 * CORE_COUNT), 32)
 RANGE_BYTES = 2**24
 
 
-class Baseline(NamedTuple):
+class RetainedState(NamedTuple):
     """The state that a surviving host has in memory: the commit `sequence` and later changes."""
 
     tracker: RowTracker
     sequence: int
 
 
-def prepare_baseline(baseline: Baseline | None, sequence: int) -> Baseline | None:
-    """Return `baseline` if the commit `sequence` can be loaded on top of it."""
-    if baseline is None or baseline.sequence > sequence:
+def prepare_retained_state(
+    retained_state: RetainedState | None, sequence: int
+) -> RetainedState | None:
+    """Return `retained_state` if the commit `sequence` can be loaded on top of it."""
+    if retained_state is None or retained_state.sequence > sequence:
         return None
-    baseline.tracker.undo_changes()
-    baseline.tracker.drop_foreign_rows()
-    return baseline
+    retained_state.tracker.undo_changes()
+    retained_state.tracker.drop_foreign_rows()
+    return retained_state
 
 
 class ChunkTask(NamedTuple):
@@ -97,9 +99,9 @@ def read_chunk(
 class RowLoader:
     """Fills the shards and the bookkeeping of a new `tracker` from `segments`, oldest first.
 
-    A shard that is not in `baseline` gets its seeded values from `initialize_range`, while the
-    first chunks are read. Of the others, only stale rows are loaded: those changed since the
-    baseline's commit, by this host or by a later commit.
+    A shard that is not in `retained_state` gets its seeded values from `initialize_range`, while
+    the first chunks are read. Of the others, only stale rows are loaded: those changed since the
+    retained commit, by this host or by a later commit.
     """
 
     def __init__(
@@ -109,7 +111,7 @@ class RowLoader:
         reader: FileReader,
         cancellation: Cancellation,
         initialize_range: Callable[[LocalShard, int, int], None],
-        baseline: Baseline | None = None,
+        retained_state: RetainedState | None = None,
         report_activity: Callable[[], object] = lambda: None,
     ) -> None:
         self._tracker = tracker
@@ -117,10 +119,10 @@ class RowLoader:
         self._reader = reader
         self._cancellation = cancellation
         self._initialize_range = initialize_range
-        self._baseline = baseline
+        self._retained_state = retained_state
         self._report_activity = report_activity
         self._is_stale = [np.ones(local.shard.row_count, np.bool_) for local in tracker.shards]
-        previous_shards = set(baseline.tracker.shards if baseline else ())
+        previous_shards = set(retained_state.tracker.shards if retained_state else ())
         # The shards whose stale rows have not been reset.
         self._retained = {i for i, local in enumerate(tracker.shards) if local in previous_shards}
         self._uninitialized_counts = [
@@ -139,8 +141,8 @@ class RowLoader:
     ) -> None:
         shards = self._tracker.shards
         self._start_phase(self._seed_range, set(range(len(shards))) - self._retained)
-        if self._baseline:
-            self._apply_baseline(self._baseline.tracker)
+        if self._retained_state:
+            self._apply_retained_state(self._retained_state.tracker)
         regions = [local.shard for local in shards]
         indices = map_in_threads(
             get_index
@@ -226,7 +228,7 @@ class RowLoader:
         ]
         map_in_threads(process_range, tasks, CORE_COUNT, self._cancellation)
 
-    def _apply_baseline(self, previous: RowTracker) -> None:
+    def _apply_retained_state(self, previous: RowTracker) -> None:
         """Keep rows that are seeded or in a segment of both commits, and mark the others stale."""
         tracker = self._tracker
         new_versions = np.full(previous.dirty_version + 1, -1, np.int32)
@@ -254,8 +256,8 @@ class RowLoader:
             local.weights[reset] = weights
             local.state[reset] = 0
 
-    def _is_after_baseline(self, segment: Segment) -> bool:
-        return self._baseline is None or segment.sequence > self._baseline.sequence
+    def _is_after_retained_state(self, segment: Segment) -> bool:
+        return self._retained_state is None or segment.sequence > self._retained_state.sequence
 
     def _iterate_tasks(self, segment: Segment, entries: list[ChunkEntry]) -> Iterator[ChunkTask]:
         for entry in entries:
@@ -264,7 +266,7 @@ class RowLoader:
                 index
                 for index in self._shard_indices.get(entry.region.table_index, ())
                 if may_overlap(region, self._tracker.shards[index].shard)
-                and (self._is_after_baseline(segment) or self._has_stale_rows(index, region))
+                and (self._is_after_retained_state(segment) or self._has_stale_rows(index, region))
             ]
             if shard_indices:
                 yield ChunkTask(segment, entry, shard_indices)
@@ -309,7 +311,7 @@ class RowLoader:
         version = self._tracker.dirty_version
         if region.column_start <= shard.column_start and shard.column_stop <= region.column_stop:
             version = self._tracker.segment_versions[segment.name]
-        place_rows(chunk, target, version, not self._is_after_baseline(segment))
+        place_rows(chunk, target, version, not self._is_after_retained_state(segment))
 
     def _finish_range(self, index: int, rows: slice) -> None:
         if index in self._retained:

@@ -67,9 +67,9 @@ def run_agent(
     ] = None,
     token_file: TokenFileOption = None,
     metrics_address: MetricsAddressOption = None,
-    host_timeout: HostTimeoutOption = DEFAULT_TIMEOUTS.host,
-    progress_timeout: ProgressTimeoutOption = DEFAULT_TIMEOUTS.progress,
-    wait_timeout: WaitTimeoutOption = DEFAULT_TIMEOUTS.wait,
+    host_timeout: HostTimeoutOption = DEFAULT_TIMEOUTS.host_seconds,
+    progress_timeout: ProgressTimeoutOption = DEFAULT_TIMEOUTS.progress_seconds,
+    wait_timeout: WaitTimeoutOption = DEFAULT_TIMEOUTS.wait_seconds,
     etcd_ca: EtcdCaOption = None,
     etcd_certificate: EtcdCertificateOption = None,
     etcd_key: EtcdKeyOption = None,
@@ -108,7 +108,9 @@ def run_agent(
         output=output,
         token=read_token(token_file),
         metrics_address=metrics_address,
-        timeouts=Timeouts(host=host_timeout, progress=progress_timeout, wait=wait_timeout),
+        timeouts=Timeouts(
+            host_seconds=host_timeout, progress_seconds=progress_timeout, wait_seconds=wait_timeout
+        ),
     )
     with ProgressDisplay() as display:
         outcome = main.run_agent(

@@ -37,7 +37,7 @@ MetricsAddressOption = Annotated[
     str | None, typer.Option(metavar="HOST:PORT", help="Serve /metrics and /healthz here.")
 ]
 HostTimeoutOption = Annotated[
-    float, typer.Option(min=0.5, help="Seconds of silence after which a host counts as lost.")
+    float, typer.Option(min=0.5, help="Seconds without a heartbeat until a host counts as lost.")
 ]
 ProgressTimeoutOption = Annotated[
     float, typer.Option(min=1, help="Seconds without progress on any host before a recovery.")

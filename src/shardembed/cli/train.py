@@ -61,9 +61,9 @@ def run_train(
         bool, typer.Option("--pin-cores", help="Give each host its own core for each worker.")
     ] = False,
     metrics_address: MetricsAddressOption = None,
-    host_timeout: HostTimeoutOption = DEFAULT_TIMEOUTS.host,
-    progress_timeout: ProgressTimeoutOption = DEFAULT_TIMEOUTS.progress,
-    wait_timeout: WaitTimeoutOption = DEFAULT_TIMEOUTS.wait,
+    host_timeout: HostTimeoutOption = DEFAULT_TIMEOUTS.host_seconds,
+    progress_timeout: ProgressTimeoutOption = DEFAULT_TIMEOUTS.progress_seconds,
+    wait_timeout: WaitTimeoutOption = DEFAULT_TIMEOUTS.wait_seconds,
 ) -> None:
     """Train on a cluster of hosts on this machine. Run it again to resume, with any --hosts.
 
@@ -84,7 +84,9 @@ def run_train(
         link_bytes_per_second=parse_bandwidth(link_bandwidth) if link_bandwidth else None,
         pins_cores=pin_cores,
         metrics_address=metrics_address,
-        timeouts=Timeouts(host=host_timeout, progress=progress_timeout, wait=wait_timeout),
+        timeouts=Timeouts(
+            host_seconds=host_timeout, progress_seconds=progress_timeout, wait_seconds=wait_timeout
+        ),
     )
     with ProgressDisplay() as display:
         outcome = run_local_cluster(job, cluster, display.update)

@@ -16,7 +16,7 @@ Scheme = Literal["dedup", "pooled"]
 Route = Literal["direct", "host", "grid"]
 Auto = Literal["auto"]
 
-# The gradient grid of a step coarsens with its longest bag. See journal/long-bags.md.
+# A step's gradient quantization coarsens with its longest bag. See journal/long-bags.md.
 MAX_BAG_LENGTH = 2**20
 MAX_ROW_COUNT = 2**40
 MAX_EMBEDDING_DIM = 2**14
@@ -49,7 +49,7 @@ class DataConfig(Section, frozen=True, kw_only=True):
     check_quotes: bool = True
     column_names: tuple[str, ...] = ()
     list_separator: str | None = None
-    # Lets a job pass a few damaged rows. 0 by default, because an invalid row usually means a wrong
+    # Lets a job pass a few corrupt rows. 0 by default, because an invalid row usually means a wrong
     # job file; raise it after reading the error. See journal/invalid-rows.md.
     max_invalid_rows: NonNegativeInt = 0
 

@@ -19,7 +19,7 @@ ROW_KEY_BITS = 32
 
 FLOAT32_PRECISION = 24
 FLOAT64_PRECISION = 53
-MIN_WEIGHT_GRID_EXPONENT = -34
+MIN_WEIGHT_QUANTIZATION_EXPONENT = -34
 # Under a table's weight limit, this many rows have an exact float64 sum in any order. Shards do not
 # pool a longer bag: the requesting host adds its rows in input order. See journal/long-bags.md.
 MAX_POOLED_BAG_LENGTH = 2**14
@@ -82,10 +82,12 @@ def get_gradient_bit_count(job: Job) -> int:
     return job.training.exchange_bits or default_bit_count
 
 
-def compute_weight_grid(initializer_scale: float) -> float:
+def compute_weight_quantization_step(initializer_scale: float) -> float:
     """Return half the float32 spacing at `initializer_scale`. See journal/arithmetic.md."""
     exponent = math.frexp(initializer_scale)[1] - 1 - FLOAT32_PRECISION
-    return 2.0 ** max(exponent if initializer_scale else -math.inf, MIN_WEIGHT_GRID_EXPONENT)
+    return 2.0 ** max(
+        exponent if initializer_scale else -math.inf, MIN_WEIGHT_QUANTIZATION_EXPONENT
+    )
 
 
 def build_embedding_layout(job: Job, table: TableConfig) -> TableLayout:
@@ -99,7 +101,7 @@ def build_embedding_layout(job: Job, table: TableConfig) -> TableLayout:
         initializer=table.initializer,
         initializer_scale=table.initializer_scale,
         initializer_key=xxhash.xxh3_64_intdigest(f"{job.seed}/{table.name}".encode()) >> 1,
-        weight_quantization_step=compute_weight_grid(table.initializer_scale),
+        weight_quantization_step=compute_weight_quantization_step(table.initializer_scale),
     )
 
 

@@ -98,7 +98,7 @@ class FileDescriber:
 
     def _describe_parquet_file(self, file: InputFile, url: str) -> InputFile:
         source = ParquetSource(url)
-        if not (row_counts := source.get_segment_row_counts()):
+        if not (row_counts := source.get_extent_row_counts()):
             return file
         schema = source.get_schema()
         partition_values = find_partition_values(source, self._column_names)
@@ -113,7 +113,7 @@ class FileDescriber:
         return replace(
             file,
             checksum=source.checksum,
-            segment_runs=encode_runs(row_counts),
+            extent_runs=encode_runs(row_counts),
             content_checksum=content_checksum,
             partition_values=partition_values,
         )
@@ -127,7 +127,7 @@ class FileDescriber:
         return replace(
             file,
             checksum=xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(blocks)),
-            segment_runs=encode_runs([sum(row_counts)] if source.compression else row_counts),
+            extent_runs=encode_runs([sum(row_counts)] if source.compression else row_counts),
             text_blocks=tuple(blocks),
             partition_values=partition_values,
         )

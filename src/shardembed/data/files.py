@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Literal
 
 import pyarrow as pa
-from msgspec import Struct
+from msgspec import Struct, field
 from pyarrow import fs
 
 from shardembed.config.job import DataConfig
@@ -65,7 +65,7 @@ class TextBlock(Struct, frozen=True, array_like=True):
 class InputFile(Struct, frozen=True, array_like=True, gc=False):
     """A file of a listing.
 
-    A segment is a range of rows that can be decoded without decoding the rows before it.
+    An extent is a range of rows that can be decoded without decoding the rows before it.
     """
 
     pattern_index: int
@@ -74,8 +74,8 @@ class InputFile(Struct, frozen=True, array_like=True, gc=False):
     size: int
     # Of the footer of a Parquet file, or of the blocks of a text file.
     checksum: int
-    # Run-length encoded: (rows per segment, number of consecutive segments).
-    segment_runs: tuple[tuple[int, int], ...]
+    # Run-length encoded: (rows per extent, number of consecutive extents).
+    extent_runs: tuple[tuple[int, int], ...] = field(name="segment_runs")
     # Block 0 is the header, which may be empty.
     text_blocks: tuple[TextBlock, ...] = ()
     # Of the Parquet column chunks that the job reads. None in a listing that is never committed,
@@ -89,7 +89,7 @@ class InputFile(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def row_count(self) -> int:
-        return sum(row_count * repeat_count for row_count, repeat_count in self.segment_runs)
+        return sum(row_count * repeat_count for row_count, repeat_count in self.extent_runs)
 
 
 @contextlib.contextmanager

@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.data.decode import SampleDecoder
+from shardembed.data.extents import InputReader, build_extents
 from shardembed.data.listing import Listing, get_patterns
-from shardembed.data.segments import FileReader, build_segments
 from shardembed.errors import InvalidInputError
 
 KEY_COUNT = 2**62
@@ -22,17 +22,17 @@ class GroupReader:
     def __init__(self, job: Job, listing: Listing, patterns: Sequence[str] = ()) -> None:
         column = job.evaluation.group_column
         assert column
-        self.segments, self._files = build_segments(listing), listing.files
+        self.extents, self._files = build_extents(listing), listing.files
         patterns = patterns or get_patterns(job, listing.source_key)
-        self._reader = FileReader(job, patterns, extra_columns=[column])
+        self._reader = InputReader(job, patterns, extra_columns=[column])
         table = TableConfig(
             name=column, num_embeddings=KEY_COUNT, embedding_dim=1, hash=True, max_length=1
         )
         self._decoder = SampleDecoder(Job(data=DataConfig(train=()), tables=(table,)), False)
 
-    def iterate_keys(self, segment: int) -> Iterator[NDArray[np.int64]]:
+    def iterate_keys(self, extent: int) -> Iterator[NDArray[np.int64]]:
         """Values are decoded as hashed IDs. Null is NO_GROUP, and a list has its last ID's key."""
-        file_index, start, row_count = (int(column[segment]) for column in self.segments)
+        file_index, start, row_count = (int(column[extent]) for column in self.extents)
         try:
             for rows in self._reader.read_raw_rows(
                 self._files[file_index], start, start + row_count

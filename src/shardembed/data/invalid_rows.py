@@ -12,8 +12,8 @@ from msgspec import Struct
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch, concatenate_batches, create_empty_batch
 from shardembed.data.decode import RawRows
+from shardembed.data.extents import InputReader
 from shardembed.data.files import InputFile
-from shardembed.data.segments import FileReader
 from shardembed.errors import InvalidInputError
 
 # Every manifest and the summary contain the list.
@@ -64,7 +64,7 @@ class SkippedSampleQueue:
         self.row_count = 0
 
     def add_sample(self, sample: SkippedSample) -> None:
-        """Raise InvalidInputError if the rows of this feed alone exceed the job's limit."""
+        """Raise InvalidInputError if the rows of this loader alone exceed the job's limit."""
         if sample.message:
             self.row_count += 1
             if self.row_count > self._job.data.max_invalid_rows:
@@ -100,7 +100,7 @@ def create_placeholder(job: Job) -> SampleBatch:
 
 
 def read_valid_batches(
-    reader: FileReader,
+    reader: InputReader,
     file: InputFile,
     start: int,
     stop: int,

@@ -26,6 +26,6 @@ def load_page_kernels() -> None:
 
 def load_input_kernels(*listings: Listing) -> None:
     files = (file for listing in listings for file in listing.files if not file.text_blocks)
-    if any(run[0] >= MIN_ROW_COUNT for file in files for run in file.segment_runs):
+    if any(run[0] >= MIN_ROW_COUNT for file in files for run in file.extent_runs):
         load_page_kernels()
     load_arrow_kernels()

@@ -77,7 +77,7 @@ def build_listing(job: Job, split: Split, files: tuple[InputFile, ...]) -> Listi
 
 
 def hash_listing(files: Sequence[InputFile], row_start: int, row_stop: int) -> str:
-    contents = [replace(file, change_time=0) for file in files if file.segment_runs]
+    contents = [replace(file, change_time=0) for file in files if file.extent_runs]
     return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((contents, row_start, row_stop)))
 
 
@@ -134,7 +134,7 @@ def check_same_listing(stored: Listing, current: Listing) -> None:
     if stored.fingerprint == current.fingerprint:
         return
     old, new = (
-        {(file.pattern_index, file.name): file for file in listing.files if file.segment_runs}
+        {(file.pattern_index, file.name): file for file in listing.files if file.extent_runs}
         for listing in (stored, current)
     )
     differences = [

@@ -18,16 +18,16 @@ from shardembed.errors import InvalidInputError
 
 MAGIC = b"PAR1"
 TRAILER_BYTES = 8
-# Smaller row groups are merged into one segment, because each segment has a fixed cost per column.
-MIN_SEGMENT_ROW_COUNT = 4096
+# Smaller row groups are merged into one extent, because each extent has a fixed cost per column.
+MIN_EXTENT_ROW_COUNT = 4096
 MAX_BATCH_ROW_COUNT = 8192
 MAX_BATCH_BYTES = 64 << 20
 # Larger reads are streamed through one buffer per column, so that memory does not grow with them.
 MAX_PREBUFFERED_BYTES = 128 << 20
 MIN_STREAM_BUFFER_BYTES = 64 << 10
-# A loader cannot buffer several such segments, so Arrow decodes their columns in parallel instead.
+# A loader cannot buffer several such extents, so Arrow decodes their columns in parallel instead.
 MIN_THREADED_ROW_COUNT = 65536
-# The segments of a shuffle window may be in different files.
+# The extents of a shuffle window may be in different files.
 CACHED_FOOTER_COUNT = 8
 HASH_READ_BYTES = 8 << 20
 # Reading a shorter gap between two column chunks is cheaper than another request. Gaps that are
@@ -70,11 +70,11 @@ class ParquetSource:
     def get_schema(self) -> pa.Schema:
         return self.parquet_schema.to_arrow_schema()
 
-    def get_segment_row_counts(self) -> list[int]:
+    def get_extent_row_counts(self) -> list[int]:
         row_counts = []
         start = 0
         for stop in self.group_starts:
-            if stop - start >= MIN_SEGMENT_ROW_COUNT or start < stop == self.group_starts[-1]:
+            if stop - start >= MIN_EXTENT_ROW_COUNT or start < stop == self.group_starts[-1]:
                 row_counts.append(stop - start)
                 start = stop
         return row_counts

@@ -31,7 +31,7 @@ def iterate_batches(
 
 
 def iterate_loader(loader: SampleLoader) -> Iterator[SampleBatch]:
-    """Yield the batches of the feed of a single host, and close it."""
+    """Yield the batches of the loader of a single host, and close it."""
     try:
         for step in range(loader.start_step, loader.schedule.step_count):
             yield loader.assemble_batch(step, loader.read_messages(step))

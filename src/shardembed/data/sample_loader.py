@@ -1,4 +1,4 @@
-"""One host's share of the input: it decodes segments in turn, for the hosts that train on them."""
+"""One host's share of the input: it decodes some extents, for the hosts that train on them."""
 
 import atexit
 import dataclasses
@@ -23,12 +23,12 @@ from shardembed.data.batch import (
     rebatch_samples,
     slice_batch,
 )
+from shardembed.data.extents import InputReader
 from shardembed.data.interleaving import PREDICTION_STEP, compute_interleaved_order
 from shardembed.data.invalid_rows import SkippedSample, SkippedSampleQueue, read_valid_batches
 from shardembed.data.listing import Listing, Split
 from shardembed.data.sample_messages import Buffer, SampleCodec
 from shardembed.data.schedule import Run, StepSchedule, draw_permutation
-from shardembed.data.segments import FileReader
 from shardembed.errors import AbortedError
 from shardembed.faults import reach_fault_point
 
@@ -75,14 +75,14 @@ class HostShare(NamedTuple):
 class DecoderState:
     """The progress of one decoding thread. The loader's condition guards it."""
 
-    reader: FileReader
+    reader: InputReader
     first_incomplete_step: int
     # By step, with the destination host.
     sample_ranges: dict[int, list[tuple[int, NDArray[np.uint8]]]]
-    # By step, with the turn.
+    # By step, with the read index.
     skipped_samples: dict[int, list[tuple[int, SkippedSample]]]
     buffered_bytes: int = 0
-    turn: int = 0  # The one that is being decoded, or that raised `error`.
+    read_index: int = 0  # The one that is being decoded, or that raised `error`.
     error: Exception | None = None
 
 
@@ -91,7 +91,7 @@ def count_decoding_threads(worker_count: int) -> int:
 
 
 class SampleLoader:
-    """Turn `t` of the schedule is decoded by host `t % host_count`, whose threads alternate.
+    """Read index `i` is decoded by host `i % host_count`, whose threads alternate.
 
     With `is_interleaved`, hosts train on ranges of the order of `data.interleaving`. A host's
     samples travel in input order, and it permutes them on arrival.
@@ -126,14 +126,14 @@ class SampleLoader:
         self.is_closed = False
         self.states = []
         for _ in range(thread_count):
-            reader = FileReader.create_for_listing(job, listing)
+            reader = InputReader.create_for_listing(job, listing)
             reader.uses_threads = thread_count > 1
             self.states.append(
                 DecoderState(reader, start_step, defaultdict(list), defaultdict(list))
             )
         # At a lower priority, a thread could be preempted while it holds the agent's GIL.
         self.threads = [
-            threading.Thread(target=self.run_decoder, args=(index,), name="feed", daemon=True)
+            threading.Thread(target=self.run_decoder, args=(index,), name="decoder", daemon=True)
             for index in range(thread_count)
         ]
         for thread in self.threads:
@@ -154,7 +154,7 @@ class SampleLoader:
             runs = list(itertools.compress(runs, np.diff(bounds, append=len(indices))))
         else:
             runs = self.schedule.get_runs(step, start, stop)
-        return sorted({run.turn % self.host_count for run in runs})
+        return sorted({run.read_index % self.host_count for run in runs})
 
     def compute_order(self, step: int, start: int, stop: int) -> NDArray[np.int64]:
         sample_count = self.schedule.get_sample_count(step)
@@ -175,14 +175,14 @@ class SampleLoader:
                 lambda: self.is_closed or all(state.error for state in list_incomplete_states())
             )
             if self.is_closed:
-                raise AbortedError("The input feed was closed.")
+                raise AbortedError("The sample loader was closed.")
             # Skipped rows count, and errors are raised, in input order for any number of threads.
-            failed = min(list_incomplete_states(), key=lambda state: state.turn, default=None)
+            failed = min(list_incomplete_states(), key=lambda state: state.read_index, default=None)
             skipped = (
                 item for state in self.states for item in state.skipped_samples.pop(step, ())
             )
-            for turn, sample in sorted(skipped):
-                if failed is None or turn <= failed.turn:
+            for read_index, sample in sorted(skipped):
+                if failed is None or read_index <= failed.read_index:
                     self.skipped_samples.add_sample(sample)
             if failed and failed.error:
                 raise failed.error
@@ -229,7 +229,7 @@ class SampleLoader:
     def run_decoder(self, thread_index: int) -> None:
         state = self.states[thread_index]
         try:
-            for step in self.decode_turns(thread_index):
+            for step in self.decode_extents(thread_index):
                 with self.condition:
                     state.first_incomplete_step = step
                     self.condition.notify_all()
@@ -245,37 +245,41 @@ class SampleLoader:
                 state.first_incomplete_step = self.schedule.step_count
             self.condition.notify_all()
 
-    def decode_turns(self, thread_index: int) -> Iterator[int]:
-        """Decode one thread's turns, and yield the earliest incomplete step before each read."""
+    def decode_extents(self, thread_index: int) -> Iterator[int]:
+        """Decode one thread's extents, and yield the earliest incomplete step before each read."""
         schedule = self.schedule
         if self.start_step >= schedule.step_count:
             return
-        turn = schedule.get_first_turn(self.start_step)
+        read_index = schedule.get_first_read_index(self.start_step)
         state, stride = self.states[thread_index], self.host_count * len(self.states)
-        turn += (self.host_index + thread_index * self.host_count - turn) % stride
-        # (next step, turn, decoder) of the open segments, which belong to at most two windows.
+        read_index += (self.host_index + thread_index * self.host_count - read_index) % stride
+        # (next step, read_index, decoder) of the open extents, which belong to at most two windows.
         decoders: list[tuple[int, int, Iterator[int]]] = []
         while True:
-            first_step = max(schedule.get_turn_steps(turn).start, self.start_step)
+            first_step = max(schedule.get_window_steps(read_index).start, self.start_step)
             if first_step < (decoders[0][0] if decoders else schedule.step_count):
-                step, state.turn, decoder = first_step, turn, self.decode_segment(state, turn)
-                turn += stride
+                step, state.read_index, decoder = (
+                    first_step,
+                    read_index,
+                    self.decode_extent(state, read_index),
+                )
+                read_index += stride
             elif decoders:
-                step, state.turn, decoder = heapq.heappop(decoders)
+                step, state.read_index, decoder = heapq.heappop(decoders)
                 yield step
             else:
                 return
             if (next_step := next(decoder, None)) is not None:
-                heapq.heappush(decoders, (next_step, state.turn, decoder))
+                heapq.heappush(decoders, (next_step, state.read_index, decoder))
 
-    def iterate_runs(self, turn: int) -> Iterator[tuple[int, Run]]:
-        """Yield the step of each part of the segment of `turn`."""
-        steps = self.schedule.get_turn_steps(turn)
+    def iterate_runs(self, read_index: int) -> Iterator[tuple[int, Run]]:
+        """Yield the step of each part of the extent of `read_index`."""
+        steps = self.schedule.get_window_steps(read_index)
         for step in range(
             max(steps.start, self.start_step), min(steps.stop, self.schedule.step_count)
         ):
-            for run in self.schedule.get_window_runs(step, turn):
-                if run.turn == turn:
+            for run in self.schedule.get_window_runs(step, read_index):
+                if run.read_index == read_index:
                     yield step, run
 
     def split_interleaved_run(
@@ -291,7 +295,7 @@ class SampleLoader:
         run_hosts = hosts[run.position : run.position + run.stop - run.start]
         bounds = [0, *np.bincount(run_hosts).cumsum().tolist()]
         parts = [
-            (host_index, Run(run.turn, start, stop, int(positions[host_index])))
+            (host_index, Run(run.read_index, start, stop, int(positions[host_index])))
             for host_index, (start, stop) in enumerate(itertools.pairwise(bounds))
             if start < stop
         ]
@@ -312,26 +316,32 @@ class SampleLoader:
                 state.sample_ranges[step].append((host_index, sample_range))
                 state.buffered_bytes += len(sample_range)
 
-    def decode_segment(self, state: DecoderState, turn: int) -> Iterator[int]:
-        """Encode the sample ranges of `turn`, and yield the step that needs each read before it."""
+    def decode_extent(self, state: DecoderState, read_index: int) -> Iterator[int]:
+        """Encode the extent of `read_index`, and yield the step that needs each read before it."""
         batches = batch = None
         batch_start = batch_stop = 0
         errors: dict[int, str] = {}
-        for step, run in self.iterate_runs(turn):
+        for step, run in self.iterate_runs(read_index):
             start = run.start
             if batches is None:
-                batches, batch_stop = self.read_segment(state.reader, turn, start, errors), start
+                batches, batch_stop = (
+                    self.read_extent(state.reader, read_index, start, errors),
+                    start,
+                )
             while start < run.stop:
                 if batch is None or start == batch_stop:
                     batch = None  # Only compact sample ranges stay in memory while this waits.
                     yield step
-                    reach_fault_point("feed_read", step=step, host_index=self.host_index)
+                    reach_fault_point("input.read", step=step, host_index=self.host_index)
                     batch = next(batches)
                     batch_start, batch_stop = batch_stop, batch_stop + batch.sample_count
                 stop = min(run.stop, batch_stop)
                 position = run.position + start - run.start
                 self.encode_run(
-                    state, step, batch, Run(turn, start - batch_start, stop - batch_start, position)
+                    state,
+                    step,
+                    batch,
+                    Run(read_index, start - batch_start, stop - batch_start, position),
                 )
                 start = stop
             for index in [index for index in errors if run.start <= index < run.stop]:
@@ -339,18 +349,18 @@ class SampleLoader:
                 is_first_epoch = step < self.schedule.steps_per_epoch
                 sample = SkippedSample(step, position, message if is_first_epoch else None)
                 with self.condition:
-                    state.skipped_samples[step].append((turn, sample))
+                    state.skipped_samples[step].append((read_index, sample))
 
-    def read_segment(
-        self, reader: FileReader, turn: int, start: int, errors: dict[int, str]
+    def read_extent(
+        self, reader: InputReader, read_index: int, start: int, errors: dict[int, str]
     ) -> Iterator[SampleBatch]:
-        """Return the samples of `turn` from `start` on, in the order in which steps take them.
+        """Return an extent's samples from `start` on, in the order in which steps take them.
 
         Each batch first adds the errors of its skipped rows to `errors`, by index in that order.
         """
         schedule = self.schedule
-        index = schedule.get_segment_index(turn)
-        file_index, row_start, row_count = (int(column[index]) for column in schedule.segments)
+        index = schedule.get_extent_index(read_index)
+        file_index, row_start, row_count = (int(column[index]) for column in schedule.extents)
         buffer_size = self.shuffle_buffer_size if schedule.is_shuffled else 1
         buffer_index, skipped_count = divmod(start, buffer_size)
         row_errors = {} if schedule.is_shuffled else errors
@@ -366,7 +376,7 @@ class SampleLoader:
 
         def shuffle_batch(batch: SampleBatch) -> SampleBatch:
             nonlocal buffer_index, skipped_count
-            order = draw_permutation(batch.sample_count, schedule.seed, turn, buffer_index, 1)
+            order = draw_permutation(batch.sample_count, schedule.seed, read_index, buffer_index, 1)
             batch = permute_batch(batch, order)
             if row_errors:
                 offset = buffer_index * buffer_size

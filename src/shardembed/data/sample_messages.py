@@ -84,13 +84,17 @@ class SampleCodec:
             if sample_count <= 0 or not self.get_prefix_bytes(sample_count) < byte_count <= len(
                 content
             ):
-                raise PeerError(f"A fragment of {sample_count} samples has {len(content)} bytes.")
+                raise PeerError(
+                    f"A sample range of {sample_count} samples has {len(content)} bytes."
+                )
             if (
                 not 0
                 <= id_count
                 <= 8 * byte_count + sample_count * self.max_zero_width_ids_per_sample
             ):
-                raise PeerError(f"A fragment of {byte_count} bytes has an ID count of {id_count}.")
+                raise PeerError(
+                    f"A sample range of {byte_count} bytes has an ID count of {id_count}."
+                )
             yield EncodedSampleRange(position, sample_count, id_count, content[:byte_count])
             content = content[byte_count:]
 

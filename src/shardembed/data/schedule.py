@@ -1,8 +1,8 @@
 """The samples of each step: a pure function of the listing, the seed and the job file.
 
-An epoch reads the segments in file order, or with `data.shuffle` in a seeded order. Consecutive
-segments form a window, from which a step takes samples in proportion to their sizes. Without
-shuffling a window is one segment. journal/sample-order.md has the reasons.
+An epoch reads the extents in file order, or with `data.shuffle` in a seeded order. Consecutive
+extents form a window, from which a step takes samples in proportion to their sizes. Without
+shuffling a window is one extent. journal/sample-order.md has the reasons.
 """
 
 import bisect
@@ -15,25 +15,25 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.data.extents import build_extents
 from shardembed.data.listing import Listing, Split
-from shardembed.data.segments import build_segments
 
-SHUFFLE_WINDOW_SEGMENT_COUNT = 8
+SHUFFLE_WINDOW_EXTENT_COUNT = 8
 CACHED_EPOCH_COUNT = 4
 
 
 class Run(NamedTuple):
-    """Samples `start` to `stop` of a segment, at `position` and after it in a step."""
+    """Samples `start` to `stop` of an extent, at `position` and after it in a step."""
 
-    # The number of segments that are read before this one, in all epochs.
-    turn: int
+    # The number of extents that are read before this one, in all epochs.
+    read_index: int
     start: int
     stop: int
     position: int
 
 
 class EpochOrder(NamedTuple):
-    segment_indices: NDArray[np.int64]
+    extent_indices: NDArray[np.int64]
     # The position in the epoch of the first sample of each window, then the epoch's sample count.
     window_starts: NDArray[np.int64]
 
@@ -68,13 +68,13 @@ class StepSchedule:
         self.batch_size = training.batch_size
         self.micro_batch_size = training.micro_batch_size
         self.is_shuffled = job.data.shuffle and split == "train"
-        self.window_size = SHUFFLE_WINDOW_SEGMENT_COUNT if self.is_shuffled else 1
+        self.window_size = SHUFFLE_WINDOW_EXTENT_COUNT if self.is_shuffled else 1
         self.steps_per_epoch = -(-listing.sample_count // self.batch_size)
         self.step_count = self.steps_per_epoch * (training.epochs if split == "train" else 1)
         if split == "train" and training.max_steps is not None:
             self.step_count = min(self.step_count, training.max_steps)
-        self.segments = build_segments(listing)
-        self.segment_count = len(self.segments.row_counts)
+        self.extents = build_extents(listing)
+        self.extent_count = len(self.extents.row_counts)
         self.get_cached_order = functools.lru_cache(CACHED_EPOCH_COUNT)(self.compute_order)
 
     def get_position(self, step: int) -> tuple[int, int]:
@@ -116,46 +116,46 @@ class StepSchedule:
             host_index = bisect.bisect_right(bounds, weight) - 1
             host_stop = self.get_host_range(step, host_index, host_count)[1]
             count = min(run.stop - start, host_stop - position)
-            yield host_index, Run(run.turn, start, start + count, position)
+            yield host_index, Run(run.read_index, start, start + count, position)
             start, position = start + count, position + count
 
     def compute_order(self, epoch: int) -> EpochOrder:
-        indices = np.arange(self.segment_count)
+        indices = np.arange(self.extent_count)
         if self.is_shuffled:
-            indices = draw_permutation(self.segment_count, self.seed, epoch)
-        row_counts = self.segments.row_counts[indices]
+            indices = draw_permutation(self.extent_count, self.seed, epoch)
+        row_counts = self.extents.row_counts[indices]
         starts = (np.cumsum(row_counts) - row_counts)[:: self.window_size]
         return EpochOrder(indices, np.append(starts, self.listing.sample_count))
 
     def get_order(self, epoch: int) -> EpochOrder:
         return self.get_cached_order(epoch if self.is_shuffled else 0)
 
-    def get_segment_index(self, turn: int) -> int:
-        epoch, index = divmod(turn, self.segment_count)
-        return int(self.get_order(epoch).segment_indices[index])
+    def get_extent_index(self, read_index: int) -> int:
+        epoch, index = divmod(read_index, self.extent_count)
+        return int(self.get_order(epoch).extent_indices[index])
 
-    def get_turn_steps(self, turn: int) -> range:
-        """Return the steps that overlap the window of `turn`, ignoring `step_count`."""
-        epoch, index = divmod(turn, self.segment_count)
+    def get_window_steps(self, read_index: int) -> range:
+        """Return the steps that overlap the window of `read_index`, ignoring `step_count`."""
+        epoch, index = divmod(read_index, self.extent_count)
         window = index // self.window_size
         start, stop = self.get_order(epoch).window_starts[window : window + 2].tolist()
         first_step = epoch * self.steps_per_epoch
         return range(first_step + start // self.batch_size, first_step - (-stop // self.batch_size))
 
-    def get_first_turn(self, step: int) -> int:
-        """Return the first turn of the window in which `step` begins."""
+    def get_first_read_index(self, step: int) -> int:
+        """Return the first read index of the window in which `step` begins."""
         epoch, position = self.get_position(step)
         window = int(self.get_order(epoch).window_starts.searchsorted(position, "right")) - 1
-        return epoch * self.segment_count + window * self.window_size
+        return epoch * self.extent_count + window * self.window_size
 
-    def get_window_runs(self, step: int, turn: int) -> list[Run]:
-        """Return the non-empty runs that `step` takes from the window of `turn`, in order."""
+    def get_window_runs(self, step: int, read_index: int) -> list[Run]:
+        """Return the non-empty runs that `step` takes from the window of `read_index`, in order."""
         epoch, step_start = self.get_position(step)
         order = self.get_order(epoch)
-        window = turn % self.segment_count // self.window_size
+        window = read_index % self.extent_count // self.window_size
         first = window * self.window_size
-        indices = order.segment_indices[first : first + self.window_size]
-        sizes = self.segments.row_counts[indices].tolist()
+        indices = order.extent_indices[first : first + self.window_size]
+        sizes = self.extents.row_counts[indices].tolist()
         offset = step_start - int(order.window_starts[window])
         starts = split_proportionally(max(offset, 0), sizes)
         stops = split_proportionally(min(offset + self.batch_size, sum(sizes)), sizes)
@@ -163,7 +163,7 @@ class StepSchedule:
         position = max(-offset, 0)
         for index, (start, stop) in enumerate(zip(starts, stops, strict=True), first):
             if start < stop:
-                runs.append(Run(epoch * self.segment_count + index, start, stop, position))
+                runs.append(Run(epoch * self.extent_count + index, start, stop, position))
                 position += stop - start
         return runs
 
@@ -178,7 +178,7 @@ class StepSchedule:
             run
             for window in range(first - 1, last)
             for run in self.get_window_runs(
-                step, epoch * self.segment_count + window * self.window_size
+                step, epoch * self.extent_count + window * self.window_size
             )
             if run.position < stop and run.position + run.stop - run.start > start
         ]

@@ -31,7 +31,7 @@ from shardembed.data.kernels.records import (
 from shardembed.data.nested import select_source_names
 from shardembed.errors import InvalidInputError
 
-# Blocks are the segments of an uncompressed file, so this size is part of the shuffled order.
+# Blocks are the extents of an uncompressed file, so this size is part of the shuffled order.
 BLOCK_BYTES = 4 << 20
 MAX_RECORD_BYTES = 32 << 20
 COMMON_DELIMITERS = ",;\t|"

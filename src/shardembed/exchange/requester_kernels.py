@@ -85,7 +85,7 @@ class RowQueries(NamedTuple):
     """One query per distinct relocated row of a host's samples."""
 
     lookup_queries: NDArray[np.int32]  # Undefined for the lookups of other tables.
-    keys: NDArray[np.int64]  # `shard << ROW_KEY_BITS | row` of the home slot, until resolved.
+    keys: NDArray[np.int64]  # `shard << ROW_KEY_BITS | row` of the owner slot, until resolved.
     copies: NDArray[np.int64]  # The arena offset of a vacated slot that still has the row, or -1.
     entries: NDArray[np.int32]  # Grouped by manager: the messages.
     entry_queries: NDArray[np.int32]

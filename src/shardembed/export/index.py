@@ -71,7 +71,7 @@ class PartInfo(Struct, frozen=True):
 
     weight_file: FileInfo
     state_file: FileInfo | None
-    pieces: tuple[TensorSlice, ...]
+    tensor_slices: tuple[TensorSlice, ...] = msgspec.field(name="pieces")
 
 
 class FormatHeader(Struct, frozen=True):
@@ -98,16 +98,16 @@ def get_part_files(parts: Sequence[PartInfo]) -> list[FileInfo]:
     return [file for part in parts for file in (part.weight_file, part.state_file) if file]
 
 
-def group_pieces(
+def group_tensor_slices(
     parts: Sequence[PartInfo], table_count: int
 ) -> list[list[tuple[PartInfo, TensorSlice]]]:
-    """Return the pieces of each table, ordered by first column and then by first position."""
+    """Return the tensor slices of each table, ordered by first column and then first position."""
     tables: list[list[tuple[PartInfo, TensorSlice]]] = [[] for _ in range(table_count)]
     for part in parts:
-        for piece in part.pieces:
-            tables[piece.table_index].append((part, piece))
-    for pieces in tables:
-        pieces.sort(key=lambda item: (item[1].column_start, item[1].position_start))
+        for tensor_slice in part.tensor_slices:
+            tables[tensor_slice.table_index].append((part, tensor_slice))
+    for tensor_slices in tables:
+        tensor_slices.sort(key=lambda item: (item[1].column_start, item[1].position_start))
     return tables
 
 
@@ -119,37 +119,49 @@ def is_partition(ranges: list[tuple[int, int]], size: int) -> bool:
 
 def find_inconsistency(layouts: Sequence[TableLayout], parts: Sequence[PartInfo]) -> str | None:
     """Return why `parts` do not store each value of each table exactly once, or None."""
-    if any(piece.table_index >= len(layouts) for part in parts for piece in part.pieces):
-        return f"a piece has a table_index of at least the table count, {len(layouts)}"
-    for layout, pieces in zip(layouts, group_pieces(parts, len(layouts)), strict=True):
+    if any(
+        tensor_slice.table_index >= len(layouts)
+        for part in parts
+        for tensor_slice in part.tensor_slices
+    ):
+        return f"a tensor slice has a table_index of at least the table count, {len(layouts)}"
+    for layout, tensor_slices in zip(
+        layouts, group_tensor_slices(parts, len(layouts)), strict=True
+    ):
         row_ranges = defaultdict(list)
-        for part, piece in pieces:
-            if not is_piece_inside_files(layout, part, piece):
-                return f"tensor {piece.weights.name!r} does not fit {part.weight_file.name}"
-            columns = (piece.column_start, piece.column_stop)
-            row_ranges[columns].append((piece.position_start, piece.position_stop))
+        for part, tensor_slice in tensor_slices:
+            if not is_tensor_slice_inside_files(layout, part, tensor_slice):
+                return f"tensor {tensor_slice.weights.name!r} does not fit {part.weight_file.name}"
+            columns = (tensor_slice.column_start, tensor_slice.column_stop)
+            row_ranges[columns].append((tensor_slice.position_start, tensor_slice.position_stop))
         if (
-            len({piece.row_multiplier for _, piece in pieces}) != 1
+            len({tensor_slice.row_multiplier for _, tensor_slice in tensor_slices}) != 1
             or not is_partition(list(row_ranges), layout.width)
             or not all(is_partition(ranges, layout.row_count) for ranges in row_ranges.values())
         ):
             return (
-                f"the {len(pieces)} pieces of table {layout.name!r} do not cover its "
+                f"the {len(tensor_slices)} tensor slices of table {layout.name!r} do not cover its "
                 f"{layout.row_count} rows and {layout.width} columns exactly once"
             )
     return None
 
 
-def is_piece_inside_files(layout: TableLayout, part: PartInfo, piece: TensorSlice) -> bool:
-    block_count = -(-piece.row_count // piece.block_row_count)
+def is_tensor_slice_inside_files(
+    layout: TableLayout, part: PartInfo, tensor_slice: TensorSlice
+) -> bool:
+    block_count = -(-tensor_slice.row_count // tensor_slice.block_row_count)
     return all(
         tensor is not None
         and file is not None
         and len(tensor.checksums) == block_count
-        and tensor.offset + piece.row_count * width * VALUE_BYTES <= file.byte_count
+        and tensor.offset + tensor_slice.row_count * width * VALUE_BYTES <= file.byte_count
         for file, tensor, width in (
-            (part.weight_file, piece.weights, piece.column_count),
-            (part.state_file, piece.state, layout.get_state_width(piece.column_count)),
+            (part.weight_file, tensor_slice.weights, tensor_slice.column_count),
+            (
+                part.state_file,
+                tensor_slice.state,
+                layout.get_state_width(tensor_slice.column_count),
+            ),
         )
         if width
     )

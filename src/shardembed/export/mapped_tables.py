@@ -25,7 +25,7 @@ PREFETCH_ROW_COUNT = 16
 
 
 class TableAddresses(NamedTuple):
-    """A table has one group for each range of columns, and a group has pieces by position."""
+    """A table has one group per range of columns, and a group has tensor slices by position."""
 
     row_counts: NDArray[np.int64]
     row_multipliers: NDArray[np.int64]
@@ -33,22 +33,22 @@ class TableAddresses(NamedTuple):
     group_offsets: NDArray[np.int64]  # [table_count + 1]
     group_column_starts: NDArray[np.int64]
     group_widths: NDArray[np.int64]
-    piece_offsets: NDArray[np.int64]  # [group_count + 1]
-    piece_position_starts: NDArray[np.int64]
-    piece_addresses: NDArray[np.int64]
+    slice_offsets: NDArray[np.int64]  # [group_count + 1]
+    slice_position_starts: NDArray[np.int64]
+    slice_addresses: NDArray[np.int64]
 
 
 @inline_kernel
-def get_segment_address(tables: TableAddresses, group: int, position: int) -> int:
+def get_row_address(tables: TableAddresses, group: int, position: int) -> int:
     """Return the address of one group's columns of the row at `position`."""
-    piece = tables.piece_offsets[group]
-    remaining_count = tables.piece_offsets[group + 1] - piece
+    index = tables.slice_offsets[group]
+    remaining_count = tables.slice_offsets[group + 1] - index
     while remaining_count > 1:  # A binary search without unpredictable branches.
         half = remaining_count >> 1
-        piece += half * (tables.piece_position_starts[piece + half] <= position)
+        index += half * (tables.slice_position_starts[index + half] <= position)
         remaining_count -= half
-    row = position - tables.piece_position_starts[piece]
-    return tables.piece_addresses[piece] + row * tables.group_widths[group] * VALUE_BYTES
+    row = position - tables.slice_position_starts[index]
+    return tables.slice_addresses[index] + row * tables.group_widths[group] * VALUE_BYTES
 
 
 @kernel
@@ -71,7 +71,7 @@ def locate_rows(
         for group in range(first_group, last_group):
             for index in range(start, stop):
                 position = multiply_modulo(ids[index], multiplier, row_count)
-                addresses[index] = get_segment_address(tables, group, position)
+                addresses[index] = get_row_address(tables, group, position)
             width = tables.group_widths[group]
             target = scratch_address + tables.group_column_starts[group] * VALUE_BYTES
             for index in range(start, stop if is_split else start):
@@ -109,16 +109,16 @@ class MappedTables:
 
     def __init__(self, directory: ExportDirectory, readers: Sequence[TableReader]) -> None:
         groups = [group for reader in readers for group in reader.column_groups.items()]
-        pieces = [item for _, group_pieces in groups for item in group_pieces]
-        files = {part.weight_file for part, _ in pieces}
+        tensor_slices = [item for _, group in groups for item in group]
+        files = {part.weight_file for part, _ in tensor_slices}
         # Readahead helps to load tables that fit in memory. Otherwise it only evicts hot rows.
         is_large = sum(file.byte_count for file in files) > psutil.virtual_memory().available // 2
         self._buffers = {
             file.name: map_file(directory.get_path(file.name), is_large) for file in files
         }
         addresses = [
-            self._buffers[part.weight_file.name].address + piece.weights.offset
-            for part, piece in pieces
+            self._buffers[part.weight_file.name].address + tensor_slice.weights.offset
+            for part, tensor_slice in tensor_slices
         ]
         self._addresses = TableAddresses(
             np.array([reader.layout.row_count for reader in readers], np.int64),
@@ -127,8 +127,8 @@ class MappedTables:
             count_offsets([len(reader.column_groups) for reader in readers]),
             np.array([start for (start, _), _ in groups], np.int64),
             np.array([stop - start for (start, stop), _ in groups], np.int64),
-            count_offsets([len(group_pieces) for _, group_pieces in groups]),
-            np.array([piece.position_start for _, piece in pieces], np.int64),
+            count_offsets([len(group) for _, group in groups]),
+            np.array([tensor_slice.position_start for _, tensor_slice in tensor_slices], np.int64),
             np.array(addresses, np.int64),
         )
         self._scratch_buffer, self._vector_buffer = ReusableBuffer(), ReusableBuffer()

@@ -27,8 +27,8 @@ PART_BYTES = 2**28
 TENSOR_ALIGNMENT_BYTES = 4096
 
 
-class Segment(NamedTuple):
-    """The rows `[start, stop)` of a source, which become one piece."""
+class RowRange(NamedTuple):
+    """The rows `[start, stop)` of a source, which become one tensor slice."""
 
     source: RowSource
     layout: TableLayout
@@ -53,9 +53,9 @@ def get_block_row_count(layout: TableLayout) -> int:
 
 def divide_sources(
     layouts: Sequence[TableLayout], sources: Sequence[RowSource]
-) -> list[list[Segment]]:
-    """Return the segments of each part. Sources are cut only at block boundaries."""
-    parts: list[list[Segment]] = []
+) -> list[list[RowRange]]:
+    """Return the row ranges of each part. Sources are cut only at block boundaries."""
+    parts: list[list[RowRange]] = []
     free_bytes = 0
     for source in sources:
         region, layout = source.region, layouts[source.region.table_index]
@@ -68,7 +68,7 @@ def divide_sources(
                 free_bytes = PART_BYTES
             block_count = -(-free_bytes // (row_bytes * block_row_count))
             stop = min(row_count, start + block_count * block_row_count)
-            parts[-1].append(Segment(source, layout, start, stop))
+            parts[-1].append(RowRange(source, layout, start, stop))
             free_bytes -= (stop - start) * row_bytes
             start = stop
     return parts
@@ -107,19 +107,19 @@ class TensorStream:
         return tensor
 
 
-def write_segments(
+def write_row_ranges(
     directory: ExportDirectory,
     file_stem: str,
-    segments: Sequence[Segment],
+    row_ranges: Sequence[RowRange],
     on_progress: Callable[[int], None],
 ) -> PartInfo:
     """Write the files of one part durably."""
     weight_shapes, state_shapes = {}, {}
-    for segment in segments:
-        row_count = segment.stop - segment.start
-        weight_shapes[segment.tensor_name] = (row_count, segment.column_count)
-        if state_width := segment.layout.get_state_width(segment.column_count):
-            state_shapes[segment.tensor_name] = (row_count, state_width)
+    for row_range in row_ranges:
+        row_count = row_range.stop - row_range.start
+        weight_shapes[row_range.tensor_name] = (row_count, row_range.column_count)
+        if state_width := row_range.layout.get_state_width(row_range.column_count):
+            state_shapes[row_range.tensor_name] = (row_count, state_width)
     with contextlib.ExitStack() as stack:
 
         def create_stream(kind: str, shapes: dict[str, tuple[int, int]]) -> TensorStream:
@@ -128,42 +128,42 @@ def write_segments(
 
         weights = create_stream("weights", weight_shapes)
         state = create_stream("state", state_shapes) if state_shapes else None
-        pieces = tuple(
-            write_segment(
-                segment,
+        tensor_slices = tuple(
+            write_row_range(
+                row_range,
                 weights,
-                state if segment.tensor_name in state_shapes else None,
+                state if row_range.tensor_name in state_shapes else None,
                 on_progress,
             )
-            for segment in segments
+            for row_range in row_ranges
         )
-    return PartInfo(weights.info, state.info if state else None, pieces)
+    return PartInfo(weights.info, state.info if state else None, tensor_slices)
 
 
-def write_segment(
-    segment: Segment,
+def write_row_range(
+    row_range: RowRange,
     weight_stream: TensorStream,
     state_stream: TensorStream | None,
     on_progress: Callable[[int], None],
 ) -> TensorSlice:
-    block_row_count = get_block_row_count(segment.layout)
-    for start in range(segment.start, segment.stop, block_row_count):
-        weights, state = segment.source.read_range(
-            start, min(start + block_row_count, segment.stop)
+    block_row_count = get_block_row_count(row_range.layout)
+    for start in range(row_range.start, row_range.stop, block_row_count):
+        weights, state = row_range.source.read_range(
+            start, min(start + block_row_count, row_range.stop)
         )
         weight_stream.write_block(weights)
         if state_stream:
             state_stream.write_block(state)
         on_progress(weights.nbytes + state.nbytes)
-    region = segment.source.region
+    region = row_range.source.region
     return TensorSlice(
         region.table_index,
-        region.position_start + segment.start,
-        region.position_start + segment.stop,
+        region.position_start + row_range.start,
+        region.position_start + row_range.stop,
         region.column_start,
         region.column_stop,
         region.row_multiplier,
         block_row_count,
-        weight_stream.finish_tensor(segment.tensor_name),
-        state_stream.finish_tensor(segment.tensor_name) if state_stream else None,
+        weight_stream.finish_tensor(row_range.tensor_name),
+        state_stream.finish_tensor(row_range.tensor_name) if state_stream else None,
     )

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import TableLayout
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import VALUE_BYTES, PartInfo, TensorSlice, group_pieces
+from shardembed.export.index import VALUE_BYTES, PartInfo, TensorSlice, group_tensor_slices
 from shardembed.export.rows import Rows
 from shardembed.numerics.rows import permute_rows
 
@@ -17,15 +17,21 @@ def read_block(
     directory: ExportDirectory,
     layout: TableLayout,
     part: PartInfo,
-    piece: TensorSlice,
+    tensor_slice: TensorSlice,
     block_index: int,
     is_state: bool,
 ) -> Rows:
-    """Return one block of the weights or the optimizer state of `piece`."""
-    start = block_index * piece.block_row_count
-    row_count = min(piece.block_row_count, piece.row_count - start)
-    width = layout.get_state_width(piece.column_count) if is_state else piece.column_count
-    file, tensor = (part.state_file, piece.state) if is_state else (part.weight_file, piece.weights)
+    """Return one block of the weights or the optimizer state of `tensor_slice`."""
+    start = block_index * tensor_slice.block_row_count
+    row_count = min(tensor_slice.block_row_count, tensor_slice.row_count - start)
+    width = (
+        layout.get_state_width(tensor_slice.column_count) if is_state else tensor_slice.column_count
+    )
+    file, tensor = (
+        (part.state_file, tensor_slice.state)
+        if is_state
+        else (part.weight_file, tensor_slice.weights)
+    )
     if file is None or tensor is None:
         return np.empty((row_count, 0), np.float32)
     content = directory.read_verified(
@@ -44,22 +50,26 @@ class TableReader:
         self,
         directory: ExportDirectory,
         layout: TableLayout,
-        pieces: list[tuple[PartInfo, TensorSlice]],
+        tensor_slices: list[tuple[PartInfo, TensorSlice]],
     ) -> None:
         self.directory = directory
         self.layout = layout
-        self.row_multiplier = pieces[0][1].row_multiplier
-        # The pieces of each range of columns, ordered by position.
+        self.row_multiplier = tensor_slices[0][1].row_multiplier
+        # The tensor slices of each range of columns, ordered by position.
         self.column_groups: dict[tuple[int, int], list[tuple[PartInfo, TensorSlice]]] = {}
-        for part, piece in pieces:
-            columns = (piece.column_start, piece.column_stop)
-            self.column_groups.setdefault(columns, []).append((part, piece))
+        for part, tensor_slice in tensor_slices:
+            columns = (tensor_slice.column_start, tensor_slice.column_stop)
+            self.column_groups.setdefault(columns, []).append((part, tensor_slice))
 
     def iterate_block_ranges(self) -> Iterator[tuple[int, int]]:
         """Yield the ranges of positions that `read_range` reads most efficiently."""
-        for _, piece in next(iter(self.column_groups.values())):
-            for start in range(piece.position_start, piece.position_stop, piece.block_row_count):
-                yield start, min(start + piece.block_row_count, piece.position_stop)
+        for _, tensor_slice in next(iter(self.column_groups.values())):
+            for start in range(
+                tensor_slice.position_start,
+                tensor_slice.position_stop,
+                tensor_slice.block_row_count,
+            ):
+                yield start, min(start + tensor_slice.block_row_count, tensor_slice.position_stop)
 
     def get_row_ids(self, start: int, stop: int) -> NDArray[np.int64]:
         inverse = pow(self.row_multiplier, -1, self.layout.row_count)
@@ -75,7 +85,7 @@ class TableReader:
         # Adam has two slots of values per column. Row-wise Adagrad has one value for all columns.
         shape = (stop - start, slot_count, 1 if is_row_wise else column_count)
         output = np.empty(shape, np.float32)
-        for (group_start, group_stop), pieces in self.column_groups.items():
+        for (group_start, group_stop), tensor_slices in self.column_groups.items():
             first, last = max(column_start, group_start), min(column_stop, group_stop)
             if first >= last or slot_count == 0:
                 continue
@@ -83,7 +93,7 @@ class TableReader:
             target = slice(first - column_start, last - column_start)
             if is_row_wise:
                 source = target = slice(None)
-            for position, rows in self._iterate_blocks(pieces, start, stop, is_state):
+            for position, rows in self._iterate_blocks(tensor_slices, start, stop, is_state):
                 values = rows.reshape(len(rows), slot_count, -1)[:, :, source]
                 output[position - start : position - start + len(rows), :, target] = values
         return output.reshape(shape[0], shape[1] * shape[2])
@@ -96,14 +106,24 @@ class TableReader:
         return rows[np.argsort(self.get_row_ids(0, self.layout.row_count))]
 
     def _iterate_blocks(
-        self, pieces: list[tuple[PartInfo, TensorSlice]], start: int, stop: int, is_state: bool
+        self,
+        tensor_slices: list[tuple[PartInfo, TensorSlice]],
+        start: int,
+        stop: int,
+        is_state: bool,
     ) -> Iterator[tuple[int, Rows]]:
         """Yield the first position and the values of consecutive runs that cover the range."""
         while start < stop:
-            index = bisect.bisect_right(pieces, start, key=lambda item: item[1].position_start)
-            part, piece = pieces[index - 1]
-            block_index, first_row = divmod(start - piece.position_start, piece.block_row_count)
-            block = read_block(self.directory, self.layout, part, piece, block_index, is_state)
+            index = bisect.bisect_right(
+                tensor_slices, start, key=lambda item: item[1].position_start
+            )
+            part, tensor_slice = tensor_slices[index - 1]
+            block_index, first_row = divmod(
+                start - tensor_slice.position_start, tensor_slice.block_row_count
+            )
+            block = read_block(
+                self.directory, self.layout, part, tensor_slice, block_index, is_state
+            )
             rows = block[first_row : first_row + stop - start]
             yield start, rows
             start += len(rows)
@@ -113,8 +133,10 @@ def create_table_readers(
     directory: ExportDirectory, layouts: Sequence[TableLayout], parts: Sequence[PartInfo]
 ) -> list[TableReader]:
     return [
-        TableReader(directory, layout, pieces)
-        for layout, pieces in zip(layouts, group_pieces(parts, len(layouts)), strict=True)
+        TableReader(directory, layout, tensor_slices)
+        for layout, tensor_slices in zip(
+            layouts, group_tensor_slices(parts, len(layouts)), strict=True
+        )
     ]
 
 
@@ -131,7 +153,9 @@ def verify_part(
         yield len(
             directory.read_verified(file.name, 0, file.prefix_byte_count, file.prefix_checksum)
         )
-        for piece in part.pieces:
-            layout = layouts[piece.table_index]
-            for block_index in range(len(piece.weights.checksums)):
-                yield read_block(directory, layout, part, piece, block_index, is_state).nbytes
+        for tensor_slice in part.tensor_slices:
+            layout = layouts[tensor_slice.table_index]
+            for block_index in range(len(tensor_slice.weights.checksums)):
+                yield read_block(
+                    directory, layout, part, tensor_slice, block_index, is_state
+                ).nbytes

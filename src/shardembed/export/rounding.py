@@ -1,4 +1,4 @@
-"""Conversion of loaded weights to a table's weight grid, on which pooled sums are exact."""
+"""Rounds loaded weights to multiples of a table's quantization step, so that sums are exact."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,16 +12,18 @@ from shardembed.numerics.rows import initialize_rows
 
 @kernel
 def round_loaded_rows(
-    weights: Rows, state: Rows, seeded: Rows, grid: float, limit: float
+    weights: Rows, state: Rows, seeded: Rows, quantization_step: float, limit: float
 ) -> NDArray[np.int8]:
     """Round `weights` in place. Return per row: 0 if seeded, 1 if changed, -1 if out of range."""
     result = np.empty(len(weights), np.int8)
-    inverse_grid = 1.0 / grid
+    inverse_quantization_step = 1.0 / quantization_step
     for index in range(len(weights)):
         row, seeded_row, state_row = weights[index], seeded[index], state[index]
         is_changed, is_valid = False, True
         for column in range(len(row)):
-            value = np.float32(np.rint(row[column] * inverse_grid) * grid + 0.0)
+            value = np.float32(
+                np.rint(row[column] * inverse_quantization_step) * quantization_step + 0.0
+            )
             is_valid &= abs(float(value)) < limit
             is_changed |= value != seeded_row[column]
             row[column] = value

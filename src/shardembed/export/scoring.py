@@ -22,11 +22,11 @@ from shardembed.config.job import EvaluationConfig, Job
 from shardembed.config.loader import apply_override, expand_column_names, resolve_path
 from shardembed.config.validation import validate_data
 from shardembed.data.decode import RawRows, check_columns
+from shardembed.data.extents import InputReader, build_extents
 from shardembed.data.files import InputFile, translate_read_errors
 from shardembed.data.groups import GroupReader
 from shardembed.data.ids import log_unseen_ids
 from shardembed.data.listing import Listing, get_patterns, list_dataset, list_files, sort_listing
-from shardembed.data.segments import FileReader, build_segments
 from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex
@@ -48,7 +48,7 @@ FORMAT_KEYS = (
     "column_names",
     "list_separator",
 )
-# Fewer rows do not repay the start of a process, or decoding the beginning of a segment again.
+# Fewer rows do not repay the start of a process, or decoding the beginning of an extent again.
 MIN_TASK_ROW_COUNT = 4096
 
 
@@ -81,7 +81,7 @@ class ScoringInput(NamedTuple):
     patterns: Sequence[str]
 
 
-class Task(NamedTuple):
+class ScoringTask(NamedTuple):
     file: InputFile
     start: int
     stop: int
@@ -95,7 +95,7 @@ class Scorer:
     ) -> None:
         self._path, self._index = path, index
         self._kept_names = list(dict.fromkeys(request.kept_columns))
-        self._reader = FileReader(
+        self._reader = InputReader(
             index.job, patterns, request.has_labels, self._kept_names, skips_unseen_ids=True
         )
 
@@ -104,7 +104,7 @@ class Scorer:
         """Loaded by the first task, because a pool does not report errors of its initializer."""
         return ExportedModel(ExportDirectory(self._path), self._index)
 
-    def score_rows(self, task: Task) -> list[ScoredRows]:
+    def score_rows(self, task: ScoringTask) -> list[ScoredRows]:
         results = []
         for rows in self._reader.read_raw_rows(*task):
             kept_columns = select_columns(rows, self._kept_names)
@@ -154,7 +154,7 @@ def exit_with_parent() -> None:
         os._exit(1)
 
 
-def run_task(task: Task) -> list[ScoredRows]:
+def run_task(task: ScoringTask) -> list[ScoredRows]:
     return worker_scorer.score_rows(task)
 
 
@@ -196,15 +196,15 @@ def list_input(request: ScoringRequest) -> ScoringInput:
     return ScoringInput(job, Listing("eval", files, 0, row_count, fingerprint=""), patterns)
 
 
-def create_tasks(listing: Listing, worker_count: int) -> Iterator[Task]:
-    """Yield one task per segment, or several if a segment exceeds half of a worker's share."""
+def create_tasks(listing: Listing, worker_count: int) -> Iterator[ScoringTask]:
+    """Yield one task per extent, or several if an extent exceeds half of a worker's share."""
     max_row_count = max(MIN_TASK_ROW_COUNT, listing.sample_count // (2 * worker_count))
-    columns = (column.tolist() for column in build_segments(listing))
+    columns = (column.tolist() for column in build_extents(listing))
     for file_index, start, row_count in zip(*columns, strict=True):
         task_count = min(worker_count, -(-row_count // max_row_count))
         bounds = [start + row_count * index // task_count for index in range(task_count + 1)]
         for task_start, task_stop in itertools.pairwise(bounds):
-            yield Task(listing.files[file_index], task_start, task_stop)
+            yield ScoringTask(listing.files[file_index], task_start, task_stop)
 
 
 def score_files(

@@ -29,7 +29,7 @@ from shardembed.export.index import (
     find_inconsistency,
     get_part_files,
 )
-from shardembed.export.parts import Segment, divide_sources, write_segments
+from shardembed.export.parts import RowRange, divide_sources, write_row_ranges
 from shardembed.export.publication import (
     delete_other_attempts,
     get_export_id,
@@ -62,9 +62,9 @@ def check_writable(url: str, setting: str) -> None:
     try:
         directory = ExportDirectory(url)
         directory.create()
-        probe_name = get_file_name(create_attempt_id(), "probe.pending")
-        directory.write_file(probe_name, b"")
-        directory.delete(probe_name)
+        test_file_name = get_file_name(create_attempt_id(), "probe.pending")
+        directory.write_file(test_file_name, b"")
+        directory.delete(test_file_name)
     except OSError as error:
         raise InvalidJobError(f"{setting} {url} is not writable: {error}") from error
 
@@ -108,12 +108,12 @@ def write_part(
         if on_progress:
             on_progress(byte_count)
 
-    def write_verified_part(part_index: int, segments: list[Segment]) -> PartInfo:
+    def write_verified_part(part_index: int, row_ranges: list[RowRange]) -> PartInfo:
         report_progress(0)
         # The random suffix keeps a repeated call from overwriting files that may be published.
         suffix = f"{host_index:04d}-{part_index:04d}-{secrets.token_hex(4)}"
-        part = write_segments(
-            directory, get_file_name(export_id, suffix), segments, report_progress
+        part = write_row_ranges(
+            directory, get_file_name(export_id, suffix), row_ranges, report_progress
         )
         for _ in verify_part(directory, layouts, part):
             report_progress(0)
@@ -123,8 +123,8 @@ def write_part(
         directory = ExportDirectory(output_url)
         directory.create()
         futures = [
-            executor.submit(write_verified_part, part_index, segments)
-            for part_index, segments in enumerate(divide_sources(layouts, sources))
+            executor.submit(write_verified_part, part_index, row_ranges)
+            for part_index, row_ranges in enumerate(divide_sources(layouts, sources))
         ]
         try:
             for future in as_completed(futures):

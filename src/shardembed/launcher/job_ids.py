@@ -53,11 +53,11 @@ def list_latest_heads(stores: list[ManagedFileStore]) -> dict[str, CommitHead]:
 def find_difference(job: Job, stores: list[ManagedFileStore], head: CommitHead) -> str | None:
     """Return why `job` trains another model than the job of `head`."""
     manifest = StoredCommit(stores, head).manifest
-    attachment = decode_cluster_state(manifest)
-    identity = attachment.identity
+    cluster_state = decode_cluster_state(manifest)
+    identity = cluster_state.identity
     try:
         check_same_arithmetic(get_resumed_arithmetic(identity, job), describe_arithmetic(job))
-        check_same_warm_start(manifest.job, attachment.warm_start_id, job)
+        check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     except InvalidJobError as error:
         if is_outage(error):
             raise
@@ -122,12 +122,12 @@ class JobLease:
         self._is_released = threading.Event()
 
     @contextlib.contextmanager
-    def hold(self) -> Iterator[RunToken]:
+    def acquire_lease(self) -> Iterator[RunToken]:
         """Raise InvalidJobError if another state directory keeps renewing its lease."""
         thread = threading.Thread(target=self._renew_periodically, name="lease", daemon=True)
         try:
             self._wait_for_other_leases()
-            self._renew()
+            self._renew_lease()
             # Of two runs that start together, at least one sees the lease of the other.
             if self._list_other_leases():
                 self._raise_conflict()
@@ -167,7 +167,7 @@ class JobLease:
             "another state directory. Stop that run, or use another commit.url."
         )
 
-    def _renew(self) -> None:
+    def _renew_lease(self) -> None:
         name = f"lease-{self._job_tag}-t{int(time.time()) + LEASE_SECONDS}-{self._owner}"
         self._store.publish_file(name, b"")
         self._delete_leases(kept_name=name)
@@ -180,4 +180,4 @@ class JobLease:
     def _renew_periodically(self) -> None:
         while not self._is_released.wait(LEASE_SECONDS / 4):
             with contextlib.suppress(OSError):  # Commits fail too, and report it.
-                self._renew()
+                self._renew_lease()

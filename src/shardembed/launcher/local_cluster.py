@@ -36,8 +36,8 @@ from shardembed.telemetry.status import JobStatus, read_latest_status, write_sta
 METADATA_FILE_NAME = "metadata.sqlite"
 POLL_SECONDS = 0.02
 STATUS_SECONDS = 0.25
-# Agents on a full disk cannot write their status. After this time the launcher probes the disk.
-DISK_PROBE_DELAY_SECONDS = 1.0
+# Agents on a full disk cannot write their status. After this time the launcher checks the disk.
+DISK_CHECK_DELAY_SECONDS = 1.0
 # After the job has ended, an agent that has not exited in this time is hung.
 EXIT_TIMEOUT_SECONDS = 5.0
 # A crashed agent is restarted, but not if it has never started this many times in a row.
@@ -78,7 +78,9 @@ def acquire_job_id(
         from shardembed.launcher.job_ids import JobLease, choose_job_id
 
         job_id = choose_job_id(job, job.commit.url, state_directory, job_id)
-        run_token = stack.enter_context(JobLease(job.commit.url, job_id, state_directory).hold())
+        run_token = stack.enter_context(
+            JobLease(job.commit.url, job_id, state_directory).acquire_lease()
+        )
     load_disk_id(state_directory, job_id or LOCAL_JOB_ID)
     return job_id or LOCAL_JOB_ID, run_token
 
@@ -197,7 +199,7 @@ class Launcher:
                 self._update_status()
                 # On a full disk, the commit that a signal requests cannot succeed.
                 timeouts = self._cluster.timeouts
-                timeout = timeouts.host if self._is_stopping else timeouts.wait
+                timeout = timeouts.host_seconds if self._is_stopping else timeouts.wait_seconds
                 if self._status_time - self._writable_time > timeout:
                     message = (
                         f"Gave up after {timeout:g} s of waiting for {self.status.waiting_for}."
@@ -241,7 +243,7 @@ class Launcher:
         if status and status.time >= self._launch_time:
             self.status = status
             self._has_trained |= status.phase not in ("waiting", "planning", "restoring")
-        is_stale = time.time() - self.status.time > DISK_PROBE_DELAY_SECONDS
+        is_stale = time.time() - self.status.time > DISK_CHECK_DELAY_SECONDS
         if is_stale and (reason := describe_full_disk(self._cluster.state_directory)):
             self.status = structs.replace(self.status, phase="waiting", waiting_for=reason)
         else:
@@ -268,7 +270,7 @@ def run_local_cluster(
         def report_wait(reason: str) -> None:
             on_status(JobStatus(job_id="", time=0.0, waiting_for=reason))
 
-        retry_arguments = (cluster.timeouts.wait, report_wait, stop_requested)
+        retry_arguments = (cluster.timeouts.wait_seconds, report_wait, stop_requested)
         job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
         job_id, run_token = retry_during_outage(
             lambda: acquire_job_id(job, cluster.state_directory, stack), *retry_arguments

@@ -22,7 +22,7 @@ from shardembed.models.vectors import PooledVectors, ReusableBuffer
 
 Floats = NDArray[np.float32]
 
-# Rounding to this grid changes no float32 value.
+# Rounding to this quantization step changes no float32 value.
 LOSSLESS_EXPONENT = -1000
 
 

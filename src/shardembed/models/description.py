@@ -1,9 +1,9 @@
 """Checks a model before training, and describes what the checks have found."""
 
 from shardembed.models.code_description import build_stored_layout
+from shardembed.models.determinism import check_determinism
 from shardembed.models.layout import ModelDescription
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
-from shardembed.models.probe import probe_model
 from shardembed.models.runner import DenseRunner
 
 
@@ -13,7 +13,7 @@ def describe_model(runner: DenseRunner) -> ModelDescription:
     values = runner.get_initial_values()
     runner.bind_values(values)
     try:
-        fingerprint = probe_model(runner, values)
+        fingerprint = check_determinism(runner, values)
         order = runner.job.training.micro_batch_order
         is_interleaved = detect_sample_mixing(runner) if order == "auto" else order == "interleaved"
         return ModelDescription(

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.kernels.interaction import copy_segments
+from shardembed.models.kernels.interaction import copy_slices
 from shardembed.models.vectors import PooledVectors
 
 # An input of each operation on the flat vectors, so that autograd calls its backward function.
@@ -44,16 +44,16 @@ class ScatterVectors(torch.autograd.Function):
     ) -> Tensor:
         output = torch.zeros(shape)
         starts, widths = vectors.value_starts[selected], vectors.widths[selected]
-        copy_segments(vectors.values, starts, output.numpy().ravel(), target_starts, widths, False)
-        context.segments = vectors, starts, target_starts, widths
+        copy_slices(vectors.values, starts, output.numpy().ravel(), target_starts, widths, False)
+        context.slices = vectors, starts, target_starts, widths
         return output
 
     @staticmethod
     def backward(context: Any, gradient: Tensor) -> tuple[None, ...]:
-        vectors, starts, target_starts, widths = context.segments
+        vectors, starts, target_starts, widths = context.slices
         source = gradient.detach().contiguous().numpy().ravel()
         target = vectors.get_accumulated_gradients()
-        copy_segments(source, target_starts, target, starts, widths, True)
+        copy_slices(source, target_starts, target, starts, widths, True)
         return (None,) * 5
 
 
@@ -76,7 +76,7 @@ class EmbeddingBatch:
         feature, selected = self._select_feature(name, table, is_sequence=False)
         width = self.spec.features[feature].embedding_dim
         starts = self._get_sample_indices(selected) * width
-        return self._scatter(selected, starts, (self.sample_count, width))
+        return self._scatter_vectors(selected, starts, (self.sample_count, width))
 
     def get_padded(self) -> Tensor:
         """Return all pooled features side by side: [sample_count, spec.padded_width]."""
@@ -85,7 +85,7 @@ class EmbeddingBatch:
         width = self.spec.padded_width
         starts = self._get_sample_indices(selected) * width
         starts += columns.padded_starts[features[selected]]
-        return self._scatter(selected, starts, (self.sample_count, width))
+        return self._scatter_vectors(selected, starts, (self.sample_count, width))
 
     def get_bags(self, embedding_dim: int | None = None) -> Bags:
         """Return the non-empty bags of the pooled features of width `embedding_dim`, unpadded.
@@ -96,7 +96,9 @@ class EmbeddingBatch:
         width = self._find_width(embedding_dim)
         selected = np.flatnonzero((~columns.is_sequence & (columns.widths == width))[features])
         return Bags(
-            self._scatter(selected, np.arange(len(selected)) * width, (len(selected), width)),
+            self._scatter_vectors(
+                selected, np.arange(len(selected)) * width, (len(selected), width)
+            ),
             torch.from_numpy(self._get_sample_indices(selected)),
             torch.from_numpy(features[selected]),
         )
@@ -110,7 +112,9 @@ class EmbeddingBatch:
         mask = np.arange(max_length) < lengths[:, None]
         starts = np.flatnonzero(mask) * feature.embedding_dim
         shape = (self.sample_count, max_length, feature.embedding_dim)
-        return PaddedSequence(self._scatter(selected, starts, shape), torch.from_numpy(mask))
+        return PaddedSequence(
+            self._scatter_vectors(selected, starts, shape), torch.from_numpy(mask)
+        )
 
     def get_lengths(self, name: str, table: str | None = None) -> Tensor:
         """Return the number of IDs in each sample's bag or sequence: int64 [sample_count]."""
@@ -148,7 +152,7 @@ class EmbeddingBatch:
         starts = self.flat_vectors.index.vector_starts
         return feature, slice(starts[feature], starts[feature + 1])
 
-    def _scatter(
+    def _scatter_vectors(
         self, selected: slice | NDArray[np.int64], starts: NDArray[np.int64], shape: tuple[int, ...]
     ) -> Tensor:
         return ScatterVectors.apply(GRADIENT_TRIGGER, self.flat_vectors, selected, starts, shape)

@@ -19,7 +19,7 @@ AllToAll = Callable[[list[bytes]], list[bytes]]
 class GroupedScores:
     """Collects one host's scores, and moves each group's scores to one host.
 
-    Host `s % host_count` reads the keys of segment `s` once, and attaches them to the scores.
+    Host `s % host_count` reads the keys of extent `s` once, and attaches them to the scores.
     """
 
     def __init__(
@@ -31,7 +31,7 @@ class GroupedScores:
         exchange_values: AllToAll = list,
     ) -> None:
         self._reader, self._host_count, self._exchange = reader, host_count, exchange_values
-        self._own_segments = range(host_index, len(reader.segments.row_counts), host_count)
+        self._own_extents = range(host_index, len(reader.extents.row_counts), host_count)
         scalars = [("position", np.int64), ("key", np.int64), ("weight", np.float32)]
         vectors = [(name, np.float32, (label_count,)) for name in ("logits", "labels")]
         self._dtype = np.dtype([*scalars, *vectors])
@@ -57,12 +57,12 @@ class GroupedScores:
 
     def flush_scores(self, metrics: MetricAccumulator) -> None:
         """Add this host's groups to `metrics`. All hosts call this after all samples are added."""
-        for segment in () if self._keys else self._own_segments:
-            self._keys.extend(self._reader.iterate_keys(segment))
+        for extent in () if self._keys else self._own_extents:
+            self._keys.extend(self._reader.iterate_keys(extent))
         records, self._parts = np.concatenate([np.zeros(0, self._dtype), *self._parts]), []
-        segment_stops = self._reader.segments.row_counts.cumsum()
-        segments = segment_stops.searchsorted(records["position"], "right")
-        records = self._move_records(records, segments)
+        extent_stops = self._reader.extents.row_counts.cumsum()
+        extents = extent_stops.searchsorted(records["position"], "right")
+        records = self._move_records(records, extents)
         records["key"] = np.concatenate([np.zeros(0, np.int64), *self._keys])
         records = records[(records["key"] != NO_GROUP) & (records["weight"] > 0)]
         records = self._move_records(records, records["key"])

@@ -15,7 +15,7 @@ from torch.nn.modules.batchnorm import _BatchNorm
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.models.compiled import compute_gradient_values
-from shardembed.models.probe import ProbeInput, draw_values
+from shardembed.models.determinism import SyntheticInput, draw_values
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
 from shardembed.models.vectors import index_engine_vectors
@@ -35,7 +35,7 @@ class SummedResults(NamedTuple):
 
 def create_grouped_input(
     spec: ModelSpec, groups: NDArray[np.int64], has_bags: NDArray[np.bool_]
-) -> tuple[ProbeInput, NDArray[np.int64]]:
+) -> tuple[SyntheticInput, NDArray[np.int64]]:
     """Return samples whose values depend only on their position and their group, 0 or 1.
 
     Also return the group of each vector value.
@@ -63,7 +63,7 @@ def create_grouped_input(
     columns = draw_columns(len(value_samples) // has_bags.sum(), 4) - np.float32(0.5)
     vectors = np.empty(len(value_samples), np.float32)
     vectors[np.argsort(value_samples, kind="stable")] = columns[has_bags].ravel()
-    return ProbeInput(batch, vectors), groups[value_samples]
+    return SyntheticInput(batch, vectors), groups[value_samples]
 
 
 def sum_results(

@@ -3,8 +3,8 @@
 import torch
 from torch import Tensor
 
+from shardembed.models.determinism import MAX_SYNTHETIC_SAMPLE_COUNT, create_synthetic_input
 from shardembed.models.loss import LossFunction
-from shardembed.models.probe import MAX_PROBE_SAMPLE_COUNT, create_probe_input
 from shardembed.models.runner import DenseRunner
 
 # Both lie outside [0, 1]. A loss on logits moves them outward, and a loss on raw values inward.
@@ -34,11 +34,11 @@ def record_loss_arguments(runner: DenseRunner, loss_function: LossFunction) -> l
         return torch.zeros(sample_count)
 
     training = runner.job.training
-    sample_count = min(training.micro_batch_size, training.batch_size, MAX_PROBE_SAMPLE_COUNT)
+    sample_count = min(training.micro_batch_size, training.batch_size, MAX_SYNTHETIC_SAMPLE_COUNT)
     runner.loss_function = record_call
     try:
         for key in range(0, MIN_SAMPLE_COUNT, sample_count):
-            runner.train_micro_batch(*create_probe_input(runner.spec, sample_count, key), 0, 0)
+            runner.train_micro_batch(*create_synthetic_input(runner.spec, sample_count, key), 0, 0)
     finally:
         runner.loss_function = loss_function
     return calls
@@ -51,10 +51,10 @@ def is_logit_output(name: str, loss_function: LossFunction, calls: list[LossArgu
         is_positive = labels[name] == 1
         moves = torch.zeros(2, requires_grad=True)
         with torch.enable_grad():
-            probe = torch.where(is_positive, POSITIVE_OUTPUT + moves[1], NEGATIVE_OUTPUT - moves[0])
+            trial = torch.where(is_positive, POSITIVE_OUTPUT + moves[1], NEGATIVE_OUTPUT - moves[0])
             label_copies = {key: values.clone() for key, values in labels.items()}
             try:
-                loss = loss_function(outputs | {name: probe}, label_copies).sum()
+                loss = loss_function(outputs | {name: trial}, label_copies).sum()
             except (AssertionError, RuntimeError, ValueError):
                 return False  # A loss on logits accepts every finite output.
             slopes += torch.autograd.grad(loss + 0 * moves.sum(), moves)[0]

@@ -1,6 +1,6 @@
 """Lossless encodings of one vector, described by a 16-bit header.
 
-Grid-rounded values are small integers times a common power of two, so the packed encoding stores
+Quantized values are small integers times a common power of two, so the packed encoding stores
 that exponent once and only as many bits per value as the vector needs. Header bits 0 to 5 hold the
 bit count, or FLOAT32_HEADER or FLOAT64_HEADER, and bits 6 to 15 the biased exponent. Each group of
 16 values, offset to be non-negative, takes `2 * bit_count` bytes: the low 24 bits (32 if the bit
@@ -11,7 +11,7 @@ then have 16, 8 or no bits. A header that is just such a bit count means that ea
 its own exponent: one byte after the last group, biased as in a float32.
 
 Vectors are encoded from and decoded into a float64 scratch buffer, zero-padded to whole groups.
-The packed encoding turns -0.0 into 0.0; grid rounding never produces -0.0. The encoding does not
+The packed encoding turns -0.0 into 0.0; quantization never produces -0.0. The encoding does not
 depend on `lanes`, which may be wide only for a multiple of its width. Commit files contain it.
 """
 
@@ -129,8 +129,8 @@ def read_rounded_block(
     """Return the float32 values from `column` of a vector that has block exponents."""
     integers = read_short_block(lanes, locate_block(address, column, bit_count), bit_count)
     exponents = load_block_bytes(lanes, locate_block_exponent(address, column, width, bit_count))
-    grids = simd.reinterpret(simd.convert(exponents, np.int32) << 23, np.float32)
-    return simd.convert(integers, np.float32) * expand_block_values(lanes, grids)
+    quantization_steps = simd.reinterpret(simd.convert(exponents, np.int32) << 23, np.float32)
+    return simd.convert(integers, np.float32) * expand_block_values(lanes, quantization_steps)
 
 
 @inline_kernel

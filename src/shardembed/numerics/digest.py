@@ -22,7 +22,7 @@ MULTIPLIERS = np.array(
     [pow(0x9E3779B97F4A7C15, (index + 2) ** 3, 2**89 - 1) % 2**64 | 1 for index in range(128)],
     np.uint64,
 ).reshape(4, COLUMN_BLOCK_WIDTH)
-# Seeded values are generated in pieces of this many floats, which stay in the L1 cache.
+# Seeded values are generated in chunks of this many floats, which stay in the L1 cache.
 SEEDED_VALUE_COUNT = 2**12
 
 

@@ -1,9 +1,10 @@
-"""The adaptive gradient grids, and the other per-step state that all hosts derive identically.
+"""The gradients' quantization steps, and other per-step state that all hosts derive identically.
 
 Gradient addends are rounded to multiples of 2**exponent, so their float64 sums are exact while the
-sum of magnitudes is below 2**53 grid units. The decisions here use only the maximum magnitude over
-all micro-batches, measured before rounding. It depends on neither the plan nor the exponents, so
-every cluster makes the same decision and a step is redone at most once. See journal/arithmetic.md.
+sum of magnitudes is below 2**53 quantization steps. The decisions here use only the maximum
+magnitude over all micro-batches, measured before rounding. It depends on neither the plan nor the
+exponents, so every cluster makes the same decision and a step is redone at most once. See
+journal/arithmetic.md.
 """
 
 import math
@@ -17,13 +18,13 @@ from numpy.typing import NDArray
 from shardembed.config.progress import TrainingProgress
 from shardembed.errors import NumericError
 
-# Widths, in bits, of the bound on the sum of magnitudes, measured in grid units.
+# Widths, in bits, of the bound on the sum of magnitudes, measured in quantization steps.
 TARGET_BOUND_BITS = 44
 MAX_BOUND_BITS = 51
 MIN_BOUND_BITS = 33
 
 INITIAL_EXPONENT = -36
-# Every nonzero multiple of the finest grid is a normal float32 value.
+# Every nonzero multiple of the finest quantization step is a normal float32 value.
 MIN_EXPONENT = -100
 
 LOSS_QUANTIZATION_STEP = 2.0**-20
@@ -50,16 +51,16 @@ def adapt_exponents(
 ) -> ExponentDecision:
     """Decide whether the sums of `step` are exact and precise enough, and choose new exponents.
 
-    `magnitudes[i]` bounds what one micro-batch adds to any element of a sum on grid `i`.
+    `magnitudes[i]` bounds what one micro-batch adds to any element of the sum `i`.
     """
     check_finite_magnitudes(magnitudes, step, tensor_names)
     current = np.asarray(exponents, np.int64)
     bounds = magnitudes * micro_batch_count
     targets = np.maximum(np.frexp(bounds)[1] - TARGET_BOUND_BITS, MIN_EXPONENT)
     targets = np.where(bounds > 0, targets, current)
-    grid_units = np.ldexp(bounds, -current)
-    is_too_fine = grid_units > 2.0**MAX_BOUND_BITS
-    is_too_coarse = (grid_units < 2.0**MIN_BOUND_BITS) & (targets < current)
+    quantization_units = np.ldexp(bounds, -current)
+    is_too_fine = quantization_units > 2.0**MAX_BOUND_BITS
+    is_too_coarse = (quantization_units < 2.0**MIN_BOUND_BITS) & (targets < current)
     if (is_too_fine | is_too_coarse).any():
         return ExponentDecision(True, tuple(targets.tolist()))
     return ExponentDecision(False, tuple(np.maximum(targets, current - 1).tolist()))

@@ -18,9 +18,9 @@ from shardembed.numerics.codec import (
     prefetch_range,
 )
 
-# Both a grid and its reciprocal are normal float32 values.
-MIN_GRID_EXPONENT = -126
-MAX_GRID_EXPONENT = 126
+# Both a quantization step and its reciprocal are normal float32 values.
+MIN_QUANTIZATION_EXPONENT = -126
+MAX_QUANTIZATION_EXPONENT = 126
 
 NO_MAGNITUDES = np.empty(0, np.float32)
 
@@ -54,12 +54,12 @@ def round_vector(
     """Round one vector in place and return its largest magnitude before rounding."""
     largest_bits = find_largest_bits(lanes, address, width)
     top_exponent = (largest_bits >> 23) - 126
-    exponent = max(exponent, top_exponent + 1 - bit_count, MIN_GRID_EXPONENT)
-    exponent = min(exponent, MAX_GRID_EXPONENT)
-    grid, reciprocal = get_power_of_two(exponent), get_power_of_two(-exponent)
+    exponent = max(exponent, top_exponent + 1 - bit_count, MIN_QUANTIZATION_EXPONENT)
+    exponent = min(exponent, MAX_QUANTIZATION_EXPONENT)
+    quantization_step, reciprocal = get_power_of_two(exponent), get_power_of_two(-exponent)
     for column in range(0, width, simd.count_lanes(lanes)):
         values = load_floats(lanes, address, column, width)
-        rounded = simd.round_to_even(values * reciprocal) * grid + 0.0
+        rounded = simd.round_to_even(values * reciprocal) * quantization_step + 0.0
         simd.store_prefix(address + 4 * column, rounded, width - column)
     return simd.reinterpret(largest_bits, np.float32)
 

@@ -49,7 +49,7 @@ UPDATE_RULE = np.dtype(
         ("epsilon", np.float64),
         ("beta1", np.float64),
         ("beta2", np.float64),
-        ("grid", np.float32),
+        ("quantization_step", np.float32),
         ("weight_limit", np.float32),
         ("weight_decay", np.float64),
         ("decouples_decay", np.int32),
@@ -88,7 +88,7 @@ def build_update_rule(
         epsilon=optimizer.eps,
         beta1=optimizer.betas[0],
         beta2=optimizer.betas[1],
-        grid=layout.weight_quantization_step,
+        quantization_step=layout.weight_quantization_step,
         weight_limit=layout.weight_limit,
         weight_decay=weight_decay,
         decouples_decay=is_adamw,
@@ -197,7 +197,7 @@ def update_row(
     if rule.step_decay and optimizer != BUFFER_MEAN:
         apply_weight_decay(lanes, rule, weights, scratch, column_count)
     step_size = np.float32(-1) if optimizer == BUFFER_MEAN else rule.step_size
-    epsilon, grid = rule.step_epsilon, rule.grid
+    epsilon, quantization_step = rule.step_epsilon, rule.quantization_step
     largest_state, largest_weight = np.int32(0), lanes
     if optimizer == ROWWISE_ADAGRAD:
         if square_sum < 0:
@@ -206,7 +206,7 @@ def update_row(
         simd.store(state, moment)
         largest_state = simd.reinterpret(abs(moment), np.int32)
         step_size /= np.sqrt(moment) + epsilon
-    reciprocal = np.float32(1) / grid
+    reciprocal = np.float32(1) / quantization_step
     lane_count = simd.count_lanes(lanes)
     for column in range(0, column_count, lane_count):
         count = column_count - column
@@ -227,8 +227,8 @@ def update_row(
             largest_state = max(largest_state, simd.reduce_maximum(get_magnitude_bits(second)))
             direction /= simd.square_root(second) + epsilon
         values = load_floats(lanes, weights, column, column_count) - direction * step_size
-        if grid:
-            values = simd.round_to_even(values * reciprocal) * grid + 0.0
+        if quantization_step:
+            values = simd.round_to_even(values * reciprocal) * quantization_step + 0.0
         simd.store_prefix(weights + 4 * column, values, count)
         largest_weight = simd.maximum(get_magnitude_bits(values), largest_weight)
     limit_bits = simd.reinterpret(rule.weight_limit, np.int32)

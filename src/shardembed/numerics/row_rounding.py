@@ -1,9 +1,10 @@
 """The rounding of rows and pooled vectors that `training.exchange_bits` selects.
 
-Each column block is rounded, ties to even, to the finest power-of-two grid on which its largest
-magnitude is an integer below `2**(bit_count - 1)`. No plan divides a column block, so every shard
-computes the same values. The rounding is idempotent, never produces -0.0, and keeps a weight on its
-table's grid, so sums of rounded rows are exact. See journal/exchange-bits.md.
+Each column block is rounded, ties to even, to the finest power-of-two quantization step at which
+its largest magnitude is an integer below `2**(bit_count - 1)`. No plan divides a column block, so
+every shard computes the same values. The rounding is idempotent, never produces -0.0, and keeps a
+weight a multiple of its table's quantization step, so sums of rounded rows are exact. See
+journal/exchange-bits.md.
 """
 
 import numpy as np
@@ -33,15 +34,16 @@ FLOAT32_EXPONENT_MASK = 0xFF << 23
 def compute_shifters(
     lanes: simd.Vector, address: int, column: int, width: int, bit_count: int
 ) -> simd.Vector:
-    """Return `1.5 * 2**23` times the grid of each column block.
+    """Return `1.5 * 2**23` times the quantization step of each column block.
 
-    Adding it rounds a value to the grid, and leaves the integer in the low bits of the float32.
+    Adding it rounds a value to the quantization step, and leaves the integer in the low bits of the
+    float32.
     """
     magnitudes = get_magnitude_bits(load_floats(lanes, address, column, width))
     if simd.count_lanes(lanes) == LANE_COUNT and column ^ LANE_COUNT < width:
         other_group = load_floats(lanes, address, column ^ LANE_COUNT, width)
         magnitudes = simd.maximum(magnitudes, get_magnitude_bits(other_group))
-    # Half a grid unit carries into the exponent if the maximum rounds up to a power of two.
+    # Half a quantization step carries into the exponent if the maximum rounds up to a power of two.
     exponents = (reduce_block_maxima(magnitudes) + (1 << 24 - bit_count)) & FLOAT32_EXPONENT_MASK
     return simd.reinterpret(exponents + ((25 - bit_count) << 23 | 1 << 22), np.float32)
 
@@ -73,7 +75,8 @@ def encode_rounded(
 ) -> int:
     """Round the float32 vector at `source`, write it to `address`, and return the header.
 
-    Its values are multiples of a weight grid, so only a block of zeros has a subnormal grid.
+    Its values are multiples of a weight quantization step, so only a block of zeros has a subnormal
+    quantization step.
     """
     if not is_packed or get_encoded_size(bit_count, width) >= 4 * width:
         round_floats(lanes, source, address, width, bit_count)

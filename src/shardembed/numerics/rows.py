@@ -63,24 +63,24 @@ def write_initial_rows(
     key: int,
     initializer_code: int,
     scale: float,
-    grid: float,
+    quantization_step: float,
 ) -> None:
-    grid_units = scale / grid if grid else 0.0
+    quantization_units = scale / quantization_step if quantization_step else 0.0
     for index in range(len(rows)):
         row_key = mix_bits(mix_bits(np.uint64(rows[index])) ^ np.uint64(key))
         row = output[index]
         if initializer_code == 0:
             for column in range(len(row)):
                 value = draw_uniform(row_key, column_start + column)
-                row[column] = np.trunc(value * grid_units) * grid + 0.0
+                row[column] = np.trunc(value * quantization_units) * quantization_step + 0.0
         elif initializer_code == 1:
             for column in range(len(row)):
                 value = 0.0
                 for term in range(NORMAL_TERM_COUNT):
                     value += draw_uniform(row_key, (column_start + column) * 16 + term)
-                row[column] = np.trunc(0.5 * value * grid_units) * grid + 0.0
+                row[column] = np.trunc(0.5 * value * quantization_units) * quantization_step + 0.0
         else:
-            row[:] = np.rint(grid_units) * grid + 0.0
+            row[:] = np.rint(quantization_units) * quantization_step + 0.0
 
 
 def initialize_rows(

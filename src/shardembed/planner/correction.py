@@ -17,9 +17,9 @@ from shardembed.planner.cost.step_time import StepCosts
 from shardembed.planner.exchange_settings import build_cost_model
 from shardembed.storage.plan import Plan
 
-# The logarithms of the link probe's two results have errors with a Student's t distribution: most
-# are small, but one of them can be large.
-PROBE_ERROR_SCALE = 0.3
+# The logarithms of the link benchmark's two results have errors with a Student's t distribution:
+# most are small, but one of them can be large.
+BENCHMARK_ERROR_SCALE = 0.3
 DEGREES_OF_FREEDOM = 2
 # The standard deviation of the logarithm of a step time that is predicted from exact results.
 STEP_DEVIATION = 0.08
@@ -95,7 +95,9 @@ class CorrectedModel:
         self.profile = correct_profile(profile, Correction(cpu_factor))
         self._scales = np.ones(len(BYTE_FACTORS))
         errors = np.log([self.predict_plan(each.plan) / each.step_seconds for each in measurements])
-        priors = np.log1p((LOG_FACTORS / PROBE_ERROR_SCALE) ** 2 / DEGREES_OF_FREEDOM).sum(axis=0)
+        priors = np.log1p((LOG_FACTORS / BENCHMARK_ERROR_SCALE) ** 2 / DEGREES_OF_FREEDOM).sum(
+            axis=0
+        )
         misfits = ((errors / STEP_DEVIATION) ** 2).sum(axis=0)
         losses = ((DEGREES_OF_FREEDOM + 1) * priors + misfits) / 2
         self.weights = np.exp(losses.min() - losses)

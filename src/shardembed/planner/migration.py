@@ -81,10 +81,10 @@ def iterate_incremental_tables(
         return
     if placement.tables is tables:
         is_lost = get_shard_hosts(tables) == UNASSIGNED
-        placement.improve(0.0, is_movable=is_lost)
+        placement.balance_loads(0.0, is_movable=is_lost)
     yield placement.get_tables()
     placement = Placement(profile, placement.get_tables(), costs.link_weight)
-    placement.improve(REBALANCE_TOLERANCE, minimizes_movement=True)
+    placement.balance_loads(REBALANCE_TOLERANCE, minimizes_movement=True)
     yield placement.get_tables()
 
 

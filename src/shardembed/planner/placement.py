@@ -116,7 +116,7 @@ class Placement:
             if fits[host]:
                 self.move_shard(shard, host)
 
-    def improve(
+    def balance_loads(
         self,
         tolerance: float,
         is_movable: BoolArray | bool = True,

@@ -92,7 +92,7 @@ def place_choices(costs: OptionCosts, choices: IntArray) -> PlanResult | Infeasi
     placement = place_shards(costs.profile, costs.build_tables(choices), costs.link_weight)
     if (placement.hosts == UNASSIGNED).any():
         return create_placement_error(costs, placement)
-    placement.improve(BALANCE_TOLERANCE, min_swap_count=CANDIDATE_SWAP_COUNT)
+    placement.balance_loads(BALANCE_TOLERANCE, min_swap_count=CANDIDATE_SWAP_COUNT)
     result = choose_exchange_settings(
         costs.profile, merge_row_blocks(costs.profile, placement.get_tables())
     )
@@ -111,7 +111,7 @@ def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:
         placement = Placement(profile, tables, costs.link_weight)
         if (placement.hosts == UNASSIGNED).any():
             break
-        placement.improve(BALANCE_TOLERANCE)
+        placement.balance_loads(BALANCE_TOLERANCE)
         divided = choose_exchange_settings(
             profile, merge_row_blocks(profile, placement.get_tables())
         )
@@ -136,9 +136,9 @@ def add_relocation(
     if (placement.hosts == UNASSIGNED).any():
         return result
     if movement == "any":
-        placement.improve(BALANCE_TOLERANCE)
+        placement.balance_loads(BALANCE_TOLERANCE)
     elif movement == "minimal":
-        placement.improve(REBALANCE_TOLERANCE, minimizes_movement=True)
+        placement.balance_loads(REBALANCE_TOLERANCE, minimizes_movement=True)
     tables = placement.get_tables()
     pool_row_count = min(relocation_pool_row_count, choose_pool_row_count(profile, tables, result))
     relocated = choose_exchange_settings(profile, tables, pool_row_count)

@@ -9,12 +9,12 @@ import msgspec
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.data.batch import SampleBatch, slice_batch
+from shardembed.data.extents import InputReader, build_extents
 from shardembed.data.groups import check_group_column
 from shardembed.data.invalid_rows import SkippedRows, SkippedSample, read_valid_batches
 from shardembed.data.listing import Listing, list_dataset
 from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
-from shardembed.data.segments import FileReader, build_segments
 from shardembed.export.rows import get_table_region
 from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import check_output, check_writable
@@ -33,16 +33,16 @@ class Check(NamedTuple):
 
 
 def decode_all_rows(job: Job, listing: Listing, skipped: SkippedRows) -> SkippedRows:
-    def decode_segment(segment: tuple[int, int, int]) -> list[SkippedSample]:
-        file_index, start, row_count = segment
-        reader = FileReader.create_for_listing(job, listing)
+    def decode_extent(extent: tuple[int, int, int]) -> list[SkippedSample]:
+        file_index, start, row_count = extent
+        reader = InputReader.create_for_listing(job, listing)
         file, errors = listing.files[file_index], dict[int, str]()
         for _ in read_valid_batches(reader, file, start, start + row_count, errors.setdefault):
             pass
         return [SkippedSample(0, row, message) for row, message in errors.items()]
 
-    columns = (column.tolist() for column in build_segments(listing))
-    for samples in map_lazily(decode_segment, zip(*columns, strict=True)):
+    columns = (column.tolist() for column in build_extents(listing))
+    for samples in map_lazily(decode_extent, zip(*columns, strict=True)):
         skipped = skipped.add_samples(samples, job)
     return skipped
 

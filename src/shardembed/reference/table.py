@@ -19,13 +19,13 @@ class SparseTable:
         self.row_ids = np.empty(0, np.int64)
         self.weights = np.empty((0, layout.width), np.float32)
         self.state = np.empty((0, layout.get_state_width(layout.width)), np.float32)
-        self._reserve(1)
+        self._reserve_rows(1)
 
     def find_slots(self, row_ids: NDArray[np.int64]) -> NDArray[np.int64]:
         """Return the slot of each row. New rows get seeded values, and may move the arrays."""
         required_count = min(self.slot_count + len(row_ids), self.layout.row_count)
         if required_count > len(self.row_ids):
-            self._reserve(min(2 * required_count, self.layout.row_count))
+            self._reserve_rows(min(2 * required_count, self.layout.row_count))
         slots = np.empty(len(row_ids), np.int64)
         start = self.slot_count
         self.slot_count = assign_slots(self._buckets, self.row_ids, start, row_ids, slots)
@@ -55,7 +55,7 @@ class SparseTable:
             self.table_index, 0, self.row_ids[used], self.weights[used], self.state[used]
         )
 
-    def _reserve(self, capacity: int) -> None:
+    def _reserve_rows(self, capacity: int) -> None:
         """Move the rows to larger arrays. Unused slots occupy no physical memory."""
         _, _, row_ids, weights, state = self.get_chunk()
         self.row_ids = np.empty(capacity, np.int64)

@@ -2,10 +2,10 @@
 
 Each row of a shard of a relocated table is a slot, and each host has a pool of spare slots for each
 relocation class. Any row of a class can occupy any slot of that class. A row begins a generation in
-its home slot, whose number identifies it. Slots are numbered by host, then class, then shard.
+its owner slot, whose number identifies it. Slots are numbered by host, then class, then shard.
 
-Host `slot % host_count` is the manager of a slot, and of the row whose home it is. It moves its
-rows only among its own slots, which it indexes by `slot // host_count`.
+Host `slot % host_count` is the manager of a slot, and of the row whose owner slot it is. It moves
+its rows only among its own slots, which it indexes by `slot // host_count`.
 """
 
 from typing import Any, NamedTuple
@@ -119,15 +119,15 @@ class SlotLayout:
             for index in np.flatnonzero(hosts == host_index)
         }
 
-    def list_home_entries(self) -> NDArray[np.int32]:
+    def list_initial_entries(self) -> NDArray[np.int32]:
         """Return the manager's index of each local slot, which is the entry of its first row."""
         slots = np.arange(self.first_slot, self.first_slot + self.local_slot_count)
         return (slots // self.host_count).astype(np.int32)
 
-    def get_home_slots(
+    def get_owner_slots(
         self, local_slots: NDArray[np.int32], entries: NDArray[np.int32]
     ) -> NDArray[np.int64]:
-        """Return the home slot of the row with each of `entries`, given its current slot."""
+        """Return the owner slot of the row with each of `entries`, given its current slot."""
         return entries * np.int64(self.host_count) + local_slots % self.host_count
 
 
@@ -136,4 +136,4 @@ class SlotChanges(NamedTuple):
 
     vacated_keys: RowKeys
     filled_slots: NDArray[np.int32]  # Local slots.
-    filled_entries: NDArray[np.int32]  # The manager's index of the home slot of each one's row.
+    filled_entries: NDArray[np.int32]  # The manager's index of the owner slot of each one's row.

@@ -126,7 +126,7 @@ class Arena:
                     start = round_up(offset, HUGE_PAGE_BYTES)
                     pages = range(start, offset + block_size - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)
                     self._populated_pages.difference_update(pages)
-                    self._advise(mmap.MADV_REMOVE, start, len(pages) * HUGE_PAGE_BYTES)
+                    self._advise_range(mmap.MADV_REMOVE, start, len(pages) * HUGE_PAGE_BYTES)
 
     def populate(self, offset: ArenaOffset, byte_count: int) -> None:
         """Back a range with huge pages without changing its contents.
@@ -140,8 +140,8 @@ class Arena:
         for page in pages:
             if page not in self._populated_pages:
                 self._populated_pages.add(page)
-                self._advise(MADV_POPULATE_WRITE, page, mmap.PAGESIZE)
-                self._advise(MADV_COLLAPSE, page, HUGE_PAGE_BYTES)
+                self._advise_range(MADV_POPULATE_WRITE, page, mmap.PAGESIZE)
+                self._advise_range(MADV_COLLAPSE, page, HUGE_PAGE_BYTES)
 
     def get_array(self, offset: ArenaOffset, dtype: DTypeLike, *shape: int) -> NDArray[Any]:
         return np.ndarray(shape, dtype, self.memory, offset)
@@ -157,7 +157,7 @@ class Arena:
     def convert_address(self, address: Address) -> ArenaOffset:
         return ArenaOffset(address - self.address)
 
-    def _advise(self, advice: int, offset: int, byte_count: int) -> None:
+    def _advise_range(self, advice: int, offset: int, byte_count: int) -> None:
         libc.madvise(self.address + offset, byte_count, advice)
 
 
@@ -202,7 +202,7 @@ class Scope:
         copy[...] = array
         return copy
 
-    def adopt(self, blocks: Iterable[ArenaOffset]) -> None:
+    def add_blocks(self, blocks: Iterable[ArenaOffset]) -> None:
         self._blocks.extend(blocks)
 
     def free(self) -> None:
@@ -222,7 +222,7 @@ class GrowingBuffer:
     def __init__(self, scope: Scope) -> None:
         self._arena = scope.arena
         self.offset = scope.arena.reserve(self.VIRTUAL_BYTES)
-        scope.adopt([self.offset])
+        scope.add_blocks([self.offset])
 
     def grow(self, byte_count: int) -> None:
         if byte_count > self.VIRTUAL_BYTES:

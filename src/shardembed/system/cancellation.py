@@ -76,7 +76,7 @@ class Cancellation:
                 if self._error:
                     self._condition.notify_all()
 
-    def fence(self) -> None:
+    def fence_accessors(self) -> None:
         """Cancel, and return when no thread accesses rows or will do so."""
         self.cancel()
         with self._condition:

@@ -11,9 +11,9 @@ from multiprocessing.connection import Connection
 
 from shardembed.errors import ShardembedError
 from shardembed.models.description import describe_model
+from shardembed.models.determinism import create_synthetic_input, get_synthetic_sample_count
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import compute_default_loss
-from shardembed.models.probe import create_probe_input, get_probe_sample_count
 from shardembed.models.runner import DenseRunner
 from shardembed.system.linux import exit_with_parent
 
@@ -41,6 +41,8 @@ def describe_model_before_fork(runner: DenseRunner) -> ModelDescription:
     if isinstance(reply, ShardembedError):
         raise reply
     # Loads the model's kernels once for all workers.
-    batch, vectors = create_probe_input(runner.spec, get_probe_sample_count(runner.job), key=0)
+    batch, vectors = create_synthetic_input(
+        runner.spec, get_synthetic_sample_count(runner.job), key=0
+    )
     compute_default_loss(runner.predict_logits(batch, vectors), batch)
     return reply

@@ -15,7 +15,7 @@ FLAG_COUNT = len(structs.fields(CommitFlags))
 class StepSummary(NamedTuple):
     loss_sum: float
     commit_flags: CommitFlags
-    magnitudes: NDArray[np.float64]  # The largest of each gradient grid.
+    magnitudes: NDArray[np.float64]  # The largest for each gradient exponent.
 
 
 def encode_summary(summary: StepSummary) -> NDArray[np.float64]:

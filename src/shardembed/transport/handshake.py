@@ -2,7 +2,7 @@
 
 server: MAGIC, nonce
 client: MAGIC, nonce, signed Hello
-server: signed Verdict
+server: signed HandshakeResponse
 """
 
 import hmac
@@ -58,12 +58,12 @@ class Handshake:
         client_nonce = secrets.token_bytes(NONCE_BYTES)
         self._nonces = self._receive_nonce() + client_nonce
         self._connection.sendall(MAGIC + client_nonce + self._encode_record(b"client", hello))
-        verdict = self._receive_record(b"server", HandshakeResponse)
-        if verdict.status != "accepted":
-            raise (ConnectionError if verdict.status == "retry" else RefusedError)(verdict.reason)
+        response = self._receive_record(b"server", HandshakeResponse)
+        if response.status != "accepted":
+            raise (ConnectionError if response.status == "retry" else RefusedError)(response.reason)
 
-    def answer_request(self, judge: Callable[[Hello], HandshakeResponse]) -> Hello | None:
-        """Run the server's side. Return the authenticated Hello if `judge` accepts it."""
+    def answer_request(self, validate_hello: Callable[[Hello], HandshakeResponse]) -> Hello | None:
+        """Run the server's side. Return the authenticated Hello if `validate_hello` accepts it."""
         server_nonce = secrets.token_bytes(NONCE_BYTES)
         self._connection.sendall(MAGIC + server_nonce)
         self._nonces = server_nonce + self._receive_nonce()
@@ -73,9 +73,9 @@ class Handshake:
             # A real signature would let an unauthenticated client test guessed tokens offline.
             self._connection.sendall(bytes(RECORD_PREFIX.size))
             raise
-        verdict = judge(hello)
-        self._connection.sendall(self._encode_record(b"server", verdict))
-        return hello if verdict.status == "accepted" else None
+        response = validate_hello(hello)
+        self._connection.sendall(self._encode_record(b"server", response))
+        return hello if response.status == "accepted" else None
 
     def _compute_signature(self, role: bytes, record: bytes) -> bytes:
         return hmac.digest(self._key, role + self._nonces + record, "sha256")
@@ -105,7 +105,7 @@ class Handshake:
             if (remaining_seconds := self._deadline - time.monotonic()) <= 0:
                 raise TimeoutError("the handshake timed out")
             self._connection.settimeout(remaining_seconds)
-            if not (piece := self._connection.recv(byte_count - len(data))):
+            if not (chunk := self._connection.recv(byte_count - len(data))):
                 raise ConnectionResetError("the peer closed the connection during the handshake")
-            data += piece
+            data += chunk
         return data

@@ -12,19 +12,19 @@ class SendCounters(NamedTuple):
     # The time with unacknowledged data, except while the receiving process delays it.
     busy_seconds: float
     acknowledged_bytes: int
-    segment_count: int  # The kernel counts these two modulo 2**32.
+    tcp_segment_count: int  # The kernel counts these two modulo 2**32.
     retransmission_count: int
 
 
 def read_send_counters(connection: socket.socket) -> SendCounters:
     size = TCP_INFO_FIELDS.size
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, size).ljust(size, b"\0")
-    retransmission_count, byte_count, segment_count, busy_microseconds, window_microseconds = (
+    retransmission_count, byte_count, tcp_segment_count, busy_microseconds, window_microseconds = (
         TCP_INFO_FIELDS.unpack(info)
     )
     return SendCounters(
         (busy_microseconds - window_microseconds) / 1e6,
         byte_count,
-        segment_count,
+        tcp_segment_count,
         retransmission_count,
     )

@@ -57,7 +57,7 @@ class WorkerPool:
         """Wait until the workers are running, and return what they report about the model."""
         with self._lock:
             if self._description is None:
-                self._description, self._initial_values, self.arena_address = self._receive()
+                self._description, self._initial_values, self.arena_address = self._receive_reply()
             if not self.worker_descriptors:
                 self._fork_workers()
             return self._description
@@ -94,7 +94,7 @@ class WorkerPool:
             if not self.is_idle:
                 self._kill_workers()
 
-    def fence(self) -> None:
+    def fence_workers(self) -> None:
         """Return when no worker runs a call, and all workers are alive."""
         with self._lock:
             poller = select.poll()
@@ -148,7 +148,7 @@ class WorkerPool:
         self._job_sender.join()
         self._connection.close()
 
-    def _receive(self, timeout: float | None = None) -> Any:
+    def _receive_reply(self, timeout: float | None = None) -> Any:
         if self._model_error is not None:
             raise self._model_error
         try:
@@ -170,7 +170,7 @@ class WorkerPool:
                 with worker_end:
                     self._connection.send(index)
                     reduction.send_handle(self._connection, worker_end.fileno(), self._template.pid)
-                pid = self._receive(FORK_TIMEOUT_SECONDS)
+                pid = self._receive_reply(FORK_TIMEOUT_SECONDS)
                 self.worker_descriptors[pid] = open_pidfd(pid)
                 self._on_worker_started(pid)
         except OSError as error:

@@ -79,7 +79,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     progress: TrainingProgress
     plans: dict[int, Plan]
     segments: tuple[Segment, ...]
-    attachment: bytes  # State of the cluster package, such as the file listing.
+    # An encoded `ClusterState`. `name` is that of commit format 1.
+    cluster_state: bytes = msgspec.field(name="attachment")
 
     def __post_init__(self) -> None:
         generations = {self.generation, *(segment.generation for segment in self.segments)}

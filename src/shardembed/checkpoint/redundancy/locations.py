@@ -18,7 +18,7 @@ MAX_CANDIDATE_COUNT = 16
 EXCLUSION_SECONDS = 600
 
 
-class Placement(NamedTuple):
+class PiecePlacement(NamedTuple):
     addresses: tuple[str, ...]  # In the order of `StoredFile.pieces`.
     data_stripe_count: int
 
@@ -73,7 +73,7 @@ class Locations:
 
     def choose_placement(
         self, candidates: Sequence[str], max_stripe_count: int, copy_address: str | None = None
-    ) -> Placement:
+    ) -> PiecePlacement:
         """Place the full copy, at `copy_address` if it is already written, and the stripes."""
         required_count = 1 if self.shared_store else min(REDUNDANT_HOST_COUNT, len(candidates))
         oldest_time = time.monotonic() - EXCLUSION_SECONDS
@@ -87,6 +87,6 @@ class Locations:
         )
         addresses = tuple(ordered[: max(required_count, min(usable_count, max_stripe_count + 2))])
         if self.shared_store:
-            return Placement((addresses[0], SHARED_ADDRESS), 1)
+            return PiecePlacement((addresses[0], SHARED_ADDRESS), 1)
         has_parity = len(addresses) >= REDUNDANT_HOST_COUNT
-        return Placement(addresses, len(addresses) - 1 - has_parity)
+        return PiecePlacement(addresses, len(addresses) - 1 - has_parity)

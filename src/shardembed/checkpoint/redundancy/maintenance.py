@@ -29,7 +29,9 @@ class FileMaintainer:
         self._is_closed = threading.Event()
         self._deleter = ThreadPoolExecutor(1, "commit-delete")
         self._deletions: dict[str, Future[None]] = {}
-        self._thread = threading.Thread(target=self._run, name="commit-verify", daemon=True)
+        self._thread = threading.Thread(
+            target=self._run_verification, name="commit-verify", daemon=True
+        )
         self._thread.start()
 
     @property
@@ -41,12 +43,12 @@ class FileMaintainer:
         return not self._corrupt_files <= self._reported_files
 
     def report_corruption(self, name: str) -> None:
-        """Record a damaged piece of this or of another host."""
+        """Record a corrupt piece of this or of another host."""
         with self._lock:
             self._corrupt_files |= {name}
 
     def collect_corruption(self) -> frozenset[str]:
-        """Return the damaged files, for the coordinator."""
+        """Return the corrupt files, for the coordinator."""
         self._reported_files = self._corrupt_files
         return self._reported_files
 
@@ -112,7 +114,7 @@ class FileMaintainer:
         if self._is_closed.wait(len(block) / VERIFICATION_BYTES_PER_SECOND):
             raise AbortedError("the checkpointer was closed")
 
-    def _run(self) -> None:
+    def _run_verification(self) -> None:
         with contextlib.suppress(AbortedError):
             while not self._is_closed.wait(POLL_SECONDS):
                 self.verify_files(VERIFICATION_INTERVAL_SECONDS)

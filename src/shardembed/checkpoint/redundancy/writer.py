@@ -1,7 +1,7 @@
 """Writing a file with its redundancy.
 
 One thread writes the full copy at the speed of the disk, which ends the snapshot early. Another
-reads that copy back and sends its stripes at a pace that leaves the links to training. While
+reads that copy back and sends its stripes at a rate that leaves the links to training. While
 training is not running, the bytes pass between the two in memory instead.
 """
 
@@ -22,12 +22,12 @@ from shardembed.checkpoint.format.names import FileName
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.byte_queue import BoundedByteQueue
-from shardembed.checkpoint.redundancy.locations import Locations, Placement
+from shardembed.checkpoint.redundancy.locations import Locations, PiecePlacement
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_groups
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 
-# Below this rate, pacing would delay the commit without any effect on the step time.
+# Below this rate, a limit would delay the commit without any effect on the step time.
 MIN_BYTES_PER_SECOND = 2**24
 # After a delay, sending is at most this much faster, since a burst would slow a few steps a lot.
 MAX_CATCH_UP_FACTOR = 1.25
@@ -90,17 +90,17 @@ class PieceSender:
         self._executor.shutdown(wait=False)
 
     def append(self, content: Bytes) -> None:
-        self._submit(self.writer.append, content)
+        self._submit_operation(self.writer.append, content)
         self.wait(MAX_PENDING_BLOCK_COUNT)
 
     def begin_finish(self) -> None:
-        self._submit(self.writer.finish)
+        self._submit_operation(self.writer.finish)
 
     def wait(self, max_pending_count: int = 0) -> None:
         while len(self._pending) > max_pending_count:
             self._cancellation.get_result(self._pending.popleft())
 
-    def _submit(self, function: Callable[..., None], *arguments: Bytes) -> None:
+    def _submit_operation(self, function: Callable[..., None], *arguments: Bytes) -> None:
         def run() -> None:
             if not self._has_stopped:
                 try:
@@ -188,7 +188,7 @@ class RedundantWriter:
     def _create_sender(self, piece: Piece) -> PieceSender:
         return PieceSender(self._locations.get_store(piece.address), piece, self._cancellation)
 
-    def _write_stripes(self, placement: Placement, rate_limit: RateLimit) -> list[Piece]:
+    def _write_stripes(self, placement: PiecePlacement, rate_limit: RateLimit) -> list[Piece]:
         stripe_count = placement.data_stripe_count
         labels = [f"{index + 1}of{stripe_count}" for index in range(stripe_count)] + ["parity"]
         pieces = [

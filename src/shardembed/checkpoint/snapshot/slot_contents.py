@@ -23,12 +23,12 @@ class SlotContents:
 
     def __init__(self, layout: SlotLayout) -> None:
         self.layout = layout
-        self.entries = layout.list_home_entries()
+        self.entries = layout.list_initial_entries()
         self._snapshot_entries = self.entries.copy()
 
     def find_foreign_rows(self) -> NDArray[np.bool_]:
-        """Return whether each local slot was last filled with a row whose home is another slot."""
-        return self.entries != self.layout.list_home_entries()
+        """Return whether each local slot was last filled with a row of another owner slot."""
+        return self.entries != self.layout.list_initial_entries()
 
     def begin_snapshot(self) -> NDArray[np.bool_]:
         """Return whether each local slot has the same row as in the previous snapshot."""
@@ -40,15 +40,15 @@ class SlotContents:
         """Sort the local slots in `parts` by the rows that they hold in the snapshot."""
         layout = self.layout
         local_slots = np.concatenate([part.astype(np.int32) for part in parts])
-        homes = layout.get_home_slots(local_slots, self._snapshot_entries[local_slots])
-        local_slots = local_slots[np.argsort(homes)]
-        homes.sort()
+        owner_slots = layout.get_owner_slots(local_slots, self._snapshot_entries[local_slots])
+        local_slots = local_slots[np.argsort(owner_slots)]
+        owner_slots.sort()
         starts = layout.arrays.range_starts
-        bounds = np.searchsorted(homes, starts)
+        bounds = np.searchsorted(owner_slots, starts)
         return [
             HeldRows(
                 layout.ranges[index].shard,
-                (homes[bounds[index] : bounds[index + 1]] - starts[index]).astype(np.int32),
+                (owner_slots[bounds[index] : bounds[index + 1]] - starts[index]).astype(np.int32),
                 local_slots[bounds[index] : bounds[index + 1]],
             )
             for index in np.flatnonzero(np.diff(bounds))

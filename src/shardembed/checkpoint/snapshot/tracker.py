@@ -83,7 +83,7 @@ class RowTracker:
     """The bookkeeping of one generation: 24 bytes per row. See `checkpoint.snapshot.dirty_rows`.
 
     Versions 1 and up are the restored segments. The next marks a slot of relocated rows that is
-    vacant, and each snapshot adds two: for its dirty rows, and for the rows that it has written.
+    empty, and each snapshot adds two: for its dirty rows, and for the rows that it has written.
     The latter stops meaning "changed" only when `confirm_snapshot` lists it in `segment_versions`.
 
     A host commits the relocated rows that it holds, whichever host has their shard.
@@ -101,8 +101,8 @@ class RowTracker:
         self._held_shards = shards = [*shards, *relocation_pools]
         self._slot_contents = SlotContents(slots) if slots else None
         self.segment_versions = {name: 1 + index for index, name in enumerate(segment_names)}
-        self._vacant_version = 1 + len(segment_names)
-        self.dirty_version = self._vacant_version + 1
+        self._empty_slot_version = 1 + len(segment_names)
+        self.dirty_version = self._empty_slot_version + 1
         # The sum of `hashes`, which describe the rows as of the last sweep or restore.
         self.digest = 0
         row_counts = [local.shard.row_count for local in shards]
@@ -125,7 +125,7 @@ class RowTracker:
         )
         self.versions = [self.arrays.versions[rows] for rows in ranges]
         for versions in self.versions[len(self.shards) :]:
-            versions.fill(self._vacant_version)
+            versions.fill(self._empty_slot_version)
         hashes = np.zeros((2, sum(row_counts)), np.uint64)
         self._hashes, self._seeded_hashes = hashes
         self.hashes = [self._hashes[rows] for rows in ranges]
@@ -197,7 +197,7 @@ class RowTracker:
         map_in_threads(lambda arguments: hash_range(*arguments), ranges, get_core_count())
 
     def release_snapshot_pages(self) -> None:
-        """Free the arrays that a baseline does not need. The generation must have been fenced."""
+        """Free the arrays that a `RetainedState` does not need. The generation must be fenced."""
         release_pages(self.arrays.slots, self._seeded_hashes)
 
     def release_row_pages(self) -> None:
@@ -222,7 +222,7 @@ class RowTracker:
     def record_moves(self, changes: SlotChanges) -> None:
         """Like `mark_rows`, allow the vacated slots to be overwritten."""
         assert self._slot_contents
-        self._set_versions(changes.vacated_keys, self._vacant_version)
+        self._set_versions(changes.vacated_keys, self._empty_slot_version)
         with self._cancellation.access_rows():
             self._slot_contents.entries[changes.filled_slots] = changes.filled_entries
 
@@ -230,7 +230,9 @@ class RowTracker:
         """Make a restore from this tracker reload each slot that does not hold its own row."""
         if self._slot_contents:
             is_foreign = self._slot_contents.find_foreign_rows()
-            np.putmask(self.arrays.versions[: len(is_foreign)], is_foreign, self._vacant_version)
+            np.putmask(
+                self.arrays.versions[: len(is_foreign)], is_foreign, self._empty_slot_version
+            )
 
     def _set_versions(self, keys: NDArray[np.int64], version: int) -> None:
         while True:
@@ -273,9 +275,9 @@ class RowTracker:
             has_same_row = self._slot_contents.begin_snapshot()
             self._seeded_hashes[: len(has_same_row)] *= has_same_row
             versions = self.arrays.versions[: len(has_same_row)]
-            vacant = np.flatnonzero(versions == self._vacant_version)
-            self.digest = (self.digest - int(self._hashes[vacant].sum())) % DIGEST_MODULUS
-            self._hashes[vacant] = 0
+            empty_slots = np.flatnonzero(versions == self._empty_slot_version)
+            self.digest = (self.digest - int(self._hashes[empty_slots].sum())) % DIGEST_MODULUS
+            self._hashes[empty_slots] = 0
 
     def sweep_snapshot(self, stream: BlockStream) -> Iterator[ChunkEntry]:
         """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`."""

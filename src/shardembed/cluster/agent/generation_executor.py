@@ -116,7 +116,7 @@ class GenerationExecutor:
         self._commands.put(command)
 
     def request_stop(self) -> None:
-        """Vote for a final commit after the current step."""
+        """Request a final commit after the current step."""
         self.hooks.requires_stop = True
         self._host.checkpointer.remove_rate_limit()
 
@@ -177,7 +177,7 @@ class GenerationExecutor:
                 self.mesh.abort()
             self._commands.put(None)
 
-    def fail(self, error: Exception) -> None:
+    def abort_with_error(self, error: Exception) -> None:
         if not self.is_aborted:
             failure = classify_error(error, self.addresses)
             self.abort(failure.message, failure)
@@ -206,14 +206,14 @@ class GenerationExecutor:
                 self._submit_result(name, self._run_command(command))
                 self.command_name = None
         except Exception as error:
-            self.fail(error)
+            self.abort_with_error(error)
         self.command_name = None
         self._release_resources()
 
     def _release_resources(self) -> None:
         with self._lock:  # Wait for an `abort` in another thread.
             trainer, mesh, self.trainer, self.mesh = self.trainer, self.mesh, None, None
-        self._host.checkpointer.fence()
+        self._host.checkpointer.fence_generation()
         if trainer:
             self._is_replacing_workers = True
             trainer.close()
@@ -222,12 +222,12 @@ class GenerationExecutor:
         if trainer and self.has_unfinished_work:
             # The old workers are gone in either case. The next generation tries again.
             with contextlib.suppress(WorkerError):
-                self._prepared.workers.pool.fence()
+                self._prepared.workers.pool.fence_workers()
 
     def _run_command(self, command: Command) -> object:
         match command:
             case Begin():
-                self._prepared.workers.pool.fence()
+                self._prepared.workers.pool.fence_workers()
             case MeasureLink(host_count, stream_seconds):
                 return self._measure_link(host_count, stream_seconds)
             case MeasureKernels(vector_rates):
@@ -246,7 +246,7 @@ class GenerationExecutor:
             case ReturnRows(segments):
                 self.has_unfinished_work = True
                 assert self.trainer
-                self.trainer.stop_workers(self._host.timeouts.host)
+                self.trainer.stop_workers(self._host.timeouts.host_seconds)
                 return self._host.checkpointer.return_rows(segments)
             case Export(output):
                 self.has_unfinished_work = True
@@ -266,7 +266,7 @@ class GenerationExecutor:
                 self.addresses[:host_count],
                 routes,
             )
-        mesh.connect(self._host.timeouts.progress)
+        mesh.connect(self._host.timeouts.progress_seconds)
         return mesh
 
     def _measure_link(self, host_count: int, stream_seconds: float) -> LinkDescription | None:
@@ -404,7 +404,7 @@ class GenerationExecutor:
                 part = msgspec.structs.replace(part, skipped_samples=samples)
                 self._submit_result(get_commit_key(index), part)
             except Exception as error:
-                self.fail(error)
+                self.abort_with_error(error)
 
         start_thread("commit part", submit_part)
 
@@ -415,7 +415,7 @@ class GenerationExecutor:
         arguments = (self._coordinator_address, "result", request, None)
         # A hung coordinator never replies, and the next generation waits for this one to end.
         call = start_thread(
-            "result", self._host.control_rpc.call, *arguments, self._host.timeouts.progress
+            "result", self._host.control_rpc.call, *arguments, self._host.timeouts.progress_seconds
         )
         self._cancellation.get_result(call)
 

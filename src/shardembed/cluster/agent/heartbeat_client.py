@@ -50,7 +50,9 @@ class HeartbeatClient:
         self.heartbeat_response: HeartbeatResponse | None = None
         self.contact_time = host.clock.get_time()
         self.is_leaving = False
-        host.control_rpc.register_command_handler(self._handle_command, host.timeouts.progress)
+        host.control_rpc.register_command_handler(
+            self._handle_command, host.timeouts.progress_seconds
+        )
         host.control_rpc.register_method(
             "relay", tuple[str, Heartbeat], lambda request: self._relay.handle_heartbeat(*request)
         )
@@ -120,7 +122,10 @@ class HeartbeatClient:
         )
         if executor is None:
             return heartbeat
-        trainer, is_stuck = executor.trainer, executor.get_stuck_seconds() > host.timeouts.abort
+        trainer, is_stuck = (
+            executor.trainer,
+            executor.get_stuck_seconds() > host.timeouts.abort_seconds,
+        )
         return msgspec.structs.replace(
             heartbeat,
             fingerprint=None if is_stuck else heartbeat.fingerprint,
@@ -147,10 +152,10 @@ class HeartbeatClient:
             status = self.heartbeat_response.status if self.heartbeat_response else None
             agent_count = status.host_count + status.spare_count if status else 0
             agent_count = max(agent_count, host.settings.min_host_count)
-            timeouts = host.settings.timeouts.scale(agent_count)
+            timeouts = host.settings.timeouts.scale_to_cluster(agent_count)
             interval = timeouts.get_heartbeat_interval(agent_count)
             # Nonzero in a large cluster, whose agents must not all connect at the same moment.
-            jitter_seconds = random.uniform(0, interval - timeouts.heartbeat_interval)
+            jitter_seconds = random.uniform(0, interval - timeouts.heartbeat_interval_seconds)
             if is_first:
                 time.sleep(jitter_seconds)
                 is_first = False
@@ -158,9 +163,9 @@ class HeartbeatClient:
                 relayed = self._relay.take_heartbeats()
                 heartbeat_response = self._send_heartbeat(coordinator, relayed, timeouts)
                 if relayed:
-                    interval = timeouts.heartbeat_interval
+                    interval = timeouts.heartbeat_interval_seconds
                 elif heartbeat_response.has_relays:
-                    interval = min(interval, 2 * timeouts.heartbeat_interval)
+                    interval = min(interval, 2 * timeouts.heartbeat_interval_seconds)
                 if due is self._heartbeat_due:
                     self._apply_heartbeat_response(heartbeat_response)
             except RecoverableError:
@@ -181,10 +186,14 @@ class HeartbeatClient:
         if relay_address and not is_direct:
             with contextlib.suppress(PeerError):
                 request = (coordinator.agent_id, heartbeat)
-                return call(relay_address, "relay", request, HeartbeatResponse, timeouts.relay)
+                return call(
+                    relay_address, "relay", request, HeartbeatResponse, timeouts.relay_seconds
+                )
         beats = [AgedHeartbeat(heartbeat, 0.0), *relayed]
-        response = call(coordinator.address, "heartbeat", beats, HeartbeatResponse, timeouts.probe)
-        self._relay.set_response(coordinator.agent_id, response, 2 * timeouts.relay)
+        response = call(
+            coordinator.address, "heartbeat", beats, HeartbeatResponse, timeouts.probe_seconds
+        )
+        self._relay.set_response(coordinator.agent_id, response, 2 * timeouts.relay_seconds)
         return response
 
     def _apply_heartbeat_response(self, heartbeat_response: HeartbeatResponse) -> None:
@@ -208,7 +217,9 @@ class HeartbeatClient:
 
     def _raise_conflict(self, address: str) -> None:
         host = self._host
-        expected = host.control_rpc.call(address, "identity", None, JobIdentity, host.timeouts.host)
+        expected = host.control_rpc.call(
+            address, "identity", None, JobIdentity, host.timeouts.host_seconds
+        )
         try:
             check_same_identity(expected, host.get_prepared_job().identity)
         except InvalidJobError as error:

@@ -59,9 +59,9 @@ class ResourceMeter:
         host_rates = self._host_rates.update_rates(host_counters, elapsed_seconds)
         task_fraction, agent_cpu_fraction, disk_fraction, written_bytes = host_rates.tolist()
         link_rates = self._link_rates.update_rates(send_counters, elapsed_seconds)
-        busy_fractions, sent_bytes, segment_counts, retransmission_counts = link_rates.T
+        busy_fractions, sent_bytes, tcp_segment_counts, retransmission_counts = link_rates.T
         send_rates = sent_bytes / np.maximum(busy_fractions, MIN_BUSY_FRACTION)
-        send_rates /= 1 + LOSS_PENALTY * retransmission_counts / np.maximum(segment_counts, 1)
+        send_rates /= 1 + LOSS_PENALTY * retransmission_counts / np.maximum(tcp_segment_counts, 1)
         *_, total_disk_seconds, total_written_bytes = host_counters
         self._usage = ResourceUsage(
             task_fraction=task_fraction,

@@ -59,7 +59,7 @@ class Supervisor:
         self._membership = Membership(
             metadata,
             host.member,
-            host.timeouts.host,
+            host.timeouts.host_seconds,
             host.timeouts.get_watch_interval(host.settings.min_host_count),
             lambda: workers is not None and not leave_requested.is_set(),
             lambda: host.prepared is not None,
@@ -94,7 +94,7 @@ class Supervisor:
             self._ended.set()
             if self._coordinator:
                 self._coordinator.close()
-            self._heartbeat_client.close(self._host.timeouts.host)
+            self._heartbeat_client.close(self._host.timeouts.host_seconds)
             self._membership.close()
         assert self._outcome
         self._publish_status(self._build_final_status(self._outcome))
@@ -130,7 +130,7 @@ class Supervisor:
         heartbeat_age_seconds = self._host.clock.get_time() - self._heartbeat_client.contact_time
         return (
             self._heartbeat_client.heartbeat_response is not None
-            and heartbeat_age_seconds < self._host.timeouts.host
+            and heartbeat_age_seconds < self._host.timeouts.host_seconds
         )
 
     def _check_task(self, task: Future[Any]) -> None:
@@ -221,8 +221,10 @@ class Supervisor:
             self._continue_leaving(now)
         failure = self._metadata.get_write_failure()
         blocked_seconds = failure.last_time - failure.first_time if failure else 0.0
-        if max(now - self._heartbeat_client.contact_time, blocked_seconds) > timeouts.wait:
-            message = f"Gave up after {timeouts.wait:g} s of waiting for {status.waiting_for}."
+        if max(now - self._heartbeat_client.contact_time, blocked_seconds) > timeouts.wait_seconds:
+            message = (
+                f"Gave up after {timeouts.wait_seconds:g} s of waiting for {status.waiting_for}."
+            )
             self._set_outcome(
                 Outcome(exit_status=RESUMABLE_EXIT_STATUS, message=message, is_job_ended=False)
             )
@@ -237,11 +239,11 @@ class Supervisor:
         message = f"An aborted generation has not ended on this host after {stuck_seconds:.0f} s."
         # New workers may have to import PyTorch, which is slow on a loaded machine.
         is_starting = executor is not None and executor.is_replacing_workers
-        if stuck_seconds > (timeouts.wait if is_starting else timeouts.progress):
+        if stuck_seconds > (timeouts.wait_seconds if is_starting else timeouts.progress_seconds):
             self._set_outcome(
                 Outcome(exit_status=RESUMABLE_EXIT_STATUS, message=message, is_job_ended=False)
             )
-        elif executor and stuck_seconds > timeouts.abort:
+        elif executor and stuck_seconds > timeouts.abort_seconds:
             executor.abort(message, Failure(kind="peer", message=message))
         elif self._watchdog and executor and not executor.is_aborted:
             self._watchdog.check_executor(executor)
@@ -249,10 +251,10 @@ class Supervisor:
         if (
             coordinator
             and is_coordinator
-            and now - coordinator.tick_time > self._host.timeouts.progress
+            and now - coordinator.tick_time > self._host.timeouts.progress_seconds
         ):
             with contextlib.suppress(RecoverableError):
-                coordinator.resign()
+                coordinator.end_term()
 
     def _continue_leaving(self, now: float) -> None:
         heartbeat_client, timeouts = self._heartbeat_client, self._host.timeouts
@@ -264,8 +266,8 @@ class Supervisor:
         if (
             heartbeat_client.executor is None
             or (recipient_state and recipient_state.may_leave)
-            or now - heartbeat_client.contact_time > 2 * timeouts.host
-            or now - self._leave_time > timeouts.wait
+            or now - heartbeat_client.contact_time > 2 * timeouts.host_seconds
+            or now - self._leave_time > timeouts.wait_seconds
         ):
             head = self._host.checkpointer.confirmed_head
             summary = build_summary(head, "signal", self.get_status().recovery_count)

@@ -36,7 +36,7 @@ class Watchdog:
             executor.abort(stopped.message, stopped)
         elif activity != self._activity or executor.command_name is None:
             self._activity, self._activity_time, self._cpu_sample = activity, now, None
-        elif now - self._activity_time >= self._host.timeouts.host / 4:
+        elif now - self._activity_time >= self._host.timeouts.host_seconds / 4:
             self._activity_time = now
             failure = self._find_hung_worker(executor, now) or self._find_unreachable_peer(executor)
             if failure and executor.get_activity_counter() == activity[1]:
@@ -47,7 +47,7 @@ class Watchdog:
         workers = self._workers.list_stopped_workers() if executor.command_name else []
         self._stop_times = {worker: self._stop_times.get(worker, now) for worker in workers}
         for (pid, _), stop_time in self._stop_times.items():
-            if now - stop_time > self._host.timeouts.host:
+            if now - stop_time > self._host.timeouts.host_seconds:
                 message = f"worker process {pid} has been stopped for {now - stop_time:.1f} s"
                 return Failure(kind="host", message=message)
         return None
@@ -63,7 +63,7 @@ class Watchdog:
         if self._hung_step != recorder.progress.step:
             self._hung_task_multiplier = 1
         timeout = self._hung_task_multiplier * max(
-            0.75 * self._host.timeouts.host,
+            0.75 * self._host.timeouts.host_seconds,
             HUNG_TASK_STEP_MULTIPLE * recorder.get_recent_times().step_seconds,
         )
         sample_time, sample_cpu_seconds = self._cpu_sample
@@ -84,7 +84,7 @@ class Watchdog:
         # Without a pending exchange, the host may be waiting for a connection or a commit file.
         peers = executor.list_pending_peers() or list(range(len(executor.addresses)))
         peers = random.sample(peers, min(len(peers), MAX_PINGED_PEER_COUNT))
-        timeout = 0.75 * self._host.timeouts.host
+        timeout = 0.75 * self._host.timeouts.host_seconds
         addresses = [executor.addresses[index] for index in peers]
         start_time, start_clock_time = time.monotonic(), self._host.clock.get_time()
         unreachable = self._host.control_rpc.find_unreachable(addresses, timeout)

@@ -8,7 +8,7 @@ MAX_TICK_SECONDS = 0.5
 
 
 class ProcessClock:
-    """After a pause of this process, its peers do not appear to have been silent."""
+    """After a pause of this process, the heartbeats of its peers do not appear overdue."""
 
     def __init__(self) -> None:
         self._last_tick = (0.0, time.monotonic())

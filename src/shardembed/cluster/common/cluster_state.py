@@ -31,7 +31,9 @@ class ClusterState(Struct, frozen=True):
 
 
 def decode_cluster_state(manifest: Manifest) -> ClusterState:
-    """Decode the attachment, and rebuild `identity.arithmetic` from the migrated job."""
-    attachment = decode_record(manifest.attachment, ClusterState, "the manifest's attachment")
-    identity = replace(attachment.identity, arithmetic=describe_arithmetic(manifest.job))
-    return replace(attachment, identity=identity)
+    """Decode the cluster state, and rebuild `identity.arithmetic` from the migrated job."""
+    cluster_state = decode_record(
+        manifest.cluster_state, ClusterState, "the manifest's cluster state"
+    )
+    identity = replace(cluster_state.identity, arithmetic=describe_arithmetic(manifest.job))
+    return replace(cluster_state, identity=identity)

@@ -92,7 +92,7 @@ class Host:
         self.events = events
         self.directory = Path(settings.state_directory)
         self.clock = ProcessClock()
-        self.timeouts = settings.timeouts.scale(settings.min_host_count)
+        self.timeouts = settings.timeouts.scale_to_cluster(settings.min_host_count)
         self.server = Server(settings.address, settings.job_id, settings.token)
         self.client = RpcClient(settings.job_id, settings.token)
         self.control_rpc = ControlRpcClient(self.server, self.client)
@@ -166,7 +166,7 @@ class Host:
             self.startup_wait_reason = reason
             self.events.append(WaitingEvent(reason=reason))
 
-        result = retry_during_outage(operation, self.timeouts.wait, report_wait)
+        result = retry_during_outage(operation, self.timeouts.wait_seconds, report_wait)
         self.startup_wait_reason = ""
         return result
 
@@ -176,7 +176,7 @@ class Host:
 
     def preload_shards(self, request: PreloadRequest) -> None:
         """A generation that begins meanwhile cancels this, and then waits for `shard_lock`."""
-        if not self.shard_lock.acquire(timeout=self.timeouts.probe):
+        if not self.shard_lock.acquire(timeout=self.timeouts.probe_seconds):
             raise PeerError(f"the shards of {self.member.name} are in use")
         try:
             self.preload_cancellation = cancellation = Cancellation()
@@ -192,12 +192,12 @@ class Host:
             )
             self.events.append(ShardsPreloadedEvent(load_seconds=time.monotonic() - start_time))
         finally:
-            self.preload_cancellation.fence()
+            self.preload_cancellation.fence_accessors()
             self.shard_lock.release()
 
     def release_shards(self) -> None:
         """Free the memory of a former member, unless its generation does not end in time."""
-        if self.shard_lock.acquire(timeout=self.timeouts.host):
+        if self.shard_lock.acquire(timeout=self.timeouts.host_seconds):
             try:
                 store = self.get_prepared_job().store
                 empty_plan = Plan(host_count=1, tables=())

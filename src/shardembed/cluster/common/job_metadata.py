@@ -204,7 +204,7 @@ class JobMetadata:
             )
             compared = ("coordinator", "generation", "head")
             puts = {"generation": generation}
-            if self._attempt("generation", state, compared, puts, ("outcome",)):
+            if self._try_transaction("generation", state, compared, puts, ("outcome",)):
                 return generation, state.head
 
     def publish_head(
@@ -223,7 +223,7 @@ class JobMetadata:
                 raise FencedError(
                     f"the metadata store no longer has generation {generation.number} and its head"
                 )
-            if self._attempt("head", state, ("generation", "head"), {"head": head}):
+            if self._try_transaction("head", state, ("generation", "head"), {"head": head}):
                 return
 
     def check_generation(self, generation: GenerationRecord, aborted: threading.Event) -> None:
@@ -238,7 +238,9 @@ class JobMetadata:
         check_coordinator(state, coordinator)
         # A stop request outlives the run, unless the job has finished.
         deletes = ("stop",) if outcome.has_finished_training else ()
-        return self._attempt("outcome", state, ("coordinator",), {"outcome": outcome}, deletes)
+        return self._try_transaction(
+            "outcome", state, ("coordinator",), {"outcome": outcome}, deletes
+        )
 
     def _read_settled_state(self, aborted: threading.Event) -> JobState:
         while not aborted.is_set():
@@ -248,7 +250,7 @@ class JobMetadata:
                 aborted.wait(RETRY_SECONDS)
         raise AbortedError("the generation ended while it waited for the metadata store")
 
-    def _attempt(
+    def _try_transaction(
         self,
         operation: str,
         state: JobState,

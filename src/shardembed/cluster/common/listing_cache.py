@@ -11,7 +11,7 @@ CHECKSUM_BYTES = 8
 
 
 class ListingCache:
-    """One file per group. A missing, damaged or unwritable one only causes work to be repeated."""
+    """One file per group. A missing, corrupt or unwritable one only causes work to be repeated."""
 
     def __init__(self, state_directory: Path) -> None:
         self._directory = state_directory / CACHE_DIRECTORY_NAME

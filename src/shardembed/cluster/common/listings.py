@@ -125,7 +125,7 @@ class ListingProvider:
         """Describe the groups that the coordinator assigns, and fetch the results of the others."""
         results = self._cache.load_results(groups)
         # Every host keeps a queue with all results, so a new coordinator repeats no finished group.
-        self._queue = queue = ListingQueue(groups, results, timeouts.host)
+        self._queue = queue = ListingQueue(groups, results, timeouts.host_seconds)
         missing = {key: group for key, group in groups.items() if key not in results}
         file_count = sum(map(len, groups.values()))
         listed_count = sum(len(groups[key]) for key in results)
@@ -155,7 +155,7 @@ class ListingProvider:
             if reply:
                 reply_time, unreported = now, {}
             else:  # The last group is the least likely to be assigned to another host.
-                works_alone = keys and task is None and now - reply_time > timeouts.restart
+                works_alone = keys and task is None and now - reply_time > timeouts.restart_seconds
                 reply = GroupReply(assigned_key=keys[-1] if works_alone else None)
             add_results(reply.results)
             if key := reply.assigned_key:
@@ -188,7 +188,7 @@ class ListingProvider:
             return self._handle_request(request)
         try:
             return self._control_rpc.call(
-                coordinator.address, "listing", request, GroupReply | None, timeouts.host
+                coordinator.address, "listing", request, GroupReply | None, timeouts.host_seconds
             )
         except PeerError:
             return None

@@ -16,7 +16,7 @@ from shardembed.errors import InvalidJobError, RecoverableError
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
 
 RENEWALS_PER_LEASE = 4
-VACANCY_POLLS_PER_WATCH = 5
+LEADERLESS_POLLS_PER_WATCH = 5
 # A record that outlives this many leases is being renewed by a live agent.
 DUPLICATE_LEASE_COUNT = 3
 
@@ -55,7 +55,7 @@ class Membership:
         self._closed = threading.Event()
         # After resigning, this agent stands for election only if no other agent has done so.
         self._election_delay_seconds = 0.0
-        self._vacancy_time: float | None = None
+        self._leaderless_start_time: float | None = None
         self._is_coordinator_alive = False
         self._coordinator: MemberRecord | None = None
         self.last_error = ""
@@ -90,7 +90,7 @@ class Membership:
 
     def delay_candidacy(self) -> None:
         self._election_delay_seconds = self._lease_seconds
-        self._vacancy_time = None
+        self._leaderless_start_time = None
         self._needs_coordinator.set()
 
     def close(self) -> None:
@@ -161,17 +161,17 @@ class Membership:
                 self._coordinator = state.coordinator
                 self._on_coordinator(state.coordinator)
             if state.coordinator is None:
-                timeout /= VACANCY_POLLS_PER_WATCH
+                timeout /= LEADERLESS_POLLS_PER_WATCH
             self._metadata.store.wait_for_change(self._metadata.state_prefix, revision, timeout)
 
     def _should_stand_for_election(self, state: JobState) -> bool:
         if holder := state.coordinator:
-            self._vacancy_time = None
+            self._leaderless_start_time = None
             if holder != self._member:
                 self._election_delay_seconds = 0.0
             return False
-        self._vacancy_time = self._vacancy_time or time.monotonic()
-        vacant_seconds = time.monotonic() - self._vacancy_time
+        self._leaderless_start_time = self._leaderless_start_time or time.monotonic()
+        leaderless_seconds = time.monotonic() - self._leaderless_start_time
         delay_seconds = self._election_delay_seconds
         # A live coordinator whose lease expired in a pause may continue without a new generation.
         if self._is_coordinator_alive and self._coordinator != self._member:
@@ -180,4 +180,4 @@ class Membership:
             delay_seconds += self._lease_seconds / 4
         if state.generation and not self._is_ready():
             delay_seconds = max(delay_seconds, 2 * RETRY_SECONDS)
-        return self._is_candidate() and vacant_seconds >= delay_seconds
+        return self._is_candidate() and leaderless_seconds >= delay_seconds

@@ -204,7 +204,7 @@ class PreloadRequest(Struct, frozen=True):
     sequence: int  # Of the confirmed commit that has `segments`.
 
 
-class Envelope(Struct, frozen=True):
+class CommandHeader(Struct, frozen=True):
     """The header of a command. The recipient forwards the command to `addresses`."""
 
     generation_id: str

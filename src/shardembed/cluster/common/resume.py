@@ -79,10 +79,10 @@ def check_same_definition(stored: DenseLayout, current: DenseLayout) -> None:
 
 
 def check_commit(
-    manifest: Manifest, attachment: ClusterState, job: Job, prepared: PreparedJob
+    manifest: Manifest, cluster_state: ClusterState, job: Job, prepared: PreparedJob
 ) -> None:
     """Raise InvalidJobError unless `job` can continue from the commit of `manifest`."""
-    stored = attachment.identity
+    stored = cluster_state.identity
     stored = replace(stored, arithmetic=get_resumed_arithmetic(stored, job))
     enables_portable = job.training.portable_arithmetic > manifest.job.training.portable_arithmetic
     if enables_portable:
@@ -90,7 +90,7 @@ def check_commit(
     check_resumable(stored, prepared.identity)
     if enables_portable:
         check_same_definition(manifest.dense_layout, prepared.dense_layout)
-    check_same_warm_start(manifest.job, attachment.warm_start_id, job)
+    check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     check_step_count(manifest, job, prepared.step_count)
-    if attachment.baseline:
-        attachment.baseline.check_listing(job, prepared.eval_listing.fingerprint)
+    if cluster_state.baseline:
+        cluster_state.baseline.check_listing(job, prepared.eval_listing.fingerprint)

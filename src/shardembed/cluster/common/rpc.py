@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from shardembed.cluster.common.messages import Command, Envelope
+from shardembed.cluster.common.messages import Command, CommandHeader
 from shardembed.errors import PeerError
 from shardembed.system.threads import map_in_threads
 from shardembed.transport import methods
@@ -42,16 +42,16 @@ class ControlRpcClient:
     def register_command_handler(
         self, handler: Callable[[str, Command], None], timeout: float
     ) -> None:
-        def handle_command(request: tuple[Envelope, msgspec.Raw]) -> None:
-            envelope, encoded_command = request
-            handler(envelope.generation_id, msgspec.msgpack.decode(encoded_command, type=Command))
-            self._forward_command(envelope, encoded_command, timeout)
+        def handle_command(request: tuple[CommandHeader, msgspec.Raw]) -> None:
+            header, encoded_command = request
+            handler(header.generation_id, msgspec.msgpack.decode(encoded_command, type=Command))
+            self._forward_command(header, encoded_command, timeout)
 
-        self.register_method("command", tuple[Envelope, msgspec.Raw], handle_command)
+        self.register_method("command", tuple[CommandHeader, msgspec.Raw], handle_command)
 
-    def broadcast_command(self, envelope: Envelope, command: Command, timeout: float) -> None:
-        """Return when every address of `envelope` has queued `command`."""
-        self._forward_command(envelope, msgspec.Raw(msgspec.msgpack.encode(command)), timeout)
+    def broadcast_command(self, header: CommandHeader, command: Command, timeout: float) -> None:
+        """Return when every address of `header` has queued `command`."""
+        self._forward_command(header, msgspec.Raw(msgspec.msgpack.encode(command)), timeout)
 
     def find_unreachable(self, addresses: Sequence[str], timeout: float) -> list[str]:
         def is_reachable(address: str) -> bool:
@@ -67,14 +67,14 @@ class ControlRpcClient:
     def _handle_probe(self, request: tuple[list[str], float]) -> list[str]:
         return self.find_unreachable(*request)
 
-    def _forward_command(self, envelope: Envelope, command: msgspec.Raw, timeout: float) -> None:
+    def _forward_command(self, header: CommandHeader, command: msgspec.Raw, timeout: float) -> None:
         def send_to_subtree(index: int) -> None:
-            root, *others = envelope.addresses[index::BROADCAST_FANOUT]
-            request = (Envelope(envelope.generation_id, tuple(others)), command)
+            root, *others = header.addresses[index::BROADCAST_FANOUT]
+            request = (CommandHeader(header.generation_id, tuple(others)), command)
             self.call(root, "command", request, None, timeout)
 
         map_in_threads(
             send_to_subtree,
-            range(min(len(envelope.addresses), BROADCAST_FANOUT)),
+            range(min(len(header.addresses), BROADCAST_FANOUT)),
             MAX_CONCURRENT_CALLS,
         )

@@ -8,52 +8,52 @@ AGENT_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MIMALLOC_PURGE_DELAY": "5000"
 
 
 class Timeouts(Struct, frozen=True, kw_only=True):
-    """Seconds. See journal/failure-detection.md."""
+    """See journal/failure-detection.md."""
 
     # A host that sends no heartbeat for this long is lost. It is also the duration of a lease.
-    host: float = 4.0
+    host_seconds: float = 4.0
     # A generation in which no host makes progress for this long is replaced.
-    progress: float = 120.0
+    progress_seconds: float = 120.0
     # A restart waits this long for the members of the previous run.
-    restart: float = 20.0
+    restart_seconds: float = 20.0
     # The job ends with exit status 75 if it cannot train for this long.
-    wait: float = 1800.0
+    wait_seconds: float = 1800.0
 
     @property
-    def heartbeat_interval(self) -> float:
-        return self.host / 20
+    def heartbeat_interval_seconds(self) -> float:
+        return self.host_seconds / 20
 
     @property
-    def probe(self) -> float:
-        return self.host / 2
+    def probe_seconds(self) -> float:
+        return self.host_seconds / 2
 
     @property
-    def relay(self) -> float:
+    def relay_seconds(self) -> float:
         """An agent whose relay fails reaches the coordinator before it counts as disconnected."""
-        return self.host / 8
+        return self.host_seconds / 8
 
     @property
-    def abort(self) -> float:
+    def abort_seconds(self) -> float:
         """A host whose aborted generation has not ended in this time cannot join the next."""
-        return self.progress / 8
+        return self.progress_seconds / 8
 
-    def scale(self, host_count: int) -> "Timeouts":
+    def scale_to_cluster(self, host_count: int) -> "Timeouts":
         """Return the timeouts of a cluster of `host_count` hosts, which has longer pauses."""
         factor = max(1.0, 0.875 + host_count / 512)
         return Timeouts(
-            host=self.host * factor,
-            progress=self.progress * factor,
-            restart=self.restart * factor,
-            wait=self.wait,
+            host_seconds=self.host_seconds * factor,
+            progress_seconds=self.progress_seconds * factor,
+            restart_seconds=self.restart_seconds * factor,
+            wait_seconds=self.wait_seconds,
         )
 
     def get_heartbeat_interval(self, host_count: int) -> float:
         """Return an interval at which a coordinator gets at most 500 direct heartbeats a second."""
-        return max(self.heartbeat_interval, host_count / 500)
+        return max(self.heartbeat_interval_seconds, host_count / 500)
 
     def get_watch_interval(self, host_count: int) -> float:
         """Return a duration of watches at which the store gets at most 100 new ones a second."""
-        return max(self.host / 4, host_count / 100)
+        return max(self.host_seconds / 4, host_count / 100)
 
 
 DEFAULT_TIMEOUTS = Timeouts()

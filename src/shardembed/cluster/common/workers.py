@@ -27,7 +27,7 @@ class Workers:
             try:
                 return self.pool.describe_model()
             except WorkerError:
-                self.pool.fence()
+                self.pool.fence_workers()
         return self.pool.describe_model()
 
     def get_cpu_seconds(self) -> dict[int, float]:

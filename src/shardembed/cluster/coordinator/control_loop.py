@@ -118,7 +118,7 @@ class Coordinator:
     def handle_result(self, header: ResultHeader, encoded_result: bytes) -> None:
         self._events.put(ResultReceived(header, encoded_result))
 
-    def resign(self) -> None:
+    def end_term(self) -> None:
         """Let another agent take over. Raises RecoverableError if the store is unavailable."""
         state = self._metadata.read_state()
         self._membership.delay_candidacy()
@@ -155,7 +155,7 @@ class Coordinator:
     def _receive_events(self) -> None:
         """Apply events until a pass is due and the queue is empty."""
         start_time = time.monotonic()
-        deadline = start_time + self._host.timeouts.heartbeat_interval / 2
+        deadline = start_time + self._host.timeouts.heartbeat_interval_seconds / 2
         earliest_time = start_time + PAUSE_SECONDS_PER_AGENT * self._state.registry.agent_count
         with contextlib.suppress(queue.Empty):
             while True:
@@ -180,7 +180,7 @@ class Coordinator:
             agent.agent_id for agent in select_connected(observation, policy)
         )
         self._apply_decision(decision, connected, policy)
-        is_settled = observation.term_seconds > policy.timeouts.host
+        is_settled = observation.term_seconds > policy.timeouts.host_seconds
         is_blocked = is_settled and isinstance(decision, decisions.Wait)
         standby_ids = decisions.select_standby_ids(observation, policy)
         self._publish_responses(connected, is_blocked, standby_ids)
@@ -208,9 +208,9 @@ class Coordinator:
                 state.waiting_for = state.logged_wait_reason = reason
                 return
             case decisions.Probe(agent_ids):
-                self._start_probe(agent_ids, policy.timeouts.probe)
+                self._start_probe(agent_ids, policy.timeouts.probe_seconds)
                 return
-            case decisions.Plan(agent_ids):
+            case decisions.SearchPlan(agent_ids):
                 self._search_plan(agent_ids)
                 return
             case decisions.Preload(agent_ids):
@@ -223,7 +223,7 @@ class Coordinator:
                 return
             case decisions.Exclude(agent_ids):
                 assert probe_result
-                registry.record_exclusion(agent_ids, probe_result, policy.timeouts.host / 2)
+                registry.record_exclusion(agent_ids, probe_result, policy.timeouts.host_seconds / 2)
                 state.probe_result = ProbeResult(probe_result.agent_ids - set(agent_ids))
             case decisions.Start():
                 self._start_generation(decision, connected, policy)
@@ -236,7 +236,7 @@ class Coordinator:
                 state.waiting_for = f"a commit, because {description}"
             case decisions.Resign(reason):
                 self._host.events.append(CoordinatorResignedEvent(reason=reason))
-                self.resign()
+                self.end_term()
             case decisions.End(exit_status, message, stop_reason):
                 summary = self._build_stop_summary(stop_reason) if stop_reason else None
                 state.outcome = Outcome(exit_status=exit_status, message=message, summary=summary)
@@ -324,8 +324,8 @@ class Coordinator:
             for host_index in driver.result_collector.get_missing_hosts():
                 registry.count_failure(driver.agent_ids[host_index])
             # A script that ignores its abort is stuck on this host.
-            if wait([monitor.task], self._host.timeouts.probe).not_done:
-                self.resign()
+            if wait([monitor.task], self._host.timeouts.probe_seconds).not_done:
+                self.end_term()
 
     def _build_stop_summary(self, stop_reason: StopReason) -> Summary:
         monitor = self._state.last_monitor
@@ -379,7 +379,9 @@ class Coordinator:
         self.is_announcing = True
         if state.monitor:
             state.monitor.driver.abort()
-        deadline = clock.get_time() + (timeouts.host if outcome.exit_status else timeouts.wait)
+        deadline = clock.get_time() + (
+            timeouts.host_seconds if outcome.exit_status else timeouts.wait_seconds
+        )
         while clock.get_time() < deadline:
             self.tick_time = clock.get_time()
             try:
@@ -392,11 +394,11 @@ class Coordinator:
                 self._receive_events()
         views = state.registry.build_views((), (), clock.get_time())
         state.unacknowledged_ids = {
-            v.agent_id for v in views if v.heartbeat_age_seconds < timeouts.probe
+            v.agent_id for v in views if v.heartbeat_age_seconds < timeouts.probe_seconds
         } - {self._host.member.agent_id}
         shared = msgspec.structs.replace(self._responses.shared, outcome=outcome)
         self._responses = dataclasses.replace(self._responses, shared=shared)
-        deadline = clock.get_time() + timeouts.probe
+        deadline = clock.get_time() + timeouts.probe_seconds
         while state.unacknowledged_ids and clock.get_time() < deadline:
             self._receive_events()
         self.is_announcing = False

@@ -45,7 +45,7 @@ class Probe:
 
 
 @dataclass(frozen=True)
-class Plan:
+class SearchPlan:
     """These agents will probably form the next generation, so search for its plan now."""
 
     agent_ids: tuple[str, ...]
@@ -107,7 +107,7 @@ Decision = (
     Continue
     | Wait
     | Probe
-    | Plan
+    | SearchPlan
     | Preload
     | Exclude
     | Start
@@ -168,7 +168,8 @@ def select_members(
     running_ids = set(observation.generation.agent_ids if observation.generation else ())
     candidates = [a for a in ready if not a.is_backing_off or a.agent_id in running_ids]
     dedicated_id = observation.coordinator_id if policy.coordinator_host_count else None
-    # Members hold shards, so spares only fill vacancies and replace stragglers and failed disks.
+    # Members hold shards, so spares only join below the host limit, or replace stragglers and
+    # failed disks.
     ranked = sorted(
         candidates,
         key=lambda agent: (
@@ -213,7 +214,8 @@ def select_restarted(
         for agent in connected
         if agent.is_commit_member and agent.worker_count
         if not (agent.has_trained or agent.is_backing_off or agent.is_leaving)
-        if (agent.age_seconds if is_blocked else observation.idle_seconds) < policy.timeouts.restart
+        if (agent.age_seconds if is_blocked else observation.idle_seconds)
+        < policy.timeouts.restart_seconds
     ]
 
 
@@ -221,10 +223,10 @@ def decide_action(observation: Observation, policy: Policy) -> Decision:
     if observation.generation:
         return decide_during_generation(observation, observation.generation, policy)
     decision = decide_between_generations(observation, policy)
-    if isinstance(decision, Wait) and observation.idle_seconds > policy.timeouts.wait:
+    if isinstance(decision, Wait) and observation.idle_seconds > policy.timeouts.wait_seconds:
         return End(
             RESUMABLE_EXIT_STATUS,
-            f"Gave up after {policy.timeouts.wait:g} s of waiting: {decision.reason}",
+            f"Gave up after {policy.timeouts.wait_seconds:g} s of waiting: {decision.reason}",
         )
     return decision
 
@@ -240,19 +242,18 @@ def find_fault(
         agent_id, failure = min(generation.failures, key=lambda item: item[1].kind == "peer")
         return Pause(failure, (agent_id,) if agent_id and failure.kind == "host" else ())
     member_ids = set(generation.agent_ids)
-    timeout = policy.timeouts.host
-    silent = [
+    timeout = policy.timeouts.host_seconds
+    expired = [
         agent
         for agent in observation.agents
         if agent.agent_id in member_ids
         and agent.heartbeat_age_seconds >= (timeout if agent.is_registered else timeout / 2)
     ]
-    if silent:
-        message = (
-            f"no heartbeat from {format_names(silent)} for {silent[0].heartbeat_age_seconds:.1f} s"
-        )
+    if expired:
+        age_seconds = expired[0].heartbeat_age_seconds
+        message = f"no heartbeat from {format_names(expired)} for {age_seconds:.1f} s"
         return Pause(Failure(kind="peer", message=message))
-    if generation.stalled_seconds > policy.timeouts.progress * 2**observation.stall_count:
+    if generation.stalled_seconds > policy.timeouts.progress_seconds * 2**observation.stall_count:
         message = f"no progress in {generation.phase} for {generation.stalled_seconds:.0f} s"
         return Pause(Failure(kind="stall", message=message))
     return None
@@ -260,7 +261,7 @@ def find_fault(
 
 def handle_stragglers(
     observation: Observation, generation: GenerationView, policy: Policy, ready: Sequence[AgentView]
-) -> Plan | Stop | Pause | None:
+) -> SearchPlan | Stop | Pause | None:
     """Training continues until the plan without the stragglers, or with their speeds, is known."""
     if not generation.has_outdated_speeds and not any(agent.straggler for agent in ready):
         return None
@@ -273,7 +274,7 @@ def handle_stragglers(
     elif not generation.has_outdated_speeds:
         return None
     if not generation.is_stopping:
-        return Stop(description) if generation.planned_ids == agent_ids else Plan(agent_ids)
+        return Stop(description) if generation.planned_ids == agent_ids else SearchPlan(agent_ids)
     is_overdue = is_commit_overdue(generation.stopping_seconds, generation.uncommitted_seconds)
     if is_overdue and any(straggler.delays_commits for straggler in removed):
         return Pause(Failure(kind="peer", message=description))
@@ -317,7 +318,7 @@ def decide_during_generation(
         return Continue()
     agent_ids = select_members(observation, policy, ready)
     if not member_ids.issubset(agent.agent_id for agent in connected):
-        return Plan(agent_ids) if agent_ids else Continue()  # A member's timeout is running.
+        return SearchPlan(agent_ids) if agent_ids else Continue()  # A member's timeout is running.
     if generation.has_proposal and not any(
         a.delays_commits for a in ready if a.agent_id in member_ids
     ):
@@ -328,7 +329,9 @@ def decide_during_generation(
     if generation.is_repairing:  # A stop now would leave all hosts idle until it has finished.
         return Continue()
     # Hosts that start together join together.
-    if any(agent.age_seconds < policy.timeouts.restart for agent in select_starting(connected)):
+    if any(
+        agent.age_seconds < policy.timeouts.restart_seconds for agent in select_starting(connected)
+    ):
         return Continue()
     if generation.preloaded_ids != agent_ids:
         return Preload(agent_ids)
@@ -342,11 +345,11 @@ def find_restart_delay(
 ) -> Wait | None:
     ready, starting = select_ready(connected), select_starting(connected)
     if policy.fixed_agent_count:
-        expected_count, timeout = policy.fixed_agent_count, policy.timeouts.progress
+        expected_count, timeout = policy.fixed_agent_count, policy.timeouts.progress_seconds
     else:
         # Hosts that were lost before the previous generation are not expected back.
         expected_count = observation.previous_host_count or policy.min_host_count
-        timeout = policy.timeouts.restart
+        timeout = policy.timeouts.restart_seconds
     if not observation.has_head and len(ready) + len(starting) < policy.min_host_count:
         host_count = len(ready) + len(starting)
         return Wait(f"{host_count} of the {policy.min_host_count} hosts of --min-hosts have joined")
@@ -370,12 +373,12 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     seconds_since_change = min(
         [observation.term_seconds, *(a.age_seconds for a in observation.agents)]
     )
-    if observation.unconnected_agent_count and seconds_since_change < policy.timeouts.probe:
+    if observation.unconnected_agent_count and seconds_since_change < policy.timeouts.probe_seconds:
         return Wait("hosts are connecting to the coordinator")
     alive = [
         a
         for a in observation.agents
-        if a.is_registered or a.heartbeat_age_seconds < policy.timeouts.host / 2
+        if a.is_registered or a.heartbeat_age_seconds < policy.timeouts.host_seconds / 2
     ]
     leaving_flags = {agent.is_leaving for agent in alive if agent.worker_count}
     if leaving_flags == {True} and not observation.unconnected_agent_count:
@@ -385,7 +388,9 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     )
     if 2 * len(connected) < registered_count:
         reason = f"only {len(connected)} of {registered_count} hosts reach the coordinator"
-        return Resign(reason) if seconds_since_change > policy.timeouts.host else Wait(reason)
+        return (
+            Resign(reason) if seconds_since_change > policy.timeouts.host_seconds else Wait(reason)
+        )
     if any(a.is_leaving and a.agent_id == observation.coordinator_id for a in connected):
         return Resign("the coordinator received a signal")
 

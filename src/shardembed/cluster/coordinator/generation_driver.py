@@ -18,8 +18,8 @@ from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata
 from shardembed.cluster.common.messages import (
     Begin,
     Command,
+    CommandHeader,
     CommitPart,
-    Envelope,
     Evaluate,
     EvaluationPart,
     Export,
@@ -108,27 +108,27 @@ class GenerationDriver:
         self._planning.start_search(self.request.members)
         commits = self._begin_generation()
         manifest = commits.manifest
-        attachment = None
+        cluster_state = None
         if manifest:
-            attachment = decode_cluster_state(manifest)
-            check_commit(manifest, attachment, self._host.job, prepared)
-            self._update_state(committed_disk_ids=frozenset(attachment.disk_ids))
-        skipped_rows = attachment.skipped_rows if attachment else SkippedRows()
+            cluster_state = decode_cluster_state(manifest)
+            check_commit(manifest, cluster_state, self._host.job, prepared)
+            self._update_state(committed_disk_ids=frozenset(cluster_state.disk_ids))
+        skipped_rows = cluster_state.skipped_rows if cluster_state else SkippedRows()
         self._update_state(skipped_rows=skipped_rows)
         skipped_rows.check_limit(self._host.job)
         members = self.request.members
         disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
         if self.request.is_coordinator_dedicated:
             self._host.release_shards()
-        elif attachment and attachment.disk_ids != disk_ids:
+        elif cluster_state and cluster_state.disk_ids != disk_ids:
             # The search needs up to 200 MB on a host that the last plan may have filled.
             prepared.store.arena.release_free_memory(keeps_growing_buffers=True)
             release_heap_memory()
         hardware = self._planning.measure_hardware(
-            members, attachment, self.request.is_restart, self._run_command
+            members, cluster_state, self.request.is_restart, self._run_command
         )
         placement = self._planning.choose_placement(
-            members, hardware, manifest, attachment, self._cancellation
+            members, hardware, manifest, cluster_state, self._cancellation
         )
         plan = placement.result.plan
         self._update_state(estimate=placement.result.estimate)
@@ -144,33 +144,35 @@ class GenerationDriver:
         if manifest:
             commits.check_digests([result.digest for result in results])
         progress = manifest.progress if manifest else build_initial_progress(results)
-        baseline = attachment.baseline if attachment else self._evaluate_warm_start(progress)
+        baseline = cluster_state.baseline if cluster_state else self._evaluate_warm_start(progress)
         self._update_state(baseline=baseline)
         if self._state.head and progress.step == prepared.step_count:
             self._update_state(finish_time=self._state.head.time)
 
         # The next recovery keeps the shards of the latest manifest's plan where they are.
         is_unchanged = (
-            manifest and attachment and (manifest.plan, attachment.disk_ids) == (plan, disk_ids)
+            manifest
+            and cluster_state
+            and (manifest.plan, cluster_state.disk_ids) == (plan, disk_ids)
         )
         starts_with_commit = self.request.requires_commit or not is_unchanged
         self._update_state(start_step=progress.step, starts_with_commit=starts_with_commit)
         self._enter_phase("training")
         self._broadcast_command(Train(progress, starts_with_commit))
-        attachment = ClusterState(
+        cluster_state = ClusterState(
             identity=prepared.identity,
             statistics=placement.statistics,
             link=hardware.link,
             plan_settings=describe_plan_settings(self._host.job),
             disk_ids=disk_ids,
-            warm_start_report=(attachment or results[0]).warm_start_report,
+            warm_start_report=(cluster_state or results[0]).warm_start_report,
             kernel_times=hardware.kernel_times,
             correction=placement.hardware.correction,
-            warm_start_id=(attachment or results[0]).warm_start_id,
+            warm_start_id=(cluster_state or results[0]).warm_start_id,
             baseline=baseline,
         )
-        self._update_state(warm_start_report=attachment.warm_start_report)
-        progress = self._commit_snapshots(commits, attachment)
+        self._update_state(warm_start_report=cluster_state.warm_start_report)
+        progress = self._commit_snapshots(commits, cluster_state)
         self._update_state(progress=progress)
         self._update_state(totals=tuple(self._run_command(ReportTotals(), HostTotals)))
 
@@ -198,8 +200,10 @@ class GenerationDriver:
 
     def _broadcast_command(self, command: Command) -> None:
         self._cancellation.raise_if_canceled()
-        envelope = Envelope(self._get_generation().generation_id, self.addresses)
-        self._host.control_rpc.broadcast_command(envelope, command, self._host.timeouts.progress)
+        header = CommandHeader(self._get_generation().generation_id, self.addresses)
+        self._host.control_rpc.broadcast_command(
+            header, command, self._host.timeouts.progress_seconds
+        )
 
     def _run_command(self, command: Command, result_type: Any) -> list[Any]:
         self._broadcast_command(command)
@@ -244,7 +248,11 @@ class GenerationDriver:
 
         def fetch_inventory(address: str) -> Inventory | None:
             is_member = address in member_addresses
-            timeout = self._host.timeouts.progress if is_member else self._host.timeouts.host
+            timeout = (
+                self._host.timeouts.progress_seconds
+                if is_member
+                else self._host.timeouts.host_seconds
+            )
             try:
                 return self._host.control_rpc.call(address, "inventory", None, Inventory, timeout)
             except PeerError:
@@ -267,7 +275,7 @@ class GenerationDriver:
         self._update_state(head=head, store_call_time=None)
 
     def _commit_snapshots(
-        self, commits: CommitCoordinator, attachment: ClusterState
+        self, commits: CommitCoordinator, cluster_state: ClusterState
     ) -> TrainingProgress:
         """Commit each snapshot of the hosts until they have stopped, and return their progress."""
         result_collector = self.result_collector
@@ -279,20 +287,20 @@ class GenerationDriver:
             )
             if result_collector.is_complete(key):
                 self._commit_snapshot(
-                    commits, result_collector.gather_results(key, CommitPart), attachment
+                    commits, result_collector.gather_results(key, CommitPart), cluster_state
                 )
             else:
                 result = result_collector.gather_results("Train", TrainResult)[0]
         return result.progress
 
     def _commit_snapshot(
-        self, commits: CommitCoordinator, parts: list[CommitPart], attachment: ClusterState
+        self, commits: CommitCoordinator, parts: list[CommitPart], cluster_state: ClusterState
     ) -> None:
         dense_layout = self._host.get_prepared_job().dense_layout
         host_commits = [part.commit for part in parts]
         skipped_rows = self._add_skipped_samples(parts)
         content = msgspec.msgpack.encode(
-            msgspec.structs.replace(attachment, skipped_rows=skipped_rows)
+            msgspec.structs.replace(cluster_state, skipped_rows=skipped_rows)
         )
         head = commits.write_manifest(host_commits, self._host.job, dense_layout, content)
         self._publish_head(head)
@@ -301,7 +309,7 @@ class GenerationDriver:
         self._update_state(
             confirmed_head=head,
             confirmed_manifest=commits.manifest,
-            committed_disk_ids=frozenset(attachment.disk_ids),
+            committed_disk_ids=frozenset(cluster_state.disk_ids),
             commit_count=self._state.commit_count + 1,
         )
         self._planning.review_commit(parts, head.step)

@@ -146,13 +146,15 @@ def build_policy(job: Job, settings: AgentSettings, observation: Observation) ->
         coordinator_host_count=settings.coordinator_host_count
         or min(agent_count // HOSTS_PER_COORDINATOR_HOST, MAX_COORDINATOR_HOST_COUNT),
         fixed_agent_count=settings.local_agent_count,
-        timeouts=settings.timeouts.scale(max(len(observation.agents), agent_count)),
+        timeouts=settings.timeouts.scale_to_cluster(max(len(observation.agents), agent_count)),
     )
 
 
 def select_connected(observation: Observation, policy: Policy) -> list[AgentView]:
-    """Return the agents to build on. Ending a generation takes twice as long a silence."""
-    return [a for a in observation.agents if a.heartbeat_age_seconds < policy.timeouts.host / 2]
+    """Return the agents to build on. Ending a generation takes twice the heartbeat age."""
+    return [
+        a for a in observation.agents if a.heartbeat_age_seconds < policy.timeouts.host_seconds / 2
+    ]
 
 
 def select_ready(agents: Iterable[AgentView]) -> list[AgentView]:

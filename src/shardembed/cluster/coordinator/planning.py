@@ -78,7 +78,7 @@ class PendingSearch(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Placement:
+class MemberPlacement:
     member_keys: tuple[MemberKey, ...]
     cluster: ClusterDescription
     hardware: Hardware
@@ -109,7 +109,7 @@ class Planning:
         self._host = host
         self._initial_statistics: Future[Statistics] | None = None
         self._reviewer: PlanReviewer | None = None
-        self._placement: Placement | None = None
+        self._placement: MemberPlacement | None = None
         self._pending: PendingSearch | None = None
         self._has_proposal = False
         # The control loop and the scripts of generations share the cache.
@@ -127,22 +127,22 @@ class Planning:
     def measure_hardware(
         self,
         members: Sequence[Heartbeat],
-        attachment: ClusterState | None,
+        cluster_state: ClusterState | None,
         is_restart: bool,
         run_command: Callable[[Command, Any], list[Any]],
     ) -> Hardware:
         """Measure the hosts at a start or restart. A recovery uses the earlier results."""
         job, prepared = self._host.job, self._host.get_prepared_job()
         link, kernel_times, correction = None, {}, Correction()
-        if attachment and not is_restart:
-            link, kernel_times = attachment.link, attachment.kernel_times
-            correction = attachment.correction
+        if cluster_state and not is_restart:
+            link, kernel_times = cluster_state.link, cluster_state.kernel_times
+            correction = cluster_state.correction
         # This also waits for the sampling, which would disturb the measurements.
-        statistics = self._get_statistics(attachment)
+        statistics = self._get_statistics(cluster_state)
         lookup_count = sum(table.lookup_rate for table in statistics.tables)
         lookup_count *= prepared.step_count * job.training.batch_size
         is_long = lookup_count >= MIN_MEASURED_LOOKUP_COUNT
-        if is_long and (is_restart or not attachment):
+        if is_long and (is_restart or not cluster_state):
             results = run_command(MeasureKernels(list_vector_rates(job, statistics)), KernelTimes)
             disk_ids = (heartbeat.member.disk_id for heartbeat in members)
             kernel_times = dict(zip(disk_ids, results, strict=True))
@@ -173,10 +173,10 @@ class Planning:
         members: Sequence[Heartbeat],
         hardware: Hardware,
         manifest: Manifest | None,
-        attachment: ClusterState | None,
+        cluster_state: ClusterState | None,
         cancellation: Cancellation,
-    ) -> Placement:
-        keys, statistics = list_member_keys(members), self._get_statistics(attachment)
+    ) -> MemberPlacement:
+        keys, statistics = list_member_keys(members), self._get_statistics(cluster_state)
         with self._lock:
             cancellation.raise_if_canceled()
             self._reviewer, self._has_proposal = None, False
@@ -185,10 +185,10 @@ class Planning:
                 self._set_placement(self._placement)
                 return self._placement
             if self._pending is None or self._pending.member_keys != keys:
-                previous_plan, disk_ids = None, attachment.disk_ids if attachment else ()
+                previous_plan, disk_ids = None, cluster_state.disk_ids if cluster_state else ()
                 # With other plan settings, no shard needs to stay in place.
                 plan_settings = describe_plan_settings(self._host.job)
-                if manifest and attachment and attachment.plan_settings == plan_settings:
+                if manifest and cluster_state and cluster_state.plan_settings == plan_settings:
                     previous_plan = manifest.plan
                 self._replace_search(members, hardware, statistics, previous_plan, disk_ids)
             pending = self._pending
@@ -199,7 +199,7 @@ class Planning:
             with self._lock:
                 if self._pending is pending and pending.search.task.done():
                     self._pending = None
-        placement = Placement(keys, pending.cluster, hardware, statistics, result)
+        placement = MemberPlacement(keys, pending.cluster, hardware, statistics, result)
         with self._lock:
             cancellation.raise_if_canceled()
             self._set_placement(placement)
@@ -227,7 +227,7 @@ class Planning:
                 self._set_placement(placement)
             return self._has_proposal
 
-    def _set_placement(self, placement: Placement) -> None:
+    def _set_placement(self, placement: MemberPlacement) -> None:
         inputs = (placement.cluster, placement.statistics, placement.result, placement.measurements)
         self._placement, self._reviewer = placement, PlanReviewer(self._host, *inputs)
 
@@ -270,12 +270,12 @@ class Planning:
         keys = list_member_keys(members)
         self._pending = PendingSearch(keys, cluster, PlanSearch(search, uses_process))
 
-    def _get_statistics(self, attachment: ClusterState | None) -> Statistics:
+    def _get_statistics(self, cluster_state: ClusterState | None) -> Statistics:
         if self._placement:
             return self._placement.statistics
         # Other plan settings may need other statistics.
-        if attachment and attachment.plan_settings == describe_plan_settings(self._host.job):
-            return attachment.statistics
+        if cluster_state and cluster_state.plan_settings == describe_plan_settings(self._host.job):
+            return cluster_state.statistics
         self.start_statistics()
         assert self._initial_statistics
         return self._initial_statistics.result()

@@ -38,7 +38,7 @@ def preload_shards(
         request = PreloadRequest(plan, host_index, tuple(assignments[host_index]), sequence)
         with contextlib.suppress(ShardembedError):  # Then the restore loads all rows.
             host.control_rpc.call(
-                addresses[host_index], "preload", request, None, host.timeouts.wait
+                addresses[host_index], "preload", request, None, host.timeouts.wait_seconds
             )
 
     map_in_threads(call_host, list(addresses), MAX_CONCURRENT_CALLS)

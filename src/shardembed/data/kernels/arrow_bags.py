@@ -60,7 +60,7 @@ def read_bit(bitmap: int, index: int) -> int:
 
 
 @inline_kernel
-def widen(source: NDArray, output: NDArray[np.int64]) -> None:
+def copy_as_int64(source: NDArray, output: NDArray[np.int64]) -> None:
     for index in range(len(output)):
         output[index] = source[index]
 
@@ -75,19 +75,19 @@ def read_integers(
     )
     length = len(output)
     if integer_format == -4:
-        widen(view_memory(address, length, np.int32), output)
+        copy_as_int64(view_memory(address, length, np.int32), output)
     elif integer_format == 4:
-        widen(view_memory(address, length, np.uint32), output)
+        copy_as_int64(view_memory(address, length, np.uint32), output)
     elif integer_format == -2:
-        widen(view_memory(address, length, np.int16), output)
+        copy_as_int64(view_memory(address, length, np.int16), output)
     elif integer_format == 2:
-        widen(view_memory(address, length, np.uint16), output)
+        copy_as_int64(view_memory(address, length, np.uint16), output)
     elif integer_format == -1:
-        widen(view_memory(address, length, np.int8), output)
+        copy_as_int64(view_memory(address, length, np.int8), output)
     elif integer_format == 1:
-        widen(view_memory(address, length, np.uint8), output)
+        copy_as_int64(view_memory(address, length, np.uint8), output)
     else:
-        widen(view_memory(address, length, np.int64), output)
+        copy_as_int64(view_memory(address, length, np.int64), output)
 
 
 @kernel

@@ -1,7 +1,7 @@
 """A manager's location table of relocated rows, which decides every move of those rows.
 
 storage/slots.py defines slots and managers. No two hosts ever have to agree on a decision. A row's
-entry and its location are the manager's indices of its home slot and of its current slot. A group
+entry and its location are the manager's indices of its owner slot and of its current slot. A group
 is the slots of one host and class: `host * class_count + class`.
 
 A host sends a manager the entries that it needs, as int32. The manager returns one order per entry,
@@ -26,12 +26,12 @@ NO_ROW = -1
 SEND_EARLY, SEND_LATE, RECEIVE_EARLY, RECEIVE_LATE, ACCESS, READ = range(6)
 KIND_BITS = 3
 ENTRY_PREFETCH_DISTANCE = 16
-STAMP_MASK = 2**32 - 1
+USE_INDEX_MASK = 2**32 - 1
 
-# Columns of LocationArrays.entries. A stamp is the running number of the row's latest use.
-LOCATION, STAMP = range(2)
+# Columns of LocationArrays.entries. A use index is the running number of the row's latest use.
+LOCATION, LAST_USE_INDEX = range(2)
 # Elements of LocationArrays.counters.
-FIRST_STAMP, PREVIOUS_STAMP_COUNT = range(2)
+FIRST_USE_INDEX, PREVIOUS_USE_COUNT = range(2)
 
 USED_ROW = np.dtype(
     [
@@ -45,7 +45,7 @@ USED_ROW = np.dtype(
 class LocationArrays(NamedTuple):
     class_count: int
     group_starts: NDArray[np.int64]
-    entries: NDArray[np.int32]  # The location is NO_ROW if the slot is the home of no row.
+    entries: NDArray[np.int32]  # The location is NO_ROW if the slot is the owner slot of no row.
     free_slots: NDArray[np.int32]  # A stack per group, from its start to `free_stops`.
     free_stops: NDArray[np.int64]
     # From here to its end, each group has the slots that the next step makes free.
@@ -75,29 +75,30 @@ def list_used_rows(
     Return their count, or `~host` if a host asked for an invalid entry.
     """
     class_count, group_starts, entries, _, _, _, counters = arrays
-    first_stamp, count = counters[FIRST_STAMP], 0
+    first_use_index, count = counters[FIRST_USE_INDEX], 0
     for host in range(len(offsets)):
         address, query_count = base + offsets[host], query_starts[host + 1] - query_starts[host]
         for query in range(query_count):
             entry = read_entry(simd.get_address(entries), address, query, query_count)
             if entry >= len(entries) or entries[entry, LOCATION] == NO_ROW:
                 return ~host
-            index = (entries[entry, STAMP] - first_stamp) & STAMP_MASK
+            index = (entries[entry, LAST_USE_INDEX] - first_use_index) & USE_INDEX_MASK
             if index >= count or used_rows[index]["entry"] != entry:
                 row, location = used_rows[count], entries[entry, LOCATION]
-                # After the stamps wrap around, an old one can look recent. That only delays a move.
-                row["is_late"] = index > STAMP_MASK - counters[PREVIOUS_STAMP_COUNT]
+                # After the use indices wrap around, an old one can look recent. That only delays a
+                # move.
+                row["is_late"] = index > USE_INDEX_MASK - counters[PREVIOUS_USE_COUNT]
                 group = find_interval(group_starts, 0, len(group_starts) - 1, location)
                 row["entry"], row["old_group"] = entry, group
                 row["next_users"] = row["source_uses_row"] = 0
                 row["old_location"] = row["new_location"] = location
                 row["source"], row["target"] = np.uint32(group) // np.uint32(class_count), host
-                entries[entry, STAMP] = first_stamp + count
+                entries[entry, LAST_USE_INDEX] = first_use_index + count
                 index, count = count, count + 1
             query_rows[query_starts[host] + query] = index
             used_rows[index]["source_uses_row"] |= used_rows[index]["source"] == host
-    counters[FIRST_STAMP] += count
-    counters[PREVIOUS_STAMP_COUNT] = count
+    counters[FIRST_USE_INDEX] += count
+    counters[PREVIOUS_USE_COUNT] = count
     return count
 
 
@@ -110,27 +111,27 @@ def mark_next_users(
     used_rows: NDArray[np.void],
 ) -> None:
     """Read the queries of the next step, whose own call of `list_used_rows` validates them."""
-    entries, first_stamp = arrays.entries, arrays.counters[FIRST_STAMP] - len(used_rows)
+    entries, first_use_index = arrays.entries, arrays.counters[FIRST_USE_INDEX] - len(used_rows)
     for host in range(len(offsets)):
         address, query_count = base + offsets[host], lengths[host] >> 2
         for query in range(query_count):
             entry = read_entry(simd.get_address(entries), address, query, query_count)
             if entry < len(entries):
-                index = (entries[entry, STAMP] - first_stamp) & STAMP_MASK
+                index = (entries[entry, LAST_USE_INDEX] - first_use_index) & USE_INDEX_MASK
                 if index < len(used_rows):
                     used_rows[index]["next_users"] |= 1 << host % 32
 
 
 @inline_kernel
-def rank_target(row: np.void, stamp: int, host: int) -> int:
+def rank_target(row: np.void, use_index: int, host: int) -> int:
     """Prefer a user in the next step, and then the current host. Choose among others at random."""
     rank = (np.int64(row["next_users"]) >> host % 32 & 1) << 1 | (host == row["source"])
-    return int(rank << 32 | np.int64(mix_bits(np.uint64(stamp << 16 | host)) >> np.uint64(32)))
+    return int(rank << 32 | np.int64(mix_bits(np.uint64(use_index << 16 | host)) >> np.uint64(32)))
 
 
 @kernel
 def choose_targets(
-    stamp: int,
+    use_index: int,
     used_rows: NDArray[np.void],
     query_starts: NDArray[np.int64],
     query_rows: NDArray[np.int32],
@@ -140,7 +141,7 @@ def choose_targets(
         for query in range(query_starts[host], query_starts[host + 1]):
             index = query_rows[query]
             row = used_rows[index]
-            target, seed = np.int64(row["target"]), stamp + index
+            target, seed = np.int64(row["target"]), use_index + index
             if target != host and rank_target(row, seed, host) > rank_target(row, seed, target):
                 row["target"] = host
 

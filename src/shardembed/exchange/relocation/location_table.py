@@ -7,7 +7,12 @@ from numpy.typing import NDArray
 
 from shardembed.exchange.owner import check_message, check_messages
 from shardembed.exchange.relocation import location_kernels
-from shardembed.exchange.relocation.location_kernels import FIRST_STAMP, LOCATION, NO_ROW, USED_ROW
+from shardembed.exchange.relocation.location_kernels import (
+    FIRST_USE_INDEX,
+    LOCATION,
+    NO_ROW,
+    USED_ROW,
+)
 from shardembed.storage.slots import SlotLayout
 from shardembed.system.arena import Scope
 
@@ -79,8 +84,8 @@ class RowLocationTable:
                 location_kernels.mark_next_users(
                     scope.arena.address, arrays, next_queries[0], next_queries[1], used_rows[:count]
                 )
-            stamp = arrays.counters[FIRST_STAMP]
-            location_kernels.choose_targets(stamp, used_rows, query_starts, query_rows)
+            use_index = arrays.counters[FIRST_USE_INDEX]
+            location_kernels.choose_targets(use_index, used_rows, query_starts, query_rows)
             moves = temporary.create_array(np.int32, 2, count)
             move_count = location_kernels.decide_moves(arrays, used_rows[:count], moves)
             orders = scope.create_array(np.uint32, 2 * query_count)

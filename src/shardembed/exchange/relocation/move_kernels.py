@@ -24,7 +24,7 @@ from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.storage.slots import SlotArrays
 
 
-class MoveOrders(NamedTuple):
+class MoveCommands(NamedTuple):
     """Rows to send or receive, in the order of the managers' messages."""
 
     keys: NDArray[np.int64]  # `index in held_shards << ROW_KEY_BITS | row`
@@ -65,9 +65,11 @@ def list_queries(
     convert_counts_to_starts(manager_starts)
     cursors = manager_starts.copy()
     for query in range(count):
-        home = np.uint64(shards[keys[query] >> ROW_KEY_BITS].first_slot + (keys[query] & ROW_MASK))
-        manager, copies[query] = home % host_count, -1
-        entries[cursors[manager]], entry_queries[cursors[manager]] = home // host_count, query
+        owner_slot = np.uint64(
+            shards[keys[query] >> ROW_KEY_BITS].first_slot + (keys[query] & ROW_MASK)
+        )
+        manager, copies[query] = owner_slot % host_count, -1
+        entries[cursors[manager]], entry_queries[cursors[manager]] = owner_slot // host_count, query
         cursors[manager] += 1
 
 
@@ -87,7 +89,7 @@ def read_orders(
     slots: SlotArrays,
     host_index: int,
     queries: RowQueries,
-    moves: MoveOrders,
+    moves: MoveCommands,
 ) -> int:
     """Replace each key of `queries` by that of the row's slot in this step, and fill in `moves`.
 
@@ -137,7 +139,7 @@ def read_orders(
 
 
 @kernel
-def sort_moves(moves: MoveOrders, row_keys: NDArray[np.int64]) -> None:
+def sort_moves(moves: MoveCommands, row_keys: NDArray[np.int64]) -> None:
     """Write the keys of `moves` by kind, then peer, then manager."""
     keys, lists, cursors = moves.keys, moves.lists, moves.list_starts.copy()
     for index in range(len(row_keys)):

@@ -13,7 +13,7 @@ from shardembed.exchange.relocation.location_kernels import (
     RECEIVE_EARLY,
     SEND_EARLY,
 )
-from shardembed.exchange.relocation.move_kernels import MoveOrders
+from shardembed.exchange.relocation.move_kernels import MoveCommands
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.requester import create_hash_slots, create_outgoing
 from shardembed.exchange.requester_kernels import RowQueries
@@ -66,7 +66,7 @@ def read_locations(
     host_count, order_count = routing.host_count, int(lengths.sum()) // 4
     check_messages(lengths % 4 != 0, "row locations")
     with scope.create_child() as temporary:
-        orders = MoveOrders(
+        orders = MoveCommands(
             temporary.create_array(np.int64, order_count),
             temporary.create_array(np.int32, order_count),
             np.zeros((ACCESS + 1) * host_count, np.int64),

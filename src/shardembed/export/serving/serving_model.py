@@ -183,8 +183,8 @@ def round_rows(rows: Tensor, bit_count: int) -> Tensor:
     for block in rows.double().split(COLUMN_BLOCK_WIDTH, 1):
         fractions, exponents = block.abs().amax(1, keepdim=True).frexp()
         exponents = exponents + (fractions >= 1 - 2.0**-bit_count) + 1 - bit_count
-        grids = 2.0 ** exponents.double()
-        blocks.append((block / grids).round() * grids)
+        quantization_steps = 2.0 ** exponents.double()
+        blocks.append((block / quantization_steps).round() * quantization_steps)
     return torch.cat(blocks, 1).float()
 
 

@@ -19,7 +19,7 @@ SERIES_TERM_COUNT = 10
 
 @inline_kernel
 def get_shift(exponent: int) -> float:
-    """Return a value whose float64 spacing is `2**exponent`: adding it rounds to that grid."""
+    """Return a value whose float64 spacing is `2**exponent`: adding it rounds to that spacing."""
     return math.ldexp(1.5, exponent + 52)
 
 
@@ -51,7 +51,7 @@ def add_rounded_values(
     """Add `values`, rounded to multiples of `2**exponent`, to the beginning of `sums`.
 
     Return the largest magnitude before rounding, or infinity if a value is NaN. The rounding is
-    valid up to 2**51 grid units; the caller discards `sums` if the magnitude is larger.
+    valid up to 2**51 quantization steps; the caller discards `sums` if the magnitude is larger.
     """
     shift, largest = get_shift(exponent), simd.broadcast(0, np.int32)
     for start in range(0, len(values), LANE_COUNT):

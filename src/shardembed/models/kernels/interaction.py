@@ -46,7 +46,7 @@ def index_vectors(
 
 
 @kernel
-def copy_segments(
+def copy_slices(
     source: NDArray[np.float32],
     source_starts: NDArray[np.int64],
     target: NDArray[np.float32],
@@ -54,7 +54,7 @@ def copy_segments(
     widths: NDArray[np.int64],
     accumulates: bool,
 ) -> None:
-    """Copy segments of `widths` values from `source` to `target`, or add them to it."""
+    """Copy slices of `widths` values from `source` to `target`, or add them to it."""
     for index in range(len(widths)):
         source_row, target_row = source[source_starts[index] :], target[target_starts[index] :]
         if accumulates:

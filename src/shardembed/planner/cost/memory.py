@@ -31,7 +31,7 @@ VECTOR_BUFFER_FACTOR = 1.9
 # The input and the indices that are prepared ahead, per lookup and per served row of one step.
 REQUESTER_INDEX_BYTES = 200
 OWNER_INDEX_BYTES = 95
-# Each thread decodes whole pieces of a row group. Per lookup of one sample.
+# Each thread decodes whole batches of a row group. Per lookup of one sample.
 READER_BYTES = 8192 * 30
 MAX_READER_BYTES = 240 * 2**20
 # For the rows of the steps that run before the commit has read anything.

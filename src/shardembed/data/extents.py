@@ -1,4 +1,4 @@
-"""The segments of a listing, and the decoding of their rows."""
+"""The extents of a listing, and the decoding of their rows."""
 
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
@@ -21,16 +21,16 @@ from shardembed.data.partitions import append_partition_columns, find_partition_
 from shardembed.data.text import BlockIndex, TextSource
 
 
-class Segments(NamedTuple):
-    """The non-empty segments of a listing in file order, clipped to its range of rows."""
+class Extents(NamedTuple):
+    """The non-empty extents of a listing in file order, clipped to its range of rows."""
 
     file_indices: NDArray[np.int64]
     row_starts: NDArray[np.int64]  # Within the file
     row_counts: NDArray[np.int64]
 
 
-def build_segments(listing: Listing) -> Segments:
-    runs = [(index, *run) for index, file in enumerate(listing.files) for run in file.segment_runs]
+def build_extents(listing: Listing) -> Extents:
+    runs = [(index, *run) for index, file in enumerate(listing.files) for run in file.extent_runs]
     columns = np.array(runs, np.int64).reshape(-1, 3).T
     file_indices, row_counts = np.repeat(columns[:2], columns[2], axis=1)
     starts = np.cumsum(row_counts) - row_counts
@@ -38,12 +38,12 @@ def build_segments(listing: Listing) -> Segments:
     stops = np.minimum(starts + row_counts, listing.row_stop)
     starts = np.maximum(starts, listing.row_start)
     is_used = starts < stops
-    return Segments(
+    return Extents(
         file_indices[is_used], (starts - file_starts)[is_used], (stops - starts)[is_used]
     )
 
 
-class FileReader:
+class InputReader:
     """Decodes ranges of rows of listed files. One thread at a time may use it."""
 
     def __init__(
@@ -65,7 +65,7 @@ class FileReader:
         self.block_indices: dict[str, BlockIndex] = {}
 
     @classmethod
-    def create_for_listing(cls, job: Job, listing: Listing) -> "FileReader":
+    def create_for_listing(cls, job: Job, listing: Listing) -> "InputReader":
         # With data.eval_fraction, the evaluation rows are the end of the training files.
         is_evaluation = listing.source_key == "eval" or listing.row_start > 0
         return cls(job, get_patterns(job, listing.source_key), skips_unseen_ids=is_evaluation)

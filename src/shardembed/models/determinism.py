@@ -24,21 +24,21 @@ from shardembed.models.user_code import import_function, read_normalized_sources
 from shardembed.models.vectors import index_engine_vectors
 from shardembed.numerics.rows import write_initial_rows
 
-MAX_PROBE_SAMPLE_COUNT = 256
-MAX_PROBE_BAG_LENGTH = 3
-PROBE_VECTOR_SCALE = 0.01
+MAX_SYNTHETIC_SAMPLE_COUNT = 256
+MAX_SYNTHETIC_BAG_LENGTH = 3
+SYNTHETIC_VECTOR_SCALE = 0.01
 MAX_ATTRIBUTE_DEPTH = 3
 # Parameters are compared through the dense table, and the rest is PyTorch's bookkeeping.
 MODULE_INTERNALS = frozenset(vars(nn.Module())) - {"_buffers"}
 
 
-class ProbeInput(NamedTuple):
+class SyntheticInput(NamedTuple):
     batch: SampleBatch
     vectors: NDArray[np.float32]
 
 
-def get_probe_sample_count(job: Job) -> int:
-    return min(job.training.micro_batch_size, job.training.batch_size, MAX_PROBE_SAMPLE_COUNT)
+def get_synthetic_sample_count(job: Job) -> int:
+    return min(job.training.micro_batch_size, job.training.batch_size, MAX_SYNTHETIC_SAMPLE_COUNT)
 
 
 def draw_values(count: int, key: int) -> NDArray[np.float32]:
@@ -48,11 +48,11 @@ def draw_values(count: int, key: int) -> NDArray[np.float32]:
     return values[0] + np.float32(0.5)
 
 
-def create_probe_input(spec: ModelSpec, sample_count: int, key: int) -> ProbeInput:
+def create_synthetic_input(spec: ModelSpec, sample_count: int, key: int) -> SyntheticInput:
     """Return samples in which about half of the bags are empty."""
-    limits = np.array([feature.max_length or MAX_PROBE_BAG_LENGTH for feature in spec.features])
+    limits = np.array([feature.max_length or MAX_SYNTHETIC_BAG_LENGTH for feature in spec.features])
     draws = draw_values(len(limits) * sample_count, key).reshape(-1, sample_count)
-    lengths = np.ceil((2 * draws - 1) * MAX_PROBE_BAG_LENGTH).clip(0, limits[:, None])
+    lengths = np.ceil((2 * draws - 1) * MAX_SYNTHETIC_BAG_LENGTH).clip(0, limits[:, None])
     lengths[:, 0] = 1
     offsets = np.cumsum(np.append(0, lengths), dtype=np.int32)
     labels = np.rint(draw_values(sample_count * spec.label_count, key + 1))
@@ -66,16 +66,16 @@ def create_probe_input(spec: ModelSpec, sample_count: int, key: int) -> ProbeInp
         id_weights=draw_values(offsets[-1], key + 3),
     )
     value_count = index_engine_vectors(spec, batch).value_starts[-1]
-    vectors = (2 * draw_values(value_count, key + 4) - 1) * np.float32(PROBE_VECTOR_SCALE)
-    return ProbeInput(batch, vectors)
+    vectors = (2 * draw_values(value_count, key + 4) - 1) * np.float32(SYNTHETIC_VECTOR_SCALE)
+    return SyntheticInput(batch, vectors)
 
 
 def hash_array(array: NDArray[Any]) -> str:
     return xxhash.xxh3_64_hexdigest(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
 
 
-def hash_training_result(runner: DenseRunner, probe: ProbeInput) -> dict[str, str]:
-    result = runner.train_micro_batch(probe.batch, probe.vectors, 0, 0)
+def hash_training_result(runner: DenseRunner, synthetic: SyntheticInput) -> dict[str, str]:
+    result = runner.train_micro_batch(synthetic.batch, synthetic.vectors, 0, 0)
     hashes = {
         "the loss": f"{result.loss_sum:.9g}",
         "the gradient of the embeddings": hash_array(result.vector_gradients),
@@ -114,17 +114,17 @@ def find_difference(first: Mapping[str, object], second: Mapping[str, object]) -
 
 
 def check_repeatability(
-    runner: DenseRunner, probe: ProbeInput, expected: Mapping[str, str], logits: str
+    runner: DenseRunner, synthetic: SyntheticInput, expected: Mapping[str, str], logits: str
 ) -> None:
-    """Run other micro-batches and then `probe` again, twice. Caches are full after one round."""
-    other = create_probe_input(runner.spec, min(3, probe.batch.sample_count), key=100)
-    single = create_probe_input(runner.spec, 1, key=200)
+    """Run other micro-batches and then `synthetic` again, twice. One round fills the caches."""
+    other = create_synthetic_input(runner.spec, min(3, synthetic.batch.sample_count), key=100)
+    single = create_synthetic_input(runner.spec, 1, key=200)
     attributes = []
     for _ in range(2):
         for inputs in (other, single):
             runner.train_micro_batch(*inputs, 1, 1)
-        difference = find_difference(expected, hash_training_result(runner, probe))
-        if hash_array(runner.predict_logits(*probe)) != logits:
+        difference = find_difference(expected, hash_training_result(runner, synthetic))
+        if hash_array(runner.predict_logits(*synthetic)) != logits:
             difference = difference or "the prediction"
         attributes.append(summarize_attributes(runner.module))
         if name := find_difference(attributes[0], attributes[-1]):
@@ -151,16 +151,16 @@ def check_initialization(runner: DenseRunner) -> None:
         )
 
 
-def probe_model(runner: DenseRunner, values: NDArray[np.float32]) -> str:
+def check_determinism(runner: DenseRunner, values: NDArray[np.float32]) -> str:
     """Check the model of `runner`, which is bound to `values`, and return its fingerprint."""
     job = runner.job
-    probe = create_probe_input(runner.spec, get_probe_sample_count(job), key=0)
+    synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(job), key=0)
     initial_hashes = {
         tensor.name: hash_array(tensor.get_stored_values(values))
         for tensor in runner.layout.tensors
     }
-    result_hashes = hash_training_result(runner, probe)
-    logits = hash_array(runner.predict_logits(*probe))
+    result_hashes = hash_training_result(runner, synthetic)
+    logits = hash_array(runner.predict_logits(*synthetic))
     functions = [
         import_function(setting, reference, job.base_directory)
         for setting, reference in (
@@ -173,7 +173,7 @@ def probe_model(runner: DenseRunner, values: NDArray[np.float32]) -> str:
         for tensor in runner.layout.tensors:
             if hash_array(tensor.get_stored_values(values)) != initial_hashes[tensor.name]:
                 raise build_parameter_write_error(tensor.name)
-        check_repeatability(runner, probe, result_hashes, logits)
+        check_repeatability(runner, synthetic, result_hashes, logits)
         check_initialization(runner)
         functions += [type(layer) for layer in runner.module.modules()]
     sources = read_normalized_sources(functions)
