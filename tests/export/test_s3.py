@@ -63,7 +63,7 @@ def test_upload_with_growing_parts_is_atomic(tmp_path, monkeypatch):
     monkeypatch.setattr(s3_upload, "EQUAL_PART_COUNT", 1)
     content = np.random.default_rng(0).bytes(55 * 2**20)
     with start_s3(tmp_path / "s3") as bucket_url:
-        client, bucket = boto3.GenerationExecutor().client("s3"), bucket_url.removeprefix("s3://")
+        client, bucket = boto3.Session().client("s3"), bucket_url.removeprefix("s3://")
         with open_atomic_output(f"{bucket_url}/scores.csv") as stream:
             stream.write(content[:1000])
             stream.write(content[1000:])
