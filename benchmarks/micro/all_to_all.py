@@ -33,6 +33,7 @@ from shardembed.engine.gather import GatherGraph
 from shardembed.engine.graph import Graph, Messages, Node
 from shardembed.engine.kernels.messages import NO_MESSAGE
 from shardembed.engine.task import Ranges, Task
+from shardembed.errors import PeerError
 from shardembed.launcher.namespaces import create_test_hosts
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
 from shardembed.system.arena import Arena, Scope
@@ -154,12 +155,12 @@ class AllToAllGraph(Graph):
 class EngineMethod:
     def __init__(self, host: Host, generation: str, pair_bytes: int, route: str) -> None:
         graph, stack = AllToAllGraph(host, pair_bytes, route), contextlib.ExitStack()
-        self._engine = stack.enter_context(host.start_engine(generation, route, graph, host.pool))
+        self.engine = stack.enter_context(host.start_engine(generation, route, graph, host.pool))
         self.close = stack.close
 
     def run_step(self, step: int) -> None:
         for _ in ("start_step", "end_step"):
-            self._engine.finish_request(self._engine.take_request(QUEUE_NAME))
+            self.engine.finish_request(self.engine.take_request(QUEUE_NAME))
 
 
 def measure_method(
@@ -187,6 +188,9 @@ def measure_method(
         "cpu_ms_per_step": (host.read_cpu_seconds() - start_cpu_seconds) / arguments.steps,
     }
     slowest = 1000 * gather_maxima(*figures.values())
+    if isinstance(method, EngineMethod):
+        method.engine.stop_workers(TIMEOUT_SECONDS)
+        gather_maxima(0)  # A connection that closes while a peer's workers run fails its engine.
     method.close()
     rate = pair_bytes * arguments.exchanges * len(host.peers) / (slowest[1] / 1000)
     result = {"method": name, "pair_bytes": pair_bytes, "mb_per_second": round(rate / 1e6, 1)}
@@ -212,6 +216,8 @@ def run_host(arguments: argparse.Namespace) -> None:
             result = measure_method(host, name, pair_bytes, gather_maxima)
             if host.index == 0:
                 print(json.dumps(result), flush=True)
+        with contextlib.suppress(PeerError):  # The first host past this barrier disconnects.
+            gather_maxima(0)
 
 
 def launch_test_hosts(arguments: argparse.Namespace) -> None:

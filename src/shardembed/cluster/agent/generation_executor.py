@@ -94,6 +94,7 @@ class GenerationExecutor:
         self.command_name: str | None = None
         self.has_started_training = False
         self.has_unfinished_work = False
+        self._needs_recovery = False
         self.hooks = CommitScheduler(
             host.job.commit,
             host.checkpointer,
@@ -163,6 +164,7 @@ class GenerationExecutor:
                 AbortedError(f"generation {self.generation.number} has ended")
             )
             if reason is not None and (failure or self.has_unfinished_work):
+                self._needs_recovery = True
                 step = self._host.recorder.progress.step
                 self._host.events.append(
                     TrainingPausedEvent(reason=reason, step=step, is_fault=True)
@@ -219,7 +221,7 @@ class GenerationExecutor:
             trainer.close()
         if mesh:
             mesh.close()
-        if trainer and self.has_unfinished_work:
+        if trainer and self._needs_recovery:
             # The old workers are gone in either case. The next generation tries again.
             with contextlib.suppress(WorkerError):
                 self._prepared.workers.pool.fence_workers()

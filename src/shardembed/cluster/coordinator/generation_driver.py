@@ -345,9 +345,9 @@ class GenerationDriver:
         output, refusal = host.settings.output, describe_regression(host.job, summary)
         exit_status = QualityGateError.exit_status if refusal else 0
         if output and not refusal:
+            self._enter_phase("exporting")
             refusal = describe_replacement(output, summary.model_digest, self._state.finish_time)
         if output and not refusal:
-            self._enter_phase("exporting")
             if commits.manifest and has_relocation(commits.manifest.plan):
                 commits.check_digests(self._run_command(ReturnRows(commits.manifest.segments), int))
             host_parts = self._run_command(Export(output), list[PartInfo])
