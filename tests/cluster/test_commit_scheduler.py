@@ -6,6 +6,7 @@ import pytest
 
 from shardembed.cluster.agent import commit_scheduler
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
+from shardembed.cluster.common.commit_interval import smooth_commit_cost
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.telemetry.events import EventLog
@@ -81,3 +82,10 @@ def test_automatic_interval_is_short_after_faults_and_grows_again(tmp_path, monk
     single, repeated = list_intervals(0), list_intervals(0, 60, 120, 180)
     assert single[:2] == repeated[:2] == [5, 14]  # sqrt(2 * 2 s * (19 s + 30 s))
     assert repeated[8] < single[8] < single[-1] == repeated[-1] == 50
+
+
+@pytest.mark.parametrize(
+    ("costs", "expected_seconds"), [([], 0), ([2], 2), ([3, 3, 0], 2), ([90, 1, 2, 3], 2)]
+)
+def test_commit_cost_is_the_mean_of_the_last_three(costs, expected_seconds):
+    assert smooth_commit_cost(costs) == expected_seconds

@@ -1,6 +1,7 @@
 """Connects the step pipeline of one generation to the commit protocol."""
 
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 
@@ -10,10 +11,12 @@ from shardembed.checkpoint.format.records import HostCommit
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.cluster.common.commit_interval import (
     MIN_IDLE_STEP_COUNT,
+    SMOOTHED_COMMIT_COUNT,
     DurationStatistics,
     choose_interval,
     estimate_commit_cost,
     estimate_seconds_between_faults,
+    smooth_commit_cost,
 )
 from shardembed.cluster.common.messages import CommitPart, StepTiming
 from shardembed.cluster.common.step_recorder import StepRecorder
@@ -63,6 +66,7 @@ class CommitScheduler:
         self._reset_measurements()
         self._fault_times = [time.monotonic() - age for age in fault_ages]
         self._previous_interval_seconds = 0.0
+        self._previous_costs: deque[float] = deque(maxlen=SMOOTHED_COMMIT_COUNT)
         self.requires_stop = False
         self.commit_count = 0
 
@@ -71,8 +75,10 @@ class CommitScheduler:
             return self._config.interval_steps * self._recorder.get_recent_times().step_seconds
         if self._config.interval_seconds == "auto":
             now = time.monotonic()
+            # A repair is not rate limited, and predicts nothing about the next commit.
+            latest_costs = [self._estimate_cost()] if self._is_rate_limited else []
             return choose_interval(
-                self._estimate_cost(),
+                smooth_commit_cost([*self._previous_costs, *latest_costs]),
                 estimate_seconds_between_faults(now - each for each in self._fault_times),
                 self._previous_interval_seconds,
             )
@@ -111,7 +117,8 @@ class CommitScheduler:
         medians = np.median(self._step_times or [(0, 0)], axis=0).tolist()
         timing = StepTiming(len(self._step_times), *medians)
         if self._is_rate_limited and self._host_index == 0:
-            self._log_cost(self._estimate_cost())
+            self._previous_costs.append(self._estimate_cost())
+            self._log_cost(self._previous_costs[-1])
         self._previous_interval_seconds = elapsed_seconds
         self._snapshot_time = time.monotonic()
         self._is_rate_limited = is_rate_limited
@@ -141,9 +148,6 @@ class CommitScheduler:
         reach_fault_point("cluster.step", step=report.progress.step, host_index=self._host_index)
 
     def _estimate_cost(self) -> float:
-        """Return the cost of the latest commit. A repair predicts nothing about the next one."""
-        if not self._is_rate_limited:
-            return 0.0
         return estimate_commit_cost(self._busy, self._idle, self._blocked_seconds)
 
     def _log_cost(self, cost_seconds: float) -> None:

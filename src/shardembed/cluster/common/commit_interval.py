@@ -1,7 +1,8 @@
 """The automatic commit interval. See journal/commit-interval.md."""
 
 import math
-from collections.abc import Iterable
+import statistics
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 MIN_INTERVAL_SECONDS = 10.0
@@ -15,6 +16,7 @@ MAX_GROWTH_FACTOR = 4.0
 FAULT_PRIOR_SECONDS = 30.0
 FAULT_EXPIRY_SECONDS = 3600.0
 MIN_IDLE_STEP_COUNT = 5
+SMOOTHED_COMMIT_COUNT = 3
 
 
 @dataclass
@@ -41,6 +43,11 @@ def estimate_commit_cost(
     if not idle.count:
         return blocked_seconds
     return max(blocked_seconds, busy.total - busy.count * idle.total / idle.count)
+
+
+def smooth_commit_cost(costs: Sequence[float]) -> float:
+    """Return the moving average of `costs`, which are in seconds and oldest first, or 0."""
+    return statistics.fmean(costs[-SMOOTHED_COMMIT_COUNT:] or [0.0])
 
 
 def estimate_seconds_between_faults(fault_ages: Iterable[float]) -> float:
