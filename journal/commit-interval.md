@@ -71,4 +71,5 @@ samples/s and for two thirds 30,100. The reference was run for the first 63 of t
 of the table's jobs other than 0.2.0, and all digests were equal.
 
 The estimate is noisy: consecutive commits of one job read 0.1 to 2.6 s, and intervals 10 to 60 s.
-Untried: smoothing it; repairing only the lost pieces; no relocation while faults are frequent.
+[relocation-under-faults.md](relocation-under-faults.md) smooths it and suspends relocation.
+Untried: repairing only the lost pieces.
