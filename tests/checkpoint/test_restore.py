@@ -70,6 +70,14 @@ def count_chunk_reads(cluster, *arguments, **options):
     return len(paths)
 
 
+def test_small_chunks_of_a_segment_share_a_read(tmp_path):
+    with CheckpointCluster(tmp_path, build_job(((20, 8),) * 100)) as cluster:
+        cluster.begin_generation([0])
+        cluster.train(fraction=1.0)
+        segment_count = len(cluster.coordinator.manifest.segments)
+        assert count_chunk_reads(cluster, [0], is_full=True) == 2 * segment_count
+
+
 def test_survivor_reads_only_chunks_with_changed_rows(tmp_path):
     with CheckpointCluster(tmp_path, build_job(((20_000, 128),))) as cluster:
         cluster.begin_generation([0])

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.checkpoint.chunk_reads import ChunkTask, coalesce_tasks, read_chunks
 from shardembed.checkpoint.format.chunk_kernels import ChunkRows, ShardTarget, place_rows
 from shardembed.checkpoint.format.chunks import (
     ChunkEntry,
@@ -57,12 +58,6 @@ def prepare_retained_state(
     return retained_state
 
 
-class ChunkTask(NamedTuple):
-    segment: Segment
-    entry: ChunkEntry
-    shard_indices: list[int]
-
-
 def may_overlap(first: Shard, second: Shard) -> bool:
     """Return whether two regions of one table can have a value in common."""
     return (
@@ -87,13 +82,6 @@ def read_index(
         segment.file, segment.index_offset, byte_count, segment.index_checksum
     )
     return decode_index(content, segment.name, segment.index_offset, layouts, shards)
-
-
-def read_chunk(
-    reader: FileReader, segment: Segment, entry: ChunkEntry, layout: TableLayout
-) -> ChunkRows:
-    content = reader.read_verified(segment.file, entry.offset, entry.byte_count, entry.checksum)
-    return decode_chunk(layout, entry, content, segment.name)
 
 
 class RowLoader:
@@ -166,14 +154,14 @@ class RowLoader:
         # hosts.
         groups = []
         for _, group in itertools.groupby(pairs, key=lambda pair: pair[0].sequence):
-            tasks = itertools.zip_longest(*(self._iterate_tasks(*pair) for pair in group))
-            groups.append(list(filter(None, itertools.chain(*tasks))))
-        for task in itertools.chain(*groups):
+            reads = [coalesce_tasks(self._iterate_tasks(*pair)) for pair in group]
+            groups.append(list(filter(None, itertools.chain(*itertools.zip_longest(*reads)))))
+        for task in itertools.chain.from_iterable(itertools.chain(*groups)):
             self._pending_chunk_counts.update(task.shard_indices)
         completion = self._start_phase(self._finish_range, range(len(shards)), self._is_loaded)
         try:
-            for group_tasks in groups:
-                map_in_threads(self._load_chunk, group_tasks, THREAD_COUNT, self._cancellation)
+            for group_reads in groups:
+                map_in_threads(self._load_chunks, group_reads, THREAD_COUNT, self._cancellation)
         except BaseException as error:
             self._cancellation.cancel(error)  # `completion` is waiting for these chunks.
             raise
@@ -278,9 +266,13 @@ class RowLoader:
             is_stale = is_stale[start : region.position_stop - shard.position_start]
         return bool(is_stale.any())
 
-    def _load_chunk(self, task: ChunkTask) -> None:
+    def _load_chunks(self, tasks: list[ChunkTask]) -> None:
+        for task, content in zip(tasks, read_chunks(self._reader, tasks), strict=True):
+            self._load_chunk(task, content)
+
+    def _load_chunk(self, task: ChunkTask, content: memoryview) -> None:
         segment, entry, shard_indices = task
-        chunk = read_chunk(self._reader, segment, entry, self._layouts[entry.region.table_index])
+        chunk = decode_chunk(self._layouts[entry.region.table_index], entry, content, segment.name)
         counts = self._uninitialized_counts
         self._cancellation.wait_until(lambda: not any(counts[index] for index in shard_indices))
         with self._cancellation.access_rows():

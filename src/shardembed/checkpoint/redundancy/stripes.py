@@ -106,6 +106,14 @@ class FileReader:
         self, file: StoredFile, offset: int, byte_count: int, checksum: int
     ) -> memoryview:
         """Return a range that has `checksum`, or raise CommitUnavailableError."""
+        return self.read_valid_range(
+            file, offset, byte_count, lambda content: compute_checksum(content) == checksum
+        )
+
+    def read_valid_range(
+        self, file: StoredFile, offset: int, byte_count: int, is_valid: Callable[[memoryview], bool]
+    ) -> memoryview:
+        """Like `read_verified`, for a range whose checksums `is_valid` compares."""
         failures: dict[str, None] = {}
         suspects: set[str] = set()
         tried_sources: set[int] = set()
@@ -125,7 +133,7 @@ class FileReader:
             except STORE_ERRORS as error:
                 failures[str(error)] = None
                 continue
-            if compute_checksum(content) == checksum:
+            if is_valid(content):
                 for name in suspects - used_pieces:
                     self._report_corruption(name)
                 return content
