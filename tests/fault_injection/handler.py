@@ -65,7 +65,7 @@ def handle_fault(point, **context):
             run_action(action, fired_path, context)
 
 
-def set_small_send_buffer(connection, queued_bytes):
+def set_small_send_buffer(connection, queued_bytes=None):
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SMALL_BUFFER_BYTES)
 
 
