@@ -225,7 +225,49 @@ time (`f1cda39`, one run).
 With a 60 s interval a commit is confirmed 40 s after its snapshot, so a fault can replay up to 100 s
 of steps.
 
+## Release 0.3.0
+
+A task graph replaced the step driver, and relocation, its commits and the coordinator were redesigned.
+A model that had written none of them read the code and repeated the check, on 16 shared cores at a
+load of 35 to 110. Reading found no missing edge or lost wake-up.
+
+| | Finding | How it showed | State |
+|---|---|---|---|
+| 11 | With relocated rows the workers leave the engine before the export. The watchdog took them for hung if the export made no progress for about the host timeout | Reading, then a test | Fixed, with a test that fails without the fix |
+| 12 | A repeated message blocked its node or replaced another host's. The old mesh refused it | Its test had been removed | Fixed |
+| 13 | A restore made separate requests for each small chunk, and relocation multiplies those by the host count | 6 to 18 s for 8 MB on S3 | Fixed: chunks at most 16 KiB apart share a read of up to 1 MiB. With 600 tables, 4.9 and 6.9 s became 1.6 and 1.5 s. Other limits and large tables were not measured |
+
+| Revision | Run | Faults | Commits | Violations |
+|---|---|---|---|---|
+| `d4f2cbb` | Seeds 27 to 31 with `--features`, 5 hosts | 80 | 469 | 0 |
+| `81ad593` | 4 hosts and a spare on loopback, no fault handler, relocation, commits and export on S3. Also a paused S3 server and the loss of all disks | 14 | 42 | 0 |
+| `81ad593` | The same hosts with their own disks, the grid route, 8 KiB send buffers, `exchange_bits`, clipping and evaluations | 12 | 40 | 0 |
+| `51ceb94` with the fix of finding 13 | Seeds 8 and 9 with chosen scenarios, and seed 32 with `--features` | 33 | 188 | 0 |
+
+- Seed 33 first ended at its start: the campaign's own send buffer patch lacked a default argument.
+- The loopback runs used a host timeout of 6 s and a script that is not kept. Without a fault handler,
+  compiled tasks do not return to the interpreter, which the campaign cannot cover.
+- On `81ad593` the four injected bugs were caught. 16 hosts on the grid route, with 8 KiB send and
+  16 KiB receive buffers, ran 500 steps of a 60,000-row `marketplace` with the reference's digest and
+  no recovery.
+- `test_task_order.py` failed for 4 of 5 edges that were removed on purpose. The fifth, from
+  `gradients_accepted` to `install_replicas`, is implied by other edges.
+
+### Fault tests that changed since 0.2.0
+
+| Change | Verdict |
+|---|---|
+| The injected-bug tests and `check_faults.sh` after a rename | Broken: a stale option and a stale directory. Repaired |
+| The long-bag tests | Failed at import. Repaired |
+| The mesh's tests became the engine's | Weaker: they lost the repeated message, the send that outlasts its exchange, and the abort on the direct route and at a second peer. Restored |
+| A finished peer may disconnect; blocks are freed after a failure; random frame lengths on the mesh | Not restored. A closed connection now ends the generation, the engine's heap is freed as a whole, and frames are no longer reassembled |
+| Stops and snapshots with relocated rows | Stricter: exact steps, and the reference's evaluation |
+| A slow host at a heartbeat age of 3.9 s | As strict: a plan is searched, and training does not pause |
+| A restart after `stop` needs `resume`; a rewritten text file is listed again; clipping uses one norm per step | They follow intended changes |
+| The commit cost excludes noise | Removed with that subtraction, and not restored. It affects only the interval |
+
 ## Not covered
 
-Clock skew, spares, TLS, S3 as `commit.url`, warm starts, an export on separate machines, and a
-planted bug in the metadata store's comparisons.
+Clock skew, TLS, warm starts, an export on separate machines, and an injected bug in the metadata
+store's comparisons. The campaign itself has no spares and no S3. For 0.3.0, neither the whole of
+`check_faults.sh` nor this check on separate machines was run.
