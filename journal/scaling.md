@@ -1,6 +1,7 @@
 # What broke on 16 to 1,000 machines
 
-The [last section](#the-runs-of-release-010) has the conditions and results. The runs on up to 256 hosts used an earlier cost
+The [last section](#the-runs-of-release-010) has the conditions and results of release 0.1.0, and
+[the one before it](#the-task-graph-on-16-and-64-hosts) has later runs. Those of 0.1.0 on up to 256 hosts used an earlier cost
 model than the run on 1,000, and the model was refitted on one machine again after all of them.
 
 ## Memory: fixed
@@ -98,6 +99,64 @@ The planner charges `direct` a full message cost for each of its 1.3 million fra
   inputs were generated with `MALLOC_MMAP_MAX_=0` and a high trim threshold, in 5 s for a sixteenth.
 - The sizing table moved by 26% to 30% between two fits of the cost model on one day (16 workers at
   50 Gbit/s: 2.10, then 1.56 million samples/s). It shows the later fit.
+
+## The task graph on 16 and 64 hosts
+
+All runs are of `ede5b43`, within 11 minutes on the same 64 machines of 8 cores, with one etcd member on
+the first. [The manual](../docs/scaling.md#reproducing) has the jobs. The training rate is taken from
+the first to the second-last `progress` event. No run had a `straggler_found` event or a recovery. Each
+had one `plan_reviewed`, which kept the plan. No run trained for more than 45 s, so this says little
+about false stragglers.
+
+| Target | Result |
+|---|---|
+| 1.4 times the 74,900 samples/s of 0.1.0 | **Missed**: 56,500, or 0.75 times. The plain all-to-all was at 0.72 times that run's (112 and 155 MB/s); 0.1.0 was not run on these machines |
+| Or an exchange at 90% of a plain all-to-all | **Missed**: 82% by mean step times (92 and 112 MB/s). It is 90% by medians (92 and 102). Commit traffic shared the links and is not counted |
+| 3 times TorchRec on 16 hosts | **Two of four groups**: 2.1, 2.7, 4.7 and 3.8 |
+| The automatic route within 10% of the best | `host` beat `grid`. `direct` was not run |
+| A corrected prediction within 25% | **Not measured directly**: no event has it. The step time to which it is fitted was 13% to 20% below the run's median on 64 hosts, and within 23% on 16 |
+
+### 64 hosts
+
+| Minute | Settings | Table route, control route, relocation | Steps | Committed; training samples/s | Step p50; p99, s | Predicted, s | Step at the review, s | CPU, byte, message factors |
+|---|---|---|---|---|---|---|---|---|
+| 0 | Default | `host`, `grid`, yes | 32 | 38,942; 56,503 | 0.582; 1.98 | 0.615 | 0.502 | 1.46, 0.91, 1.0 |
+| 4 | `grid` | `grid`, `grid`, yes | 32 | 35,421; 48,571 | 0.639; 1.54 | 0.728 | 0.555 | 1.43, 0.82, 1.0 |
+| 5 | `host`, no relocation | `host`, `host`, no | 32 | 38,838; 54,451 | 0.601; 2.51 | 1.093 | 0.483 | 1.41, 0.37, 0.55 |
+| 6 | Default | `host`, `grid`, no | 26 of 200 | none; 68,029 | | 0.952 | 0.438 | 1.17, 0.37, 0.74 |
+| 10 | Default | `host`, `grid`, yes | About 60 of 96 | none; 54,198 | | 0.723 | 0.555 | 1.44, 0.82, 1.0 |
+
+The last two were ended early for lack of time, so there is no long run. Step 32 has the digest
+`c5d0e306cbaf4a58` in the first three, and step 14 has one digest in the second and the last. The reference
+was not run for this job. The plain all-to-all ran once, after the first run: 1 MB per pair took 562 ms
+on average, with a median of 620 and a maximum of 1,080.
+
+- The probe is still unstable. It read 0.21 to 0.47 ms per message three times and 1.9 to 2.0 ms twice,
+  with a latency of 0. Default settings therefore chose different plans, and the prediction of the third
+  run was 82% too high.
+- Relocation saves 18% of the bytes (104 and 127 kB per sample), but shows no gain in time. The fastest run
+  had none. One run per plan cannot separate that from the network's variation: `grid` moved 131 MB/s
+  per host, more than the plain all-to-all four minutes earlier.
+- The planner predicted bytes within 1%. It predicted 25,536, 11,648 and 20,376 messages per step, where
+  the summaries have 36,637, 51,711 and 36,776. Whether both count the same unit was not checked.
+- Every host started 8 new workers just before `job_finished`.
+
+### 16 hosts
+
+The four groups ran at the same time. All chose `host` with relocation and 2 rounds, exchanged 79.6 kB per
+sample, and ended step 96 with the reference's digest, `5edef5000bd893bd`.
+
+| Group | Committed; training samples/s | Step p50, s | Predicted, s | Step at the review, s | CPU, byte, message factors | TorchRec samples/s | Its step p50, s |
+|---|---|---|---|---|---|---|---|
+| 1 | 22,042; 24,284 | 0.303 | 0.653 | 0.372 | 1.30, 0.61, 1.0 | 10,330 | 0.76 |
+| 2 | 34,116; 37,566 | 0.206 | 0.330 | 0.186 | 1.02, 0.58, 1.0 | 12,678 | 0.64 |
+| 3 | 28,286; 31,869 | 0.254 | 0.322 | 0.215 | 1.21, 0.71, 1.0 | 5,989 | 1.36 |
+| 4 | 33,000; 35,452 | 0.210 | 0.233 | 0.199 | 1.13, 0.91, 1.0 | 8,735 | 0.90 |
+
+The first TorchRec attempt of each group, one of them with 2 ranks per host, exceeded a timeout of 130 s
+that included its start and `torch.compile`. The table has the second attempts, with 1 rank and 10 steps
+after 3 of warm-up, some minutes after shardembed's runs. A rehearsal on 4 hosts checked only that the
+scripts work: its programs shared the machines.
 
 ## The runs of release 0.1.0
 
