@@ -243,6 +243,7 @@ load of 35 to 110. Reading found no missing edge or lost wake-up.
 | `81ad593` | 4 hosts and a spare on loopback, no fault handler, relocation, commits and export on S3. Also a paused S3 server and the loss of all disks | 14 | 42 | 0 |
 | `81ad593` | The same hosts with their own disks, the grid route, 8 KiB send buffers, `exchange_bits`, clipping and evaluations | 12 | 40 | 0 |
 | `51ceb94` with the fix of finding 13 | Seeds 8 and 9 with chosen scenarios, and seed 32 with `--features` | 33 | 188 | 0 |
+| `95f42a6` | Seeds 7 and 8: a killed worker and coordinator, a restart and the export | 8 | 29 | 0 |
 
 - Seed 33 first ended at its start: the campaign's own send buffer patch lacked a default argument.
   With that fixed, it had 12 faults, 95 commits and no violation.
