@@ -1,0 +1,65 @@
+# Throughput by release
+
+[task-graph.md](task-graph.md) has the design of 0.3.0's engine. This file has the side-by-side runs behind
+`docs/performance.md`. Rates are committed samples per second.
+
+## 0.3.0, main cases
+
+Revision `6c936dd`, seed 507562668, on 16 cores of an idle EPYC of family 25. The order was 0.3.0, 0.2.0,
+TorchRec, three times. `docs/performance.md` has each run of 0.3.0 and TorchRec.
+
+| Case | 0.3.0, median | 0.2.0, each run | Over TorchRec (target) | Over 0.2.0 (target) |
+|---|---|---|---|---|
+| `marketplace` | 31,567 | 21,568; 22,859; 23,494 | 3.04 (3) | 1.38 (1.4) |
+| `marketplace_unlimited` | 38,520 | 26,698; 21,779; 28,745 | 2.57 (2.5) | 1.44 (1.7) |
+| `multihot` | 73,867 | 52,036; 45,961; 53,308 | 3.24 (2.5) | 1.42 (1.7) |
+
+- Every target against 0.2.0 is missed. The expectation from an EPYC of family 26 was a step of 95 ms, bound
+  by the link. Here the step takes 121 ms, the link is 68% busy (target 90%) and the cores are the limit.
+- Relocation cuts the bytes from 74 to 54 kB per sample, and raises memory just above TorchRec's.
+- The two releases ran different step counts for runs of similar length: 1,450 and 800 on `marketplace`.
+  0.2.0's runs were shorter (140 to 152 s) with as many commits, which favors 0.3.0.
+- The only `multihot` run of 0.3.0 with a periodic commit is 3.10 times TorchRec and 1.36 times 0.2.0.
+- TorchRec's `multihot` rate is a third below the 35,250 of the last table, while 0.2.0's is the same. That
+  figure is from another machine and a separately tuned program. Against it, the ratio would be 2.1. The cause
+  is not known.
+- The slowest run of each case has 8 to 15 points more idle time with its last commit than without, in both
+  releases to a similar degree. A slow last commit is the likely cause; it was not investigated.
+
+## 0.3.0, other cases
+
+Revision `688e579`, one run of about 30 s per system, on 16 cores of a machine whose load average reached
+100 from test suites. No reference ran. The figures show where the gaps are, and settle no target.
+
+| Case | Steps | 0.3.0 | 0.2.0 | TorchRec | Over TorchRec | Over 0.2.0 | Targets | p99 over p50 | Launch, s (0.2.0) |
+|---|---|---|---|---|---|---|---|---|---|
+| `one_host` | 513 | 69,573 | 39,887 | 19,275 | 3.61 | 1.74 | none, 1.5 | 1.45 | 10 (9) |
+| `uniform` | 206 | 22,053 | 16,635 | 9,295 | 2.37 | 1.33 | 2.5, 1.3 | 2.31 | 16 (11) |
+| `mixed` | 660 | 90,577 | 44,798 | 32,522 | 2.79 | 2.02 | 2, none | 1.54 | 9 (6) |
+| `long_bags` | 330 | 29,032 | 24,308 | 28,183 | 1.03 | 1.19 | 2, none | 4.69 | 9 (10) |
+| `low_skew` | 513 | 61,584 | 36,600 | 17,243 | 3.57 | 1.68 | 2, none | 1.36 | 9 (9) |
+| `narrow` | 1026 | 161,743 | 75,599 | 45,535 | 3.55 | 2.14 | 2, none | 1.73 | 7 (6) |
+| `mlp` | 59 | 6,936 | 4,378 | 2,365 | 2.93 | 1.58 | 2.5, 1.6 | 2.10 | 23 (14) |
+| `dcn_v2` | 74 | 5,243 | 2,614 | 3,720 | 1.41 | 2.01 | 1.5, 1.3 | 1.67 | 16 (13) |
+| `one_worker` | 938 | 6,322 | 4,444 | 5,819 | 1.09 | 1.42 | 1.8, 1.4 | 3.15 | 46 (44) |
+
+The series timed out before `tapered` and `attention` finished. The largest gaps are `long_bags`, whose
+ratio by median step is 1.4, and `one_worker`. Launch is slower than 0.2.0's in most cases.
+
+## 0.2.0
+
+Revision `be2e3ec`, medians of 3 alternating pairs on machines with other tenants, each with the reference's
+digest. An independent run of the first case on an idle machine gave 2.1 times TorchRec.
+
+| Case | 0.2.0 | TorchRec | Ratio |
+|---|---|---|---|
+| `marketplace` | 23,513 | 10,288 | 2.29 |
+| `marketplace` at 1 Gbit/s | 6,619 | 3,131 | 2.11 |
+| `marketplace_unlimited` | 29,558 | 18,403 | 1.61 |
+| `uniform` | 19,592 | 10,221 | 1.92 |
+| `multihot` | 51,804 | 35,250 | 1.47 |
+| `one_worker` | 4,952 | 4,522 | 1.10 |
+| `mixed` | 48,738 | 35,422 | 1.38 |
+| `long_bags` | 19,250 | 17,016 | 1.13 |
+| `low_skew` | 41,310 | 19,597 | 2.11 |
+| `mlp` | 3,745 | 2,455 | 1.53 |
