@@ -8,7 +8,6 @@ import pytest
 
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.decisions import decide_action, find_excluded
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     GenerationView,
@@ -17,6 +16,8 @@ from shardembed.cluster.coordinator.observation import (
     ProbeResult,
     RetryState,
 )
+from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.members import find_excluded, select_standby_ids
 
 POLICY = Policy(min_host_count=4, required_host_count=3)
 IDS = tuple("abcd")
@@ -212,7 +213,7 @@ def test_dedicated_coordinator_gets_no_shards_and_no_member_becomes_a_standby(
     assert decide_action(observation, policy) == decisions.Start(tuple(expected_members), False)
     running = replace(observation, generation=GenerationView(tuple(expected_members)))
     assert decide_action(running, policy) == decisions.Continue()
-    assert set(decisions.select_standby_ids(running, policy)) == set("bcde") - set(expected_members)
+    assert set(select_standby_ids(running, policy)) == set("bcde") - set(expected_members)
 
 
 def test_recovery_waits_a_bounded_time_for_a_restarted_member():

@@ -5,7 +5,7 @@ import socket
 import pytest
 from pyarrow import fs
 
-from shardembed.cluster.coordinator.decisions import MAX_BLOCKED_ATTEMPT_COUNT
+from shardembed.cluster.coordinator.rules.idle import MAX_BLOCKED_ATTEMPT_COUNT
 from shardembed.config.loader import load_job
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.reference.trainer import run_reference

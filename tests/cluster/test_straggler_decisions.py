@@ -8,13 +8,13 @@ from msgspec import structs
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.decisions import decide_action
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     GenerationView,
     Observation,
     Policy,
 )
+from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.straggler_detection import HostLoad, Suspicion, find_suspects
 from shardembed.cluster.coordinator.straggler_tracker import MIN_PENALTY_SECONDS, StragglerTracker
 from shardembed.planner.cluster import HostDescription

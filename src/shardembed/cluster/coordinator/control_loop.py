@@ -36,6 +36,8 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.probes import probe_agents
 from shardembed.cluster.coordinator.responses import ResponseTable, assign_relays
+from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.members import select_standby_ids
 from shardembed.cluster.coordinator.state import (
     ControlEvent,
     CoordinatorState,
@@ -175,14 +177,14 @@ class Coordinator:
         # Heartbeats that arrived after `tick_time` are still in the queue.
         observation = state.observe_cluster(host.member.agent_id, self.tick_time)
         policy = build_policy(host.job, host.settings, observation)
-        decision = decisions.decide_action(observation, policy)
+        decision = decide_action(observation, policy)
         connected = state.registry.get_heartbeats(
             agent.agent_id for agent in select_connected(observation, policy)
         )
         self._apply_decision(decision, connected, policy)
         is_settled = observation.term_seconds > policy.timeouts.host_seconds
         is_blocked = is_settled and isinstance(decision, decisions.Wait)
-        standby_ids = decisions.select_standby_ids(observation, policy)
+        standby_ids = select_standby_ids(observation, policy)
         self._publish_responses(connected, is_blocked, standby_ids)
 
     def _get_head(self) -> CommitHead | None:

@@ -12,9 +12,9 @@ from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.deadline import estimate_finish_seconds
-from shardembed.cluster.coordinator.decisions import GenerationView
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.observation import GenerationView
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.preloading import PreloadRound, preload_shards
 from shardembed.planner.search import InfeasiblePlanError

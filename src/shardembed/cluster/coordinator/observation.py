@@ -1,6 +1,6 @@
 """The inputs of the coordinator's decision."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
@@ -12,6 +12,7 @@ from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.status import Phase
 
 MAX_COORDINATOR_HOST_COUNT = 3
+MAX_LISTED_NAME_COUNT = 5
 
 
 @dataclass(frozen=True)
@@ -163,3 +164,9 @@ def select_ready(agents: Iterable[AgentView]) -> list[AgentView]:
 
 def select_starting(agents: Iterable[AgentView]) -> list[AgentView]:
     return [a for a in agents if a.worker_count and a.fingerprint is None and not a.is_leaving]
+
+
+def format_names(agents: Sequence[AgentView]) -> str:
+    names = ", ".join(agent.name for agent in agents[:MAX_LISTED_NAME_COUNT])
+    omitted_count = len(agents) - MAX_LISTED_NAME_COUNT
+    return f"{names} and {omitted_count} more" if omitted_count > 0 else names

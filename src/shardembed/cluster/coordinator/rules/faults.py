@@ -1,0 +1,41 @@
+"""Which observations end a running generation as a fault."""
+
+from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.coordinator.decisions import (
+    End,
+    Pause,
+)
+from shardembed.cluster.coordinator.observation import (
+    GenerationView,
+    Observation,
+    Policy,
+    format_names,
+)
+
+
+def find_fault(
+    observation: Observation, generation: GenerationView, policy: Policy
+) -> Pause | End | None:
+    for _, failure in generation.failures:
+        if failure.kind == "fatal":
+            return End(failure.exit_status, failure.message)
+    if generation.failures:
+        # The other hosts report a lost connection when one host has failed.
+        agent_id, failure = min(generation.failures, key=lambda item: item[1].kind == "peer")
+        return Pause(failure, (agent_id,) if agent_id and failure.kind == "host" else ())
+    member_ids = set(generation.agent_ids)
+    timeout = policy.timeouts.host_seconds
+    expired = [
+        agent
+        for agent in observation.agents
+        if agent.agent_id in member_ids
+        and agent.heartbeat_age_seconds >= (timeout if agent.is_registered else timeout / 2)
+    ]
+    if expired:
+        age_seconds = expired[0].heartbeat_age_seconds
+        message = f"no heartbeat from {format_names(expired)} for {age_seconds:.1f} s"
+        return Pause(Failure(kind="peer", message=message))
+    if generation.stalled_seconds > policy.timeouts.progress_seconds * 2**observation.stall_count:
+        message = f"no progress in {generation.phase} for {generation.stalled_seconds:.0f} s"
+        return Pause(Failure(kind="stall", message=message))
+    return None

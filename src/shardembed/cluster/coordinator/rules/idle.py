@@ -1,0 +1,134 @@
+"""The decision between two generations."""
+
+from collections.abc import Iterable, Sequence
+
+from shardembed.cluster.coordinator.decisions import (
+    Decision,
+    End,
+    Resign,
+    Start,
+    Wait,
+)
+from shardembed.cluster.coordinator.observation import (
+    AgentView,
+    Observation,
+    Policy,
+    format_names,
+    select_connected,
+    select_ready,
+    select_starting,
+)
+from shardembed.cluster.coordinator.rules.members import (
+    find_refusal,
+    select_members,
+    select_restarted,
+    verify_connectivity,
+)
+from shardembed.errors import RESUMABLE_EXIT_STATUS
+
+# On a cluster that no other host can join, an attempt that failed this often cannot succeed.
+MAX_BLOCKED_ATTEMPT_COUNT = 3
+# A host fault that recurs this often at one step is caused by the job.
+MAX_REPEATED_FAULT_COUNT = 10
+
+
+def describe_startup(agents: Iterable[AgentView]) -> str:
+    reasons = (f"{a.name}: {a.waiting_for}" for a in select_starting(agents) if a.waiting_for)
+    return next(reasons, "workers are starting")
+
+
+def find_restart_delay(
+    observation: Observation, connected: Sequence[AgentView], policy: Policy
+) -> Wait | None:
+    ready, starting = select_ready(connected), select_starting(connected)
+    if policy.fixed_agent_count:
+        expected_count, timeout = policy.fixed_agent_count, policy.timeouts.progress_seconds
+    else:
+        # Hosts that were lost before the previous generation are not expected back.
+        expected_count = observation.previous_host_count or policy.min_host_count
+        timeout = policy.timeouts.restart_seconds
+    if not observation.has_head and len(ready) + len(starting) < policy.min_host_count:
+        host_count = len(ready) + len(starting)
+        return Wait(f"{host_count} of the {policy.min_host_count} hosts of --min-hosts have joined")
+    is_gated = not observation.has_head and len(ready) < policy.min_host_count
+    is_time_left = observation.ready_seconds < timeout
+    if starting and (is_time_left or is_gated):
+        return Wait(describe_startup(connected))
+    if len(connected) < expected_count and is_time_left:
+        return Wait(f"{len(connected)} of {expected_count} expected hosts have joined")
+    return None
+
+
+def decide_between_generations(observation: Observation, policy: Policy) -> Decision:
+    connected = select_connected(observation, policy)
+    if observation.is_stop_requested:
+        return End(RESUMABLE_EXIT_STATUS, "A stop was requested.", "stopped")
+    if observation.retry_state and observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT:
+        count, message = observation.repeated_fault_count, observation.retry_state.message
+        return End(1, f"Training failed {count} times at the same step: {message}")
+    # A coordinator that agents still connect to is overloaded, and so would its successor be.
+    seconds_since_change = min(
+        [observation.term_seconds, *(a.age_seconds for a in observation.agents)]
+    )
+    if observation.unconnected_agent_count and seconds_since_change < policy.timeouts.probe_seconds:
+        return Wait("hosts are connecting to the coordinator")
+    alive = [
+        a
+        for a in observation.agents
+        if a.is_registered or a.heartbeat_age_seconds < policy.timeouts.host_seconds / 2
+    ]
+    leaving_flags = {agent.is_leaving for agent in alive if agent.worker_count}
+    if leaving_flags == {True} and not observation.unconnected_agent_count:
+        return End(RESUMABLE_EXIT_STATUS, "All hosts received a signal.", "signal")
+    registered_count = observation.unconnected_agent_count + sum(
+        a.is_registered for a in observation.agents
+    )
+    if 2 * len(connected) < registered_count:
+        reason = f"only {len(connected)} of {registered_count} hosts reach the coordinator"
+        return (
+            Resign(reason) if seconds_since_change > policy.timeouts.host_seconds else Wait(reason)
+        )
+    if any(a.is_leaving and a.agent_id == observation.coordinator_id for a in connected):
+        return Resign("the coordinator received a signal")
+
+    is_restart = not any(agent.has_trained for agent in observation.agents)
+    if is_restart and (delay := find_restart_delay(observation, connected, policy)):
+        return delay
+    ready = select_ready(connected)
+    # The coordinator plans with the model description that its own workers report.
+    if any(agent.agent_id == observation.coordinator_id for agent in select_starting(connected)):
+        return (
+            Resign("its workers are still starting") if ready else Wait(describe_startup(connected))
+        )
+    if observation.coordinator_id not in {agent.agent_id for agent in ready}:
+        return Wait("the coordinator's own heartbeat")
+    if refusal := find_refusal(ready):
+        return refusal
+    if select_starting(select_restarted(observation, policy, connected)):
+        return Wait("the workers of restarted hosts")
+    candidates = [agent for agent in ready if not agent.is_backing_off]
+    if len(candidates) < policy.required_host_count:
+        reason = (
+            f"{len(candidates)} hosts can train, but the job needs {policy.required_host_count}"
+        )
+        if policy.required_host_count > 1:
+            reason += " for the redundancy of its commits. Add hosts, or lower --min-hosts"
+        if backing_off := [agent for agent in ready if agent.is_backing_off]:
+            reason += f" ({format_names(backing_off)} failed recently and will be tried again)"
+        return Wait(reason)
+    retry_state = observation.retry_state
+    if retry_state and retry_state.agent_ids.issuperset(agent.agent_id for agent in connected):
+        is_complete = len(connected) == policy.fixed_agent_count and not select_starting(connected)
+        is_final = is_complete and retry_state.attempt_count >= MAX_BLOCKED_ATTEMPT_COUNT
+        if is_final and retry_state.exit_status:
+            return End(retry_state.exit_status, retry_state.message)
+        if not retry_state.is_retry_due:
+            return Wait(retry_state.message)
+
+    agent_ids = select_members(observation, policy, ready)
+    if observation.coordinator_id not in agent_ids and any(
+        agent.delays_commits for agent in ready if agent.agent_id == observation.coordinator_id
+    ):
+        return Resign("its link or disk is degraded")
+    check = verify_connectivity(observation, agent_ids, [observation.coordinator_id])
+    return check or Start(agent_ids, is_restart)

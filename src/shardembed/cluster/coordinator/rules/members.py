@@ -1,0 +1,108 @@
+"""Which agents form the next generation."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from shardembed.cluster.coordinator.decisions import (
+    Exclude,
+    Probe,
+    Refuse,
+)
+from shardembed.cluster.coordinator.observation import (
+    AgentView,
+    Observation,
+    Policy,
+    ProbeResult,
+    select_connected,
+    select_ready,
+)
+from shardembed.cluster.coordinator.straggler_policy import count_useful_hosts
+
+
+def find_refusal(ready: Sequence[AgentView]) -> Refuse | None:
+    """Hosts that have trained define the job, and otherwise the largest and oldest group does."""
+    counts = Counter(agent.fingerprint for agent in ready)
+    if len(counts) <= 1:
+        return None
+    reference = max(ready, key=lambda a: (a.has_trained, counts[a.fingerprint], a.age_seconds))
+    refused = tuple(a.agent_id for a in ready if a.fingerprint != reference.fingerprint)
+    return Refuse(refused, reference.agent_id)
+
+
+def find_excluded(probe: ProbeResult, preferred_ids: Iterable[str]) -> tuple[str, ...]:
+    """Return few agents without which all probed pairs can connect in both directions."""
+    preferred = set(preferred_ids)
+    excluded = set(probe.failed_ids)
+    pairs = {frozenset(pair) for pair in probe.broken_pairs}
+    while pairs := {pair for pair in pairs if not pair & excluded}:
+        degrees = Counter(agent_id for pair in pairs for agent_id in pair)
+        excluded.add(max(degrees, key=lambda key: (degrees[key], key not in preferred, key)))
+    return tuple(sorted(excluded))
+
+
+def verify_connectivity(
+    observation: Observation, agent_ids: tuple[str, ...], preferred_ids: Iterable[str]
+) -> Probe | Exclude | None:
+    probe = observation.probe
+    if probe is None or not probe.agent_ids.issuperset(agent_ids):
+        return Probe(agent_ids)
+    excluded = find_excluded(probe, preferred_ids)
+    return Exclude(excluded) if excluded else None
+
+
+def select_members(
+    observation: Observation, policy: Policy, ready: Sequence[AgentView]
+) -> tuple[str, ...]:
+    """Return the members of the next generation, in the order of their host indices."""
+    running_ids = set(observation.generation.agent_ids if observation.generation else ())
+    candidates = [a for a in ready if not a.is_backing_off or a.agent_id in running_ids]
+    dedicated_id = observation.coordinator_id if policy.coordinator_host_count else None
+    # Members hold shards, so spares only join below the host limit, or replace stragglers and
+    # failed disks.
+    ranked = sorted(
+        candidates,
+        key=lambda agent: (
+            agent.is_replaceable,
+            agent.agent_id == dedicated_id,
+            agent.agent_id not in running_ids,
+            agent.has_failed_disk,
+            not agent.is_commit_member,
+            not agent.has_trained,
+        ),
+    )
+    host_count = max(
+        len(candidates) - policy.coordinator_host_count,
+        # No shard moves only to create a standby.
+        sum(agent.is_commit_member and agent.agent_id != dedicated_id for agent in candidates),
+        policy.required_host_count,
+    )
+    stragglers = [agent.straggler for agent in candidates]
+    host_count = min(host_count, count_useful_hosts(stragglers, policy.required_host_count))
+    selected_ids = {agent.agent_id for agent in ranked[:host_count][: policy.max_host_count]}
+    return tuple(agent.agent_id for agent in candidates if agent.agent_id in selected_ids)
+
+
+def select_standby_ids(observation: Observation, policy: Policy) -> tuple[str, ...]:
+    """Return agents that can replace a dedicated coordinator without a change of members."""
+    if observation.generation is None:
+        return ()
+    used_ids = {observation.coordinator_id, *observation.generation.agent_ids}
+    ready = select_ready(select_connected(observation, policy))
+    agent_ids = [agent.agent_id for agent in ready if agent.agent_id not in used_ids]
+    return tuple(agent_ids[: policy.coordinator_host_count])
+
+
+def select_restarted(
+    observation: Observation, policy: Policy, connected: Sequence[AgentView]
+) -> list[AgentView]:
+    """Return the restarted members that a recovery waits for. Their shards need not move."""
+    # If the job could not run without an agent, the timeout begins with its return.
+    is_blocked = observation.retry_state and observation.retry_state.exit_status
+    return [
+        agent
+        for agent in connected
+        if agent.is_commit_member and agent.worker_count
+        if not (agent.has_trained or agent.is_backing_off or agent.is_leaving)
+        if (agent.age_seconds if is_blocked else observation.idle_seconds)
+        < policy.timeouts.restart_seconds
+    ]
