@@ -2,7 +2,8 @@
 
 Each archive has a job of 6 steps, and the results of its release for
 `train job.toml --hosts 4 --state-dir state --output model --set training.max_steps=3`.
-Never regenerate one.
+That of 0.3.0 also has `final-model` from `reference`, the serving export `serving` of `model`, and
+`serving-update` from it to `final-model`. Never regenerate an archive.
 """
 
 import contextlib
@@ -15,11 +16,27 @@ import pyarrow.parquet as pq
 import pytest
 
 import shardembed
+from shardembed.config.loader import load_job
+from shardembed.export.serving.serving_model import ServingModel
+from shardembed.reference.trainer import run_reference
 from tests.support.clusters import JobHarness
 
-COMMITTED_DIGESTS = {"0.1.0": "dafaa21d0d31135e", "0.2.0": "97d8df865a53844d"}
+COMMITTED_DIGESTS = {
+    "0.1.0": "dafaa21d0d31135e",
+    "0.2.0": "97d8df865a53844d",
+    "0.3.0": "97d8df865a53844d",
+}
 # The results of each release's `reference` command.
-FINAL_DIGESTS = {"0.1.0": "3651aee8d61dd899", "0.2.0": "b1f8b27390530d44"}
+FINAL_DIGESTS = {
+    "0.1.0": "3651aee8d61dd899",
+    "0.2.0": "b1f8b27390530d44",
+    "0.3.0": "b1f8b27390530d44",
+}
+# The result of 0.3.0's `reference` command with `warm_start.path = "model"`.
+WARM_START_DIGEST = "fc0463e51fa515fe"
+# Of the first four samples, at steps 3 and 6.
+COMMITTED_SCORES = [0.39128593, 0.38693476, 0.39128593, 0.39100283]
+FINAL_SCORES = [0.39321500, 0.38727236, 0.39284623, 0.39307648]
 
 
 @pytest.fixture(params=COMMITTED_DIGESTS)
@@ -52,11 +69,11 @@ def test_training_resumes_from_the_commit(release, version, lost_hosts):
     assert release.read_events("training_started")[-1]["step"] == 3
 
 
-@pytest.mark.parametrize("version", ["0.2.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
 def test_export_predicts_the_scores_of_its_release(release):
     samples = pq.read_table(release.directory / "train")
     scores = shardembed.load_model(release.output_directory).predict(samples)
-    assert scores[:4] == pytest.approx([0.39128593, 0.38693476, 0.39128593, 0.39100283])
+    assert scores[:4] == pytest.approx(COMMITTED_SCORES)
 
 
 def test_export_predicts_like_a_new_export_of_the_commit(release):
@@ -70,3 +87,29 @@ def test_export_predicts_like_a_new_export_of_the_commit(release):
     )
     assert len(np.unique(old)) > 1
     assert old.tobytes() == new.tobytes()
+
+
+def test_export_is_a_warm_start(release, version):
+    overrides = ["warm_start.path=model"]
+    loaded = run_reference(load_job(release.job_path, [*overrides, "training.max_steps=0"]))
+    assert loaded["model_digest"] == COMMITTED_DIGESTS[version]
+    summary = run_reference(load_job(release.job_path, overrides), release.output_directory)
+    assert summary["committed_step"] == 6
+    assert version == "0.1.0" or summary["model_digest"] == WARM_START_DIGEST
+    restored = release.start_command("rollback", release.output_directory).get_summary()
+    assert restored["model_digest"] == COMMITTED_DIGESTS[version]
+
+
+@pytest.mark.parametrize("version", ["0.3.0"])
+@pytest.mark.parametrize("is_update_new", [False, True])
+def test_serving_export_loads_and_accepts_updates(release, is_update_new):
+    base, update = release.directory / "serving", release.directory / "serving-update"
+    if is_update_new:
+        shutil.rmtree(update)
+        arguments = (release.directory / "final-model", "--output", update, "--base", base)
+        release.start_command("export-serving", *arguments).wait_for_exit()
+    request = pq.read_table(release.directory / "train").slice(0, 4).to_pydict()
+    model = ServingModel(base)
+    assert model.predict(request) == pytest.approx(COMMITTED_SCORES)
+    model.apply_update(update)
+    assert model.predict(request) == pytest.approx(FINAL_SCORES)
