@@ -1,5 +1,7 @@
 """A running cluster moves work away from a degraded host, and still reaches the reference."""
 
+import pytest
+
 
 def get_faulty_host(harness):
     pid = harness.wait_for_fault("slow")
@@ -18,7 +20,7 @@ def wait_for_next_members(harness, resource):
 
 
 def test_a_slow_cpu_gets_no_micro_batches_while_its_host_is_needed(harness):
-    harness.write_job(150, commit={"interval_steps": 50})
+    harness.write_job(300, commit={"interval_steps": 50})
     harness.faults.add_rule("slow", "worker.gradients", "delay", is_repeated="process")
     command = harness.start_train(3)
     assert len(wait_for_next_members(harness, "cpu")) == 3
@@ -27,11 +29,15 @@ def test_a_slow_cpu_gets_no_micro_batches_while_its_host_is_needed(harness):
     assert summary["step_seconds_p50"] < 0.5  # The delay of one micro-batch.
 
 
-def test_a_slow_disk_is_replaced_by_the_spare(harness, etcd):
+@pytest.mark.parametrize("member_count", [3, 4])
+def test_a_slow_disk_is_replaced_by_the_spare_or_removed(harness, etcd, member_count):
     harness.write_job(160)
     # Only members write this often.
     harness.faults.add_rule("slow", "commit.write", "delay", skip_count=20, is_repeated="process")
-    agents = [harness.start_agent(name, etcd, 3, "--max-hosts", 3) for name in "abcd"]
+    agents = [
+        harness.start_agent(name, etcd, member_count, "--max-hosts", member_count)
+        for name in "abcd"
+    ]
     assert wait_for_next_members(harness, "disk") == set("abcd") - {get_faulty_host(harness)}
     for agent in agents:
         harness.check_result(agent)

@@ -3,6 +3,7 @@
 import functools
 
 import pytest
+from msgspec.structs import replace
 
 from shardembed.planner.correction import Correction, correct_profile
 from shardembed.planner.exchange_settings import choose_exchange_settings
@@ -77,12 +78,34 @@ def test_a_job_returns_from_a_trial_that_loses():
     assert review.result.plan == first_plan
 
 
-@pytest.mark.parametrize(("step_count", "commit_seconds"), [(100, 1.0), (STEP_COUNT, 5000.0)])
-def test_no_change_is_proposed_if_its_pause_costs_more_than_it_gains(step_count, commit_seconds):
+@pytest.mark.parametrize(
+    ("step_count", "commit_seconds", "is_changed"),
+    [
+        (3000, 1.0, False),
+        (20_000, 1.0, True),
+        (STEP_COUNT, 300.0, True),
+        (STEP_COUNT, 500.0, False),
+    ],
+)
+def test_no_change_is_proposed_if_its_pause_costs_more_than_it_gains(
+    step_count, commit_seconds, is_changed
+):
     profile, plan = plan_job()
     measurements = [simulate_measurement(correct_profile(profile, SLOW_MESSAGES), plan)]
-    assert review_plan(profile, measurements, STEP_COUNT, 1.0).result.plan != plan
-    assert review_plan(profile, measurements, step_count, commit_seconds).result.plan == plan
+    review = review_plan(profile, measurements, step_count, commit_seconds)
+    assert (review.result.plan != plan) == is_changed
+
+
+@pytest.mark.parametrize(("step_count", "is_changed"), [(380, False), (420, True)])
+def test_a_change_must_repay_twice_the_start_of_a_generation(step_count, is_changed):
+    """The earlier plan was 10 ms faster per step, and commits take no time."""
+    profile, plan = plan_job()
+    earlier = simulate_measurement(profile, plan)
+    running = earlier._replace(
+        plan=replace(plan, is_packed=not plan.is_packed), step_seconds=earlier.step_seconds + 0.01
+    )
+    review = review_plan(profile, [earlier, running], step_count, 0.0)
+    assert review.result.plan == (plan if is_changed else running.plan)
 
 
 def test_a_forced_route_is_kept():

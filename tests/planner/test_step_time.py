@@ -71,7 +71,7 @@ def test_the_agent_delays_the_workers_unless_it_has_its_own_cores():
         predict_step_seconds(build_measured_cluster([scale_times(1)] * 4, core_count=count))
         for count in (4, 8)
     )
-    assert shared > 1.01 * separate
+    assert shared > 1.07 * separate
 
 
 @pytest.mark.parametrize(("factor", "is_relieved"), [(1.3, False), (3, True)])
