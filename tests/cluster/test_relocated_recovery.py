@@ -48,14 +48,11 @@ def test_idle_workers_are_not_hung_during_a_slow_export(harness):
     assert harness.check_result(command)["recovery_count"] == 0, command.stderr
 
 
-def test_automatic_relocation_is_suspended_after_a_fault_and_resumes(harness, etcd):
-    write_relocating_job(harness, 80, "auto")
-    harness.add_step_delay()
+def test_automatic_relocation_continues_after_a_fault(harness, etcd):
+    write_relocating_job(harness, 20, "auto")
     harness.faults.add_rule("plan", "cluster.control_loop", "prefer_relocation", is_repeated=True)
     harness.faults.add_rule("fault", "worker.gradients", "kill", step=10)
     agents = [harness.start_agent(name, etcd, 3) for name in "abc"]
-    harness.wait_for_event("training_started", generation=3)
-    harness.faults.release("delay")
     assert [harness.check_result(agent)["recovery_count"] for agent in agents] == [1] * 3
     events = harness.read_events("plan_chosen")
-    assert [event["guest_row_count"] > 0 for event in events] == [True, False, True]
+    assert [event["guest_row_count"] > 0 for event in events] == [True, True]

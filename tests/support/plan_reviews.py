@@ -1,15 +1,10 @@
 """Fault actions that make a short job review its plan."""
 
-import threading
-
 from msgspec.structs import replace
 
-from shardembed.cluster.common import commit_interval
 from shardembed.cluster.coordinator import plan_reviewer
-from shardembed.planner import fault_rate, relocation, search
+from shardembed.planner import relocation, search
 from shardembed.planner.review import review_plan
-
-relocation_reviewed = threading.Event()
 
 
 def review_with_losing_trial(profile, measurements, *arguments):
@@ -30,16 +25,8 @@ def limit_commit_time():
     plan_reviewer.MAX_COMMIT_SECONDS = plan_reviewer.MAX_COMMIT_INTERVAL_FRACTION = 0
 
 
-def record_relocation_review(*arguments):
-    relocation_reviewed.set()
-    return fault_rate.resume_relocation(*arguments)
-
-
 def prefer_relocation():
-    """A small job relocates rows, except from a fault until the first review of relocation."""
+    """A small job relocates rows."""
     search.MIN_RELOCATION_LINK_SPEEDUP = relocation.MIN_LINK_UTILIZATION = 0
     search.MAX_RELOCATION_SLOWDOWN = plan_reviewer.MIN_STEP_COUNT = 10**6
     relocation.MIN_TABLE_GAIN = -100
-    commit_interval.FAULT_PRIOR_SECONDS = 1
-    fault_rate.is_relocation_faster = lambda *_: relocation_reviewed.is_set()
-    plan_reviewer.resume_relocation = record_relocation_review

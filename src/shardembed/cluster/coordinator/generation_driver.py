@@ -107,7 +107,6 @@ class GenerationDriver:
         self._enter_phase("planning")
         self._planning.start_search(self.request.members)
         commits = self._begin_generation()
-        self._planning.recovery_times = self._get_generation().recovery_times
         manifest = commits.manifest
         cluster_state = None
         if manifest:

@@ -1,14 +1,12 @@
 """Compares the steps of each commit with their prediction, and then reviews the running plan."""
 
 import functools
-import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import Future
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import CommitPart
@@ -18,10 +16,9 @@ from shardembed.cluster.coordinator.plan_search import (
     release_heap_memory,
 )
 from shardembed.planner.cluster import ClusterDescription
-from shardembed.planner.correction import Correction, Measurement, correct_cluster
+from shardembed.planner.correction import Correction, Measurement
 from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.drift import TrafficCounters, describe_imbalance, has_traffic_drifted
-from shardembed.planner.fault_rate import resume_relocation
 from shardembed.planner.review import Review, review_plan
 from shardembed.planner.search import PlanResult
 from shardembed.planner.statistics import SAMPLE_COUNT, Statistics, collect_statistics
@@ -37,8 +34,6 @@ CHANGE_FACTOR = 1.25
 # A new plan waits for a commit. It is postponed while a commit takes longer than both of these.
 MAX_COMMIT_SECONDS = 15.0
 MAX_COMMIT_INTERVAL_FRACTION = 0.4
-# Relocation is evaluated again whenever the time between faults has grown by this factor.
-FAULT_INTERVAL_GROWTH_FACTOR = 1.5
 
 
 class Proposal(NamedTuple):
@@ -58,13 +53,10 @@ class PlanReviewer:
         result: PlanResult,
         earlier: tuple[Measurement, ...],
         correction: Correction,
-        estimate_seconds_between_faults: Callable[[], float],
     ) -> None:
         self._host, self._cluster, self._statistics = host, cluster, statistics
         self._result, self._earlier = result, earlier
         self._correction = correction
-        self._estimate_seconds_between_faults = estimate_seconds_between_faults
-        self._initial_seconds_between_faults = estimate_seconds_between_faults()
         self._traffic = [TrafficCounters() for _ in cluster.hosts]
         # Per commit: the step count, and the two times of a Measurement.
         self._window: list[tuple[int, float, float]] = []
@@ -91,26 +83,6 @@ class PlanReviewer:
         if measurements := self._take_measurements(has_drifted):
             arguments = (measurements, step, commit_seconds, has_drifted)
             self.proposal = start_thread("plan review", self._review_plan, *arguments)
-        elif self._is_relocation_review_due():
-            self.proposal = start_thread("plan review", self._review_relocation, step)
-
-    def _is_relocation_review_due(self) -> bool:
-        """A plan with relocation that was measured and then replaced is not tried again."""
-        plans = (self._result.plan, *(each.plan for each in self._earlier))
-        min_seconds = FAULT_INTERVAL_GROWTH_FACTOR * self._initial_seconds_between_faults
-        return self._estimate_seconds_between_faults() > min_seconds and not any(
-            plan.relocation_pool_row_count for plan in plans
-        )
-
-    def _review_relocation(self, step: int) -> Proposal:
-        job, prepared = self._host.job, self._host.get_prepared_job()
-        cluster = correct_cluster(self._cluster, self._correction)
-        profile = AccessProfile(job, tuple(prepared.layouts), self._statistics, cluster)
-        arguments = (self._estimate_seconds_between_faults(), prepared.step_count - step)
-        search = functools.partial(resume_relocation, profile, self._result, *arguments)
-        result = PlanSearch(search, needs_process(profile.host_count)).task.result()
-        release_heap_memory()
-        return Proposal(self._statistics, self._earlier, Review(result, self._correction))
 
     def _check_traffic(self, parts: Sequence[CommitPart], step: int) -> bool:
         """Return whether the hosts' counters differ from the estimate."""
@@ -151,11 +123,6 @@ class PlanReviewer:
         job, prepared, statistics = self._host.job, self._host.get_prepared_job(), self._statistics
         if has_drifted:
             statistics = collect_statistics(job, prepared.listing, start_step=step)
-        has_recent_faults = math.isfinite(self._estimate_seconds_between_faults())
-        is_stationary = not self._result.plan.relocation_pool_row_count
-        if has_recent_faults and is_stationary and job.plan.relocation == "auto":
-            # `review_plan` ignores the cost of faults, so `_review_relocation` decides this.
-            job = replace(job, plan=replace(job.plan, relocation=False))
         profile = AccessProfile(job, tuple(prepared.layouts), statistics, self._cluster)
         arguments = (measurements, prepared.step_count - step, commit_seconds, has_drifted)
         search = functools.partial(review_plan, profile, *arguments)

@@ -3,7 +3,6 @@
 import dataclasses
 import functools
 import threading
-import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -14,7 +13,6 @@ from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import Manifest
 from shardembed.cluster.common.cluster_state import ClusterState
-from shardembed.cluster.common.commit_interval import estimate_seconds_between_faults
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import describe_plan_settings
 from shardembed.cluster.common.messages import (
@@ -28,8 +26,6 @@ from shardembed.cluster.coordinator.plan_reviewer import PlanReviewer
 from shardembed.cluster.coordinator.plan_search import PlanSearch, needs_process
 from shardembed.planner.cluster import ClusterDescription, KernelTimes, LinkDescription
 from shardembed.planner.correction import Correction, Measurement, correct_cluster
-from shardembed.planner.cost.access_profile import AccessProfile
-from shardembed.planner.fault_rate import suspend_relocation
 from shardembed.planner.search import PlanResult, create_plan, retain_plan
 from shardembed.planner.statistics import (
     Statistics,
@@ -106,18 +102,11 @@ class MemberPlacement:
         }
 
 
-def search_for_fault_rate(
-    search: Callable[[], PlanResult], profile: AccessProfile, seconds_between_faults: float
-) -> PlanResult:
-    return suspend_relocation(profile, search(), seconds_between_faults)
-
-
 class Planning:
     """A cache for one coordinator. Everything in it can be computed again from the manifest."""
 
     def __init__(self, host: Host) -> None:
         self._host = host
-        self.recovery_times: tuple[float, ...] = ()  # Of the latest generation record.
         self._initial_statistics: Future[Statistics] | None = None
         self._reviewer: PlanReviewer | None = None
         self._placement: MemberPlacement | None = None
@@ -211,8 +200,6 @@ class Planning:
                         self._pending = None
             placement = MemberPlacement(keys, pending.cluster, hardware, statistics, result)
         assert placement
-        # A search can start before the generation record has the latest fault.
-        placement = self._apply_fault_rate(placement)
         with self._lock:
             cancellation.raise_if_canceled()
             self._set_placement(placement)
@@ -240,20 +227,6 @@ class Planning:
                 self._set_placement(placement)
             return self._has_proposal
 
-    def _estimate_seconds_between_faults(self) -> float:
-        return estimate_seconds_between_faults(time.time() - each for each in self.recovery_times)
-
-    def _apply_fault_rate(self, placement: MemberPlacement) -> MemberPlacement:
-        layouts = tuple(self._host.get_prepared_job().layouts)
-        cluster = correct_cluster(placement.cluster, placement.hardware.correction)
-        profile = AccessProfile(self._host.job, layouts, placement.statistics, cluster)
-        seconds_between_faults = self._estimate_seconds_between_faults()
-        result = suspend_relocation(profile, placement.result, seconds_between_faults)
-        if result is placement.result:
-            return placement
-        # With the measurement of the relocating plan, the next review would return to it.
-        return dataclasses.replace(placement, result=result, measurements=())
-
     def _set_placement(self, placement: MemberPlacement) -> None:
         inputs = (
             placement.cluster,
@@ -263,7 +236,7 @@ class Planning:
             placement.hardware.correction,
         )
         self._placement = placement
-        self._reviewer = PlanReviewer(self._host, *inputs, self._estimate_seconds_between_faults)
+        self._reviewer = PlanReviewer(self._host, *inputs)
 
     def _cancel_search(self) -> None:
         if self._pending:
@@ -301,9 +274,6 @@ class Planning:
         ):
             search = functools.partial(retain_plan, *inputs, previous_plan)
         uses_process = search.func is create_plan and needs_process(len(members))
-        # Joining hosts preload the result of the search, so it must be the plan that will run.
-        arguments = (search, AccessProfile(*inputs), self._estimate_seconds_between_faults())
-        search = functools.partial(search_for_fault_rate, *arguments)
         self._cancel_search()
         keys = list_member_keys(members)
         self._pending = PendingSearch(keys, cluster, PlanSearch(search, uses_process))
