@@ -1,6 +1,5 @@
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from shardembed.checkpoint.assignment import assign_segments
 from shardembed.checkpoint.errors import DigestMismatchError
@@ -28,10 +27,8 @@ def test_commit_on_four_hosts_resumes_on_three_one_and_seven(cluster):
 
 @pytest.mark.parametrize("optimizer", ["sgd", "adagrad", "rowwise_adagrad", "adam"])
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("undo_fraction", [0, 0.7])
-def test_random_histories_restore_the_committed_rows(tmp_path, optimizer, seed, undo_fraction):
+def test_random_histories_restore_the_committed_rows(tmp_path, optimizer, seed):
     job = build_job(((200, 128), (37, 1), (3, 3), (20, 1280), (64, 40)), optimizer)
-    job = replace(job, commit=replace(job.commit, undo_fraction=undo_fraction))
     with CheckpointCluster(tmp_path, job, seed) as cluster:
         rng, plan = cluster.rng, None
         for _ in range(8):
@@ -146,19 +143,13 @@ def test_row_corrupted_in_memory_is_not_rewritten_by_compaction(cluster):
         cluster.commit()
 
 
-def test_rollback_from_the_undo_log_reads_only_indices(tmp_path):
-    job = build_job(((20_000, 128),))
-    job = replace(job, commit=replace(job.commit, undo_fraction=1.0))
-    with CheckpointCluster(tmp_path, job) as cluster:
-        cluster.begin_generation([0])
-        cluster.update_rows()
-        cluster.take_snapshot()
-        cluster.update_rows()
-        cluster.finish_commit()
-        cluster.take_snapshot()
-        cluster.update_rows()
-        cluster.futures[0].result()
-        assert count_chunk_reads(cluster, [0]) == len(cluster.coordinator.manifest.segments)
+def test_discarded_rows_are_reloaded_even_if_they_are_unchanged(cluster):
+    cluster.begin_generation([0])
+    cluster.train(fraction=0.5)
+    cluster.members[0].store.shards[0].weights[:] += 1
+    cluster.members[0].checkpointer.discard_rows()
+    cluster.begin_generation([0])  # This compares all rows.
+    cluster.train()
 
 
 @pytest.mark.parametrize("later_commit_count", [0, 1, 5])

@@ -46,7 +46,20 @@ def test_worker_fault_keeps_all_hosts(harness, action):
     assert summary["recovery_count"] >= 1
     assert not is_running(harness.faults.get_pid("fault"))
     assert len(harness.read_events("agent_started")) == 3
-    assert "worker" in harness.read_events("training_paused")[0]["reason"] or action == "kill"
+    events = harness.read_events("training_paused")
+    assert "worker" in events[0]["reason"]
+    if action == "kill":
+        assert ["ended with signal 9" in event["reason"] for event in events] == [True] * 3
+
+
+def test_stray_write_of_a_crashed_worker_does_not_survive(harness):
+    table = {"name": "item", "num_embeddings": 5000, "embedding_dim": 8}
+    harness.write_job(tables=[table], plan={"sharding": "row_wise", "relocation": False})
+    harness.faults.add_rule("fault", "worker.gradients", "corrupt_rows_and_crash", step=10)
+    harness.check_result(harness.start_train(2))
+    harness.start_command("verify", harness.output_directory).wait_for_exit()
+    assert "ended with signal 11" in harness.read_events("training_paused")[0]["reason"]
+    assert harness.read_events("training_started")[-1]["step"] <= 8
 
 
 @pytest.mark.parametrize("is_coordinator", [False, True])

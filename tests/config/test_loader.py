@@ -34,6 +34,10 @@ def test_paths_are_relative_to_the_job_file(load, tmp_path):
     assert job.base_directory == str(tmp_path)
 
 
+def test_removed_setting_that_never_affected_the_model_is_ignored(load):
+    assert load("commit.undo_fraction=1") == load()
+
+
 def test_job_survives_serialization(load):
     job = load("tables.item.features.item.max_length=3", "data.label=['a', 'b']")
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(job), type=Job) == job

@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
+from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.config.tables import ROW_KEY_BITS, build_table_layouts
 from shardembed.data.batch import create_empty_batch
+from shardembed.exchange.relocation import location_table
 from shardembed.exchange.relocation.location_kernels import ACCESS, READ, SEND_EARLY
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.move_kernels import decode_order
@@ -12,7 +14,7 @@ from shardembed.exchange.relocation.moves import list_queries, read_locations
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
 from shardembed.storage.shards import ShardStore
-from shardembed.storage.slots import SlotLayout
+from shardembed.storage.slots import NO_ROW, SLOT_REUSE_STEP_COUNT, SlotLayout
 from shardembed.system.arena import Arena, Scope
 from tests.support.checkpoints import build_job, get_shared_arena
 from tests.support.hosts import build_plan
@@ -91,3 +93,53 @@ def test_a_shared_row_goes_to_the_user_that_needs_it_next(next_user, expected_ho
     assert kinds == [(expected_host, kind) for kind in expected_kinds]
     (orders, _), _ = table.plan_step(*list_ranges(0), scope)
     assert (decode_order(int(orders[0]), 4, 0)[0] == 0) == (expected_host == 0)
+
+
+def create_manager(row_count, pool_row_count):
+    """Return the table of host 0 of two hosts, of which host 0 owns all rows."""
+    layouts = build_table_layouts(build_job([(row_count, 1)], "sgd"), 1)
+    options = {"relocation_pool_row_count": pool_row_count}
+    plan = build_plan(layouts, 2, 1, 1, {"is_relocated": True}, **options)
+    scope = Scope(get_shared_arena())
+    return RowLocationTable(SlotLayout(plan, layouts, 0), scope), scope
+
+
+def plan_query(table, scope, host, entry):
+    """Plan a step in which only `host` uses a row. Return the row's new location if it moves."""
+    offsets = np.full(2, scope.arena.get_offset(scope.copy_array(np.array([entry], np.int32))))
+    _, moves = table.plan_step(offsets, 4 * (np.arange(2) == host), scope)
+    return moves[1].tolist()
+
+
+def test_vacated_slot_is_not_reused_while_its_move_may_be_undone():
+    table, scope = create_manager(8, 2)  # The manager has one spare slot on each host.
+    assert [plan_query(table, scope, host, 0) for host in (1, 0)] == [[5], [4]]
+    locations = [plan_query(table, scope, 1, 1) for _ in range(SLOT_REUSE_STEP_COUNT)]
+    assert locations == [[], [], [5]]
+
+
+@pytest.mark.parametrize(
+    ("own_entries", "other_entry", "is_valid"),
+    [
+        ([3, NO_ROW, 1, NO_ROW, 0], 2, True),
+        ([3, NO_ROW, 1, NO_ROW, 0], NO_ROW, False),
+        ([3, 2, 1, NO_ROW, 0], 2, False),
+        ([3, NO_ROW, 1, NO_ROW, 0], 4, False),
+    ],
+)
+def test_loaded_locations_have_one_slot_per_row(monkeypatch, own_entries, other_entry, is_valid):
+    monkeypatch.setattr(location_table, "EXCHANGED_SLOT_COUNT", 4)
+    (table, scope), other_messages = create_manager(8, 2), [np.int32(other_entry).tobytes()]
+
+    def load_locations():
+        table.load_locations(
+            np.array(own_entries, np.int32).repeat(2),
+            lambda messages: [messages[0], other_messages.pop() if other_messages else b""],
+        )
+
+    if not is_valid:
+        with pytest.raises(DigestMismatchError, match="exactly one slot"):
+            load_locations()
+        return
+    load_locations()
+    assert [plan_query(table, scope, host, entry) for host, entry in [(1, 0), (0, 2)]] == [[], [1]]

@@ -3,8 +3,10 @@
 import collections
 import errno
 import functools
+import gc
 import json
 import os
+import resource
 import signal
 import time
 from pathlib import Path
@@ -71,11 +73,23 @@ def is_match(expected, actual):
     return expected in str(actual) if isinstance(actual, Path) else expected == actual
 
 
+def corrupt_unchanged_row():
+    """In a worker, change the last row of the first shard, which the test's samples never use."""
+    from shardembed.exchange.routing import Routing
+
+    (routing,) = [value for value in gc.get_objects() if type(value) is Routing]
+    routing.store.shards[0].weights[-1] += 1
+
+
 def run_action(action, released_path, context):
     if action == "kill":
         signal.raise_signal(signal.SIGKILL)
     elif action == "pause":
         signal.raise_signal(signal.SIGSTOP)  # Unlike os.kill, this stops the calling thread first.
+    elif action == "corrupt_rows_and_crash":
+        corrupt_unchanged_row()
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        signal.raise_signal(signal.SIGSEGV)
     elif action == "block":
         while not released_path.exists():
             time.sleep(POLL_SECONDS)

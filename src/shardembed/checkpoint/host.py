@@ -96,7 +96,6 @@ class HostCheckpointer:
         self.locations = Locations(server.address, self._directory, shared_store, client)
         self.maintainer = FileMaintainer(self._directory)
         self._buffer_fraction = config.buffer_fraction
-        self._undo_fraction = config.undo_fraction
         self._max_stripe_count = 1 if config.redundancy == "copies" else MAX_DATA_STRIPE_COUNT
         self._on_confirmed = on_confirmed
         self._instance_id = secrets.token_hex(8)
@@ -249,6 +248,13 @@ class HostCheckpointer:
                 chunk = RowChunk(local.shard.table_index, 0, row_ids, values[row_ids], state)
                 self.load_rows(local, [chunk])
 
+    def list_slot_entries(self) -> NDArray[np.int32] | None:
+        return self._get_committer().tracker.list_slot_entries()
+
+    def discard_rows(self) -> None:
+        """Make the next restore load every row, since any may be corrupt. Call between restores."""
+        self._preloaded = self._committer = None
+
     def record_moves(self, changes: SlotChanges) -> None:
         self._get_committer().record_moves(changes)
 
@@ -328,9 +334,6 @@ class HostCheckpointer:
         shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
         budget = get_snapshot_budget(shard_bytes, self._buffer_fraction)
         tracker.allocate_buffer(budget, previous.buffer if previous else None)
-        if self._undo_fraction and not store.slots:
-            undo_bytes = int(self._undo_fraction * shard_bytes)
-            tracker.allocate_undo_log(undo_bytes, previous.undo_log if previous else None)
         self._latest_tracker = tracker
         population = None if previous else start_thread("commit-prepare", tracker.populate_pages)
         loader = RowLoader(

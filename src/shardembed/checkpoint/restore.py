@@ -53,7 +53,6 @@ def prepare_retained_state(
     """Return `retained_state` if the commit `sequence` can be loaded on top of it."""
     if retained_state is None or retained_state.sequence > sequence:
         return None
-    retained_state.tracker.undo_changes()
     retained_state.tracker.drop_foreign_rows()
     return retained_state
 

@@ -126,11 +126,6 @@ class CommitConfig(Section, frozen=True, kw_only=True):
     # The copy-on-write buffer, relative to a host's shards. About a fifth of the rows are updated
     # before a commit has read them. With a smaller buffer, steps wait for the commit.
     buffer_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.25
-    # The undo log, relative to a host's shards. A rollback reads no file if the log holds all rows
-    # changed since the last commit: a worker crash pauses 2 s instead of 4 to 9 at 2 GB per host.
-    # Off, because it takes that memory and adds 5 s to each change of plan. Turn it on if workers
-    # crash often. See journal/recovery-time.md.
-    undo_fraction: Annotated[float, Meta(ge=0, le=2)] = 0.0
 
 
 class PlanConfig(Section, frozen=True, kw_only=True):

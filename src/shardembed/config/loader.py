@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shardembed.config.job import Job, OptimizersConfig, TableConfig
+from shardembed.config.stored_job import REMOVED_SETTINGS, find_sections
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.validation import check_keys, describe_schema_error, validate_job
 from shardembed.errors import InvalidJobError
@@ -42,6 +43,7 @@ def build_job(document: Document, base_directory: str, overrides: Sequence[str] 
     expand_tables(document)
     for override in overrides:
         apply_override(document, override)
+    drop_removed_settings(document)
     check_keys(document, Job, extra_keys={DEFAULTS_SECTION: TableConfig})
     expand_column_names(document)
     apply_defaults(document)
@@ -51,6 +53,13 @@ def build_job(document: Document, base_directory: str, overrides: Sequence[str] 
         raise InvalidJobError(describe_schema_error(error, document)) from None
     validate_job(job)
     return resolve_paths(job, resolve_path(job.base_directory, base_directory))
+
+
+def drop_removed_settings(document: Document) -> None:
+    """Ignore the settings of earlier releases that never affected the model."""
+    for key, supported_values in REMOVED_SETTINGS.items():
+        for section, name in find_sections(document, key) if supported_values is None else ():
+            section.pop(name, None)
 
 
 def check_name_count(name_count: int, subject: str) -> None:

@@ -18,7 +18,7 @@ ADDED_SETTINGS: dict[str, Any] = {
     "tables.*.verbatim_ids": "unrecorded",
 }
 # The stored values that this release still implements. None if the value never affected the model.
-REMOVED_SETTINGS: dict[str, tuple[Any, ...] | None] = {}
+REMOVED_SETTINGS: dict[str, tuple[Any, ...] | None] = {"commit.undo_fraction": None}
 
 # No reader needs these sections, so one that is no longer valid is replaced by its defaults.
 RUN_SECTIONS = {

@@ -18,6 +18,7 @@ from shardembed.planner.cost.access_profile import (
 from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads
 from shardembed.planner.exchange_settings import PlanResult
 from shardembed.storage.plan import MAX_POOL_ROW_COUNT, TablePlan
+from shardembed.storage.slots import SLOT_REUSE_STEP_COUNT
 
 # The share of a table's traffic that relocation must save, to pay for tracking its rows.
 MIN_TABLE_GAIN = 0.08
@@ -95,7 +96,7 @@ def count_required_slots(profile: AccessProfile, tables: Sequence[TablePlan]) ->
             move_counts[key] += profile.access_counts[index, UPDATES]
     slot_counts = [0.0]
     for counts, move_count in zip(own_counts.values(), move_counts.values(), strict=True):
-        held_counts = (counts.sum() + move_count) * profile.sample_shares
+        held_counts = (counts.sum() + SLOT_REUSE_STEP_COUNT * move_count) * profile.sample_shares
         deviations = np.sqrt(held_counts * profile.host_count)
         slot_counts.append((held_counts - counts + OCCUPANCY_DEVIATION_COUNT * deviations).max())
     return math.ceil(max(slot_counts))

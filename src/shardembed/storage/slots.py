@@ -1,8 +1,8 @@
 """The slots that hold the rows of relocated tables.
 
 Each row of a shard of a relocated table is a slot, and each host has a pool of spare slots for each
-relocation class. Any row of a class can occupy any slot of that class. A row begins a generation in
-its owner slot, whose number identifies it. Slots are numbered by host, then class, then shard.
+relocation class. Any row of a class can occupy any slot of that class. A row begins in its owner
+slot, whose number identifies it. Slots are numbered by host, then class, then shard.
 
 Host `slot % host_count` is the manager of a slot, and of the row whose owner slot it is. It moves
 its rows only among its own slots, which it indexes by `slot // host_count`.
@@ -19,6 +19,10 @@ from shardembed.storage.plan import MAX_POOL_ROW_COUNT, MAX_RELOCATED_ROW_COUNT,
 from shardembed.storage.row_keys import RowKeys
 
 BLOCKS_PER_RANGE = 16
+NO_ROW = -1
+# A slot that step t vacates keeps its row until the moves of step t + SLOT_REUSE_STEP_COUNT. Those
+# begin after all hosts have finished step t, so undoing a move copies no row.
+SLOT_REUSE_STEP_COUNT = 3
 
 
 class SlotRange(NamedTuple):

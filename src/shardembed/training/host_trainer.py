@@ -5,6 +5,9 @@ import functools
 from collections.abc import Callable
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSampleQueue
@@ -41,7 +44,11 @@ class Activity(NamedTuple):
 
 
 class HostTrainer:
-    """All hosts of a generation make the same calls, of which one is `train`."""
+    """All hosts of a generation make the same calls, of which one is `train`.
+
+    `slot_entries` is the result of `RowTracker.list_slot_entries`. If all hosts omit it, each
+    relocated row is in its owner slot.
+    """
 
     def __init__(
         self,
@@ -53,9 +60,11 @@ class HostTrainer:
         mesh: Mesh,
         dense_layout: DenseLayout,
         hooks: StepHooks,
+        slot_entries: NDArray[np.int32] | None = None,
     ) -> None:
         self._job, self._pool, self._mesh = job, pool, mesh
         self._dense_layout, self._hooks = dense_layout, hooks
+        self._slot_entries = slot_entries
         self._scope = Scope(store.arena)
         self._routing = Routing(job, plan, host_index, store, self._scope)
         self._gather = GatherGraph(plan.host_count, plan.control_route)
@@ -70,6 +79,10 @@ class HostTrainer:
         if (engine := self._engine) is None:
             engine = self._create_engine(progress)
             self._replicas.fill_replicas(engine)
+            slot_entries, self._slot_entries = self._slot_entries, None
+            if self._locations and slot_entries is not None:
+                exchange = functools.partial(self._gather.gather_values, engine)
+                self._locations.load_locations(slot_entries, exchange)
         return engine
 
     def train(
@@ -187,6 +200,7 @@ class HostTrainer:
             for count in (OPEN_STEP_COUNT, OPEN_STEP_COUNT, 1)
         ]
         locations = RowLocationTable(slots, scope) if (slots := self._routing.slots) else None
+        self._locations = locations
         self._steps = step_graph.StepGraph(
             steps, job, self._dense_layout, progress, vectors, locations
         )

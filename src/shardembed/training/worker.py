@@ -36,6 +36,7 @@ from shardembed.training.parallel_compilation import (
     load_cached_kernels,
 )
 from shardembed.workers.calls import serve_calls
+from shardembed.workers.template_requests import ForkRequest, ReapRequest
 
 # The agent's short bursts keep the links and all workers busy, so it must be able to preempt them.
 NICENESS = 10
@@ -48,7 +49,6 @@ def fork_worker(context: WorkerContext, index: int, descriptor: int, control: Co
     try:
         control.close()
         exit_with_parent(template_pid)
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         os.nice(NICENESS)
         context.worker_index = index
         serve_calls(context, socket.socket(fileno=descriptor))
@@ -79,7 +79,7 @@ def load_template_kernels(job: Job) -> None:
 
 
 def run_template(control: Connection, arena: Arena) -> None:
-    """Prepare the model, then fork workers on request. They are killed when this process exits."""
+    """Prepare the model, then fork and reap workers. They are killed when this process exits."""
     job = control.recv()
     load_template_kernels(job)
     try:
@@ -93,11 +93,15 @@ def run_template(control: Connection, arena: Arena) -> None:
     control.send((description, runner.get_initial_values(), arena.address))
     context = WorkerContext(arena, runner)
     gc.freeze()
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps exited workers.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # If it is ignored, exit statuses are lost.
     while True:
-        index, descriptor = control.recv(), reduction.recv_handle(control)
-        control.send(fork_worker(context, index, descriptor, control))
-        os.close(descriptor)
+        match control.recv():
+            case ForkRequest(index):
+                descriptor = reduction.recv_handle(control)
+                control.send(fork_worker(context, index, descriptor, control))
+                os.close(descriptor)
+            case ReapRequest(pid):
+                control.send(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
 
 
 def main() -> None:

@@ -7,7 +7,7 @@ import signal
 import socket
 import struct
 import traceback
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
 from shardembed.errors import ShardembedError, WorkerError
@@ -25,7 +25,13 @@ MAX_ERROR_CHARACTERS = 8000
 class WorkerCall:
     """The agent's side. `process_descriptors` has a pidfd for each worker's process ID."""
 
-    def __init__(self, sockets: list[socket.socket], process_descriptors: dict[int, int]) -> None:
+    def __init__(
+        self,
+        sockets: list[socket.socket],
+        process_descriptors: dict[int, int],
+        describe_exit: Callable[[int], str],
+    ) -> None:
+        self._describe_exit = describe_exit
         self._unfinished = {connection.fileno(): connection for connection in sockets}
         self._pids = {descriptor: pid for pid, descriptor in process_descriptors.items()}
         self.results: list[Any] = []
@@ -58,7 +64,7 @@ class WorkerCall:
             ready = [event[0] for event in poller.poll(timeout_seconds and 1000 * timeout_seconds)]
             for descriptor in ready:
                 if descriptor in self._pids:
-                    raise WorkerError(f"worker process {self._pids[descriptor]} exited")
+                    raise WorkerError(self._describe_exit(self._pids[descriptor]))
                 if descriptor in self._unfinished:
                     poller.unregister(descriptor)
                     self._receive_result(descriptor)

@@ -29,8 +29,10 @@ from shardembed.system.arena import Arena, Scope
 from shardembed.system.linux import open_pidfd, send_pidfd_signal
 from shardembed.workers.calls import WorkerCall
 from shardembed.workers.serialization import serialize_value
+from shardembed.workers.template_requests import ForkRequest, ReapRequest, describe_exit_status
 
 FORK_TIMEOUT_SECONDS = 20.0
+REAP_TIMEOUT_SECONDS = 5.0
 
 
 class WorkerPool:
@@ -45,6 +47,9 @@ class WorkerPool:
         self._model_error: Exception | None = None
         # A pidfd becomes readable when its process exits, and never refers to a reused PID.
         self.worker_descriptors: dict[int, int] = {}
+        # Of the reaped workers in `worker_descriptors`. None if the template did not report it.
+        self._exit_statuses: dict[int, int | None] = {}
+        self._has_crashed = False
         self._worker_sockets: list[socket.socket] = []
         self._call: WorkerCall | None = None
         self._call_scope = Scope(arena)
@@ -83,25 +88,35 @@ class WorkerPool:
                 raise WorkerError("the worker processes have exited")
             self._call_scope.free()
             call = self._call_scope.copy_bytes(serialize_value(self.arena, (function, arguments)))
-            self._call = WorkerCall(self._worker_sockets, self.worker_descriptors)
+            self._call = WorkerCall(
+                self._worker_sockets, self.worker_descriptors, self._describe_exit
+            )
             start = self.arena.get_offset(call)
             self._call.send_call(start, start + len(call), descriptors)
             return self._call
 
     def end_call(self) -> None:
-        """Kill the workers if any still runs a call. The next fence replaces them."""
-        with self._lock:
-            if not self.is_idle:
-                self._kill_workers()
-
-    def fence_workers(self) -> None:
-        """Return when no worker runs a call, and all workers are alive."""
+        """Kill the workers if any still runs a call or has exited. A fence replaces them."""
         with self._lock:
             poller = select.poll()
             for descriptor in self.worker_descriptors.values():
                 poller.register(descriptor, select.POLLIN)
             if not self.is_idle or poller.poll(0):
                 self._kill_workers()
+
+    def collect_crash(self) -> bool:
+        """Return whether a worker has ended, since the last call, by anything but SIGKILL.
+
+        Such a worker may have written to any address of the arena.
+        """
+        with self._lock:
+            has_crashed, self._has_crashed = self._has_crashed, False
+            return has_crashed
+
+    def fence_workers(self) -> None:
+        """Return when no worker runs a call, and all workers are alive."""
+        with self._lock:
+            self.end_call()
             try:
                 self.describe_model()
             except WorkerError:  # The template has exited or hangs.
@@ -168,7 +183,7 @@ class WorkerPool:
                 own_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
                 self._worker_sockets.append(own_end)
                 with worker_end:
-                    self._connection.send(index)
+                    self._connection.send(ForkRequest(index))
                     reduction.send_handle(self._connection, worker_end.fileno(), self._template.pid)
                 pid = self._receive_reply(FORK_TIMEOUT_SECONDS)
                 self.worker_descriptors[pid] = open_pidfd(pid)
@@ -176,17 +191,39 @@ class WorkerPool:
         except OSError as error:
             raise WorkerError(f"cannot start {self.worker_count} workers: {error}") from error
 
+    def _describe_exit(self, pid: int) -> str:
+        with self._lock:
+            is_fenced = pid not in self.worker_descriptors
+            status = -signal.SIGKILL if is_fenced else self._reap_worker(pid)
+        return f"worker process {pid} {describe_exit_status(status)}"
+
+    def _reap_worker(self, pid: int) -> int | None:
+        """Return the exit status of a worker that has exited, as `subprocess` does, or None."""
+        if pid not in self._exit_statuses:
+            try:
+                self._connection.send(ReapRequest(pid))
+                status = self._receive_reply(REAP_TIMEOUT_SECONDS)
+            except (OSError, WorkerError):
+                status = None
+                self._template.kill()  # Its late reply would answer another request.
+                self._template.wait()
+            self._exit_statuses[pid] = status
+            self._has_crashed |= status != -signal.SIGKILL
+        return self._exit_statuses[pid]
+
     def _kill_workers(self) -> None:
         """Kill all workers and wait until they can no longer write to shared memory."""
-        descriptors, self.worker_descriptors = self.worker_descriptors.values(), {}
-        for descriptor in descriptors:
+        descriptors, self.worker_descriptors = self.worker_descriptors, {}
+        for descriptor in descriptors.values():
             with contextlib.suppress(ProcessLookupError):
                 send_pidfd_signal(descriptor, signal.SIGKILL)
-        for descriptor in descriptors:
+        for pid, descriptor in descriptors.items():
             poller = select.poll()
             poller.register(descriptor, select.POLLIN)
             poller.poll()
             os.close(descriptor)
+            self._reap_worker(pid)
+        self._exit_statuses.clear()
         while self._worker_sockets:
             self._worker_sockets.pop().close()
         self._call = None

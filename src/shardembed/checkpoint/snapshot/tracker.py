@@ -31,22 +31,19 @@ from shardembed.checkpoint.snapshot.dirty_rows import (
 )
 from shardembed.checkpoint.snapshot.slot_contents import SlotContents
 from shardembed.checkpoint.snapshot.sweep import ShardSweep, list_snapshot_rows, sweep_chunk
-from shardembed.checkpoint.snapshot.undo_log import UndoLog
 from shardembed.config.tables import ROW_KEY_BITS, TableLayout
 from shardembed.numerics.digest import DIGEST_MODULUS, RowHasher, create_row_hasher, hash_rows
 from shardembed.storage.plan import Shard
 from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.shards import LocalShard
-from shardembed.storage.slots import SlotChanges, SlotLayout
+from shardembed.storage.slots import NO_ROW, SlotChanges, SlotLayout
 from shardembed.system.arena import HUGE_PAGE_BYTES, MADV_POPULATE_WRITE, round_up
 from shardembed.system.cancellation import Cancellation
-from shardembed.system.linux import get_core_count, libc
-from shardembed.system.threads import map_in_threads
+from shardembed.system.linux import libc
 
 SEEDED_VERSION = 0
 NO_SNAPSHOT = -1
 LOW_BUFFER_USAGE = 0.75
-HASHED_ROW_COUNT = 2**14
 
 # Increasing rows of one shard, and the index of each in `SnapshotArrays.versions`.
 RowLists = Iterable[tuple[NDArray[np.integer], NDArray[np.integer]]]
@@ -131,7 +128,6 @@ class RowTracker:
         self.hashes = [self._hashes[rows] for rows in ranges]
         self._shard_order = np.argsort(table["row_offset"])
         self.buffer: ByteArray = np.empty(0, np.uint8)
-        self.undo_log: UndoLog | None = None
         self._cancellation = cancellation
         self._lock = threading.Lock()
         self._snapshot_version = NO_SNAPSHOT
@@ -167,35 +163,6 @@ class RowTracker:
         stacks = [np.arange(count, dtype=np.int32)[::-1] for count in (0, *counts)]
         self.arrays = self.arrays._replace(pools=pools, free_slots=np.concatenate(stacks))
 
-    def allocate_undo_log(self, byte_count: int, previous: UndoLog | None) -> None:
-        is_reusable = previous and len(previous.storage) == byte_count // 4
-        storage = (
-            previous.storage if previous and is_reusable else np.empty(byte_count // 4, np.float32)
-        )
-        self.undo_log = UndoLog(storage)
-        self._resident_arrays.append(storage)
-
-    def undo_changes(self) -> None:
-        """Restore the rows of the undo log. They are hashed again, so the digest verifies them."""
-        if self.undo_log is None:
-            return
-        is_restored = self.undo_log.restore_rows(
-            self.arrays, [SEEDED_VERSION, *self.segment_versions.values()]
-        )
-
-        def hash_range(local: LocalShard, offset: int, start: int) -> None:
-            stop = min(start + HASHED_ROW_COUNT, local.shard.row_count)
-            rows = start + np.flatnonzero(is_restored[offset + start : offset + stop])
-            values = (local.weights.take(rows, axis=0), local.state.take(rows, axis=0))
-            self._hashes[offset + rows] = hash_local_rows(local, rows, *values)
-
-        ranges = [
-            (local, offset, start)
-            for local, offset in zip(self.shards, self.arrays.shards["row_offset"], strict=True)
-            for start in range(0, local.shard.row_count, HASHED_ROW_COUNT)
-        ]
-        map_in_threads(lambda arguments: hash_range(*arguments), ranges, get_core_count())
-
     def release_snapshot_pages(self) -> None:
         """Free the arrays that a `RetainedState` does not need. The generation must be fenced."""
         release_pages(self.arrays.slots, self._seeded_hashes)
@@ -214,9 +181,6 @@ class RowTracker:
 
     def mark_rows(self, keys: RowKeys) -> None:
         """Mark rows dirty. Wait for the sweep while the buffer has no slot for a needed copy."""
-        if self.undo_log:
-            with self._cancellation.access_rows(), self._lock:
-                self.undo_log.save_rows(self.arrays, keys, self.dirty_version)
         self._set_versions(keys, self.dirty_version)
 
     def record_moves(self, changes: SlotChanges) -> None:
@@ -225,6 +189,14 @@ class RowTracker:
         self._set_versions(changes.vacated_keys, self._empty_slot_version)
         with self._cancellation.access_rows():
             self._slot_contents.entries[changes.filled_slots] = changes.filled_entries
+
+    def list_slot_entries(self) -> NDArray[np.int32] | None:
+        """Return the entry of the row in each local slot, or NO_ROW. None without relocation."""
+        if self._slot_contents is None:
+            return None
+        entries = self._slot_contents.entries
+        is_empty = self.arrays.versions[: len(entries)] == self._empty_slot_version
+        return np.where(is_empty, np.int32(NO_ROW), entries)
 
     def drop_foreign_rows(self) -> None:
         """Make a restore from this tracker reload each slot that does not hold its own row."""
@@ -262,8 +234,6 @@ class RowTracker:
     def begin_snapshot(self, retired_segments: Collection[str]) -> None:
         """Freeze the dirty rows and the current rows of `retired_segments`, without reading any."""
         with self._lock:
-            if self.undo_log:
-                self.undo_log.begin_snapshot()
             self._snapshot_version = self.dirty_version
             self.dirty_version += 2
             is_pending = np.zeros(self.dirty_version + 1, np.bool_)
@@ -307,8 +277,6 @@ class RowTracker:
             versions[segment_name] = self.dirty_version - 1
         with self._lock:
             self.segment_versions = versions
-            if self.undo_log:
-                self.undo_log.confirm_snapshot(self.arrays.is_pending, self.dirty_version - 1)
 
     def _iterate_snapshot_rows(
         self, offset: int, row_count: int

@@ -176,7 +176,7 @@ class GenerationExecutor:
             if self._owns_resources:
                 self._host.checkpointer.abort()
             if self.mesh:
-                self.mesh.abort()
+                self._end_connections(self.mesh.abort, self.trainer)
             self._commands.put(None)
 
     def abort_with_error(self, error: Exception) -> None:
@@ -219,17 +219,34 @@ class GenerationExecutor:
         if trainer:
             self._is_replacing_workers = True
             trainer.close()
+            self._discard_rows_after_crash()
         if mesh:
-            mesh.close()
+            self._end_connections(mesh.close, trainer)
         if trainer and self._needs_recovery:
             # The old workers are gone in either case. The next generation tries again.
             with contextlib.suppress(WorkerError):
                 self._prepared.workers.pool.fence_workers()
 
+    def _end_connections(self, end: Callable[[], None], trainer: HostTrainer | None) -> None:
+        """Delay `end` on a training host, so that its peers learn the cause from the coordinator.
+
+        Otherwise they would report a closed connection first.
+        """
+        if trainer is None:
+            return end()
+        timer = threading.Timer(self._host.timeouts.probe_seconds, end)
+        timer.daemon = True
+        timer.start()
+
+    def _discard_rows_after_crash(self) -> None:
+        if self._prepared.workers.pool.collect_crash():
+            self._host.checkpointer.discard_rows()
+
     def _run_command(self, command: Command) -> object:
         match command:
             case Begin():
                 self._prepared.workers.pool.fence_workers()
+                self._discard_rows_after_crash()
             case MeasureLink(host_count, stream_seconds):
                 return self._measure_link(host_count, stream_seconds)
             case MeasureKernels(vector_rates):
@@ -298,6 +315,7 @@ class GenerationExecutor:
             mesh,
             prepared.dense_layout,
             self.hooks,
+            host.checkpointer.list_slot_entries(),
         )
         with self._lock:
             self.trainer = trainer

@@ -20,8 +20,8 @@ from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import convert_counts_to_starts, find_interval
 from shardembed.numerics.rows import mix_bits
+from shardembed.storage.slots import NO_ROW
 
-NO_ROW = -1
 # A row that the previous step does not use moves during that step. Others move late: after it.
 SEND_EARLY, SEND_LATE, RECEIVE_EARLY, RECEIVE_LATE, ACCESS, READ = range(6)
 KIND_BITS = 3
@@ -36,9 +36,10 @@ FIRST_USE_INDEX, PREVIOUS_USE_COUNT = range(2)
 USED_ROW = np.dtype(
     [
         *((name, np.int32) for name in ("entry", "old_location", "new_location", "old_group")),
-        *((name, np.int16) for name in ("source", "target", "is_late", "source_uses_row")),
+        *((name, np.int16) for name in ("source", "target", "is_late")),
         ("next_users", np.uint32),  # Bit `host % 32` for each host that uses it in the next step.
-    ]
+    ],
+    align=True,
 )
 
 
@@ -46,10 +47,10 @@ class LocationArrays(NamedTuple):
     class_count: int
     group_starts: NDArray[np.int64]
     entries: NDArray[np.int32]  # The location is NO_ROW if the slot is the owner slot of no row.
-    free_slots: NDArray[np.int32]  # A stack per group, from its start to `free_stops`.
-    free_stops: NDArray[np.int64]
-    # From here to its end, each group has the slots that the next step makes free.
-    delayed_starts: NDArray[np.int64]
+    free_slots: NDArray[np.int32]  # A ring buffer per group, in the group's range.
+    # [1 + SLOT_REUSE_STEP_COUNT, group]. The slots ever taken from each ring buffer, and then those
+    # ever added to it as of each of the latest steps, the oldest first.
+    free_cursors: NDArray[np.int64]
     counters: NDArray[np.int64]
 
 
@@ -74,7 +75,7 @@ def list_used_rows(
 
     Return their count, or `~host` if a host asked for an invalid entry.
     """
-    class_count, group_starts, entries, _, _, _, counters = arrays
+    class_count, group_starts, entries, _, _, counters = arrays
     first_use_index, count = counters[FIRST_USE_INDEX], 0
     for host in range(len(offsets)):
         address, query_count = base + offsets[host], query_starts[host + 1] - query_starts[host]
@@ -90,13 +91,12 @@ def list_used_rows(
                 row["is_late"] = index > USE_INDEX_MASK - counters[PREVIOUS_USE_COUNT]
                 group = find_interval(group_starts, 0, len(group_starts) - 1, location)
                 row["entry"], row["old_group"] = entry, group
-                row["next_users"] = row["source_uses_row"] = 0
+                row["next_users"] = 0
                 row["old_location"] = row["new_location"] = location
                 row["source"], row["target"] = np.uint32(group) // np.uint32(class_count), host
                 entries[entry, LAST_USE_INDEX] = first_use_index + count
                 index, count = count, count + 1
             query_rows[query_starts[host] + query] = index
-            used_rows[index]["source_uses_row"] |= used_rows[index]["source"] == host
     counters[FIRST_USE_INDEX] += count
     counters[PREVIOUS_USE_COUNT] = count
     return count
@@ -146,6 +146,14 @@ def choose_targets(
                 row["target"] = host
 
 
+@inline_kernel
+def advance_cursor(group_starts: NDArray[np.int64], cursors: NDArray[np.int64], group: int) -> int:
+    """Return the index in `free_slots` of a group's cursor, and increment that cursor."""
+    cursors[group] += 1
+    capacity = np.uint64(group_starts[group + 1] - group_starts[group])
+    return int(group_starts[group] + np.int64(np.uint64(cursors[group] - 1) % capacity))
+
+
 @kernel
 def decide_moves(
     arrays: LocationArrays, used_rows: NDArray[np.void], moves: NDArray[np.int32]
@@ -154,31 +162,25 @@ def decide_moves(
 
     `moves` receives their entries and new locations.
     """
-    class_count, group_starts, entries, free_slots, free_stops, delayed_starts, _ = arrays
+    class_count, group_starts, entries, free_slots, free_cursors, _ = arrays
+    taken_counts, reusable_counts, added_counts = free_cursors[0], free_cursors[1], free_cursors[-1]
     count = 0
     for row in used_rows:
         group = row["old_group"] + (row["target"] - row["source"]) * class_count
-        if free_stops[group] == group_starts[group]:
+        if taken_counts[group] == reusable_counts[group]:
             row["target"] = row["source"]
         elif row["target"] != row["source"]:
-            free_stops[group] -= 1
-            row["new_location"] = entries[row["entry"], LOCATION] = free_slots[free_stops[group]]
-            moves[0, count], moves[1, count] = row["entry"], row["new_location"]
+            location = free_slots[advance_cursor(group_starts, taken_counts, group)]
+            row["new_location"] = entries[row["entry"], LOCATION] = location
+            moves[0, count], moves[1, count] = row["entry"], location
             count += 1
-    for group in range(len(free_stops)):
-        for index in range(delayed_starts[group], group_starts[group + 1]):
-            free_slots[free_stops[group]] = free_slots[index]
-            free_stops[group] += 1
-        delayed_starts[group] = group_starts[group + 1]
-    # A move reads its slot until the step begins, and a source that uses the row until it ends.
+    for age in range(1, len(free_cursors) - 1):
+        for group in range(len(taken_counts)):
+            free_cursors[age, group] = free_cursors[age + 1, group]
     for row in used_rows:
-        group = row["old_group"]
-        if not row["source_uses_row"] and row["target"] != row["source"]:
-            free_slots[free_stops[group]] = row["old_location"]
-            free_stops[group] += 1
-        elif row["target"] != row["source"]:
-            delayed_starts[group] -= 1
-            free_slots[delayed_starts[group]] = row["old_location"]
+        if row["target"] != row["source"]:
+            index = advance_cursor(group_starts, added_counts, np.int64(row["old_group"]))
+            free_slots[index] = row["old_location"]
     return count
 
 

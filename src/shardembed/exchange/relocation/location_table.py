@@ -1,20 +1,20 @@
 """The manager's side of row relocation: where rows are, and where they go."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.exchange.owner import check_message, check_messages
 from shardembed.exchange.relocation import location_kernels
-from shardembed.exchange.relocation.location_kernels import (
-    FIRST_USE_INDEX,
-    LOCATION,
-    NO_ROW,
-    USED_ROW,
-)
-from shardembed.storage.slots import SlotLayout
+from shardembed.exchange.relocation.location_kernels import FIRST_USE_INDEX, LOCATION, USED_ROW
+from shardembed.storage.slots import NO_ROW, SLOT_REUSE_STEP_COUNT, SlotLayout
 from shardembed.system.arena import Scope
+
+# Bounds the buffers of one all-to-all of slot entries to about 16 MB.
+EXCHANGED_SLOT_COUNT = 2**22
 
 
 class OrderMessages(NamedTuple):
@@ -38,27 +38,49 @@ class RowLocationTable:
         def count_managed_slots(stops: NDArray[np.int64]) -> NDArray[np.int64]:
             return -((slots.host_index - stops) // slots.host_count)
 
-        self._host_starts = count_managed_slots(slots.arrays.host_starts)
+        self._slots, self._host_starts = slots, count_managed_slots(slots.arrays.host_starts)
         starts = count_managed_slots(slots.arrays.range_starts)
-        stops = count_managed_slots(slots.arrays.range_stops)
         pool_ranges = np.flatnonzero([item.is_pool for item in slots.ranges])
         group_starts = starts[np.append(0, pool_ranges + 1)]  # Each group ends with its pool.
-        self._current_locations = scope.copy_array(np.arange(starts[-1], dtype=np.int32))
-        free_slots = scope.create_array(np.int32, starts[-1])
-        for group_start, index in zip(group_starts, pool_ranges, strict=False):
-            self._current_locations[starts[index] : starts[index + 1]] = NO_ROW
-            pool_slots = np.arange(starts[index], stops[index])
-            free_slots[group_start:][: len(pool_slots)] = pool_slots[::-1]
+        self._pool_starts = starts[pool_ranges]
+        # Padding may follow the last pool of a host.
+        self._group_stops = count_managed_slots(slots.arrays.range_stops)[pool_ranges]
+        self._current_locations = scope.create_array(np.int32, starts[-1])
         self._arrays = location_kernels.LocationArrays(
             class_count=slots.class_count,
             group_starts=group_starts,
             entries=scope.create_zeros(np.int32, starts[-1], 2),
-            free_slots=free_slots,
-            free_stops=scope.copy_array(group_starts[:-1] + (stops - starts[:-1])[pool_ranges]),
-            delayed_starts=scope.copy_array(group_starts[1:]),
+            free_slots=scope.create_array(np.int32, starts[-1]),
+            free_cursors=scope.create_zeros(np.int64, 1 + SLOT_REUSE_STEP_COUNT, len(pool_ranges)),
             counters=scope.copy_array(np.array([1, 0])),
         )
-        self._arrays.entries[:, LOCATION] = self._current_locations
+        self._set_locations(self._list_initial_entries())
+
+    def load_locations(
+        self, slot_entries: NDArray[np.int32], exchange: Callable[[list[bytes]], list[bytes]]
+    ) -> None:
+        """Before the first step, learn from all hosts which row each of their slots holds.
+
+        `slot_entries` has the entry or NO_ROW for each local slot. `exchange` is an all-to-all.
+        """
+        host_count, group_stops = self._slots.host_count, self._group_stops
+        starts, stops = self._host_starts[:-1], group_stops.reshape(host_count, -1)[:, -1]
+        entries = np.full(len(self._current_locations), NO_ROW, np.int32)
+        stride = EXCHANGED_SLOT_COUNT // host_count
+        for offset in range(0, np.diff(self._host_starts).max(), stride):
+            part = slot_entries[offset * host_count :][: stride * host_count]
+            messages = exchange([part[host::host_count].tobytes() for host in range(host_count)])
+            counts = np.clip(stops - starts - offset, 0, stride)
+            check_messages(4 * counts != list(map(len, messages)), "slot entries")
+            for start, count, message in zip(starts + offset, counts, messages, strict=True):
+                entries[start : start + count] = np.frombuffer(message, np.int32)
+        initial_entries = self._list_initial_entries()
+        if not np.array_equal(np.sort(entries), np.sort(initial_entries)):
+            raise DigestMismatchError(
+                f"the hosts do not have exactly one slot for each relocated row that host "
+                f"{self._slots.host_index} manages"
+            )
+        self._set_locations(entries)
 
     def plan_step(
         self,
@@ -109,3 +131,22 @@ class RowLocationTable:
         )
         check_message(invalid_host, len(offsets), "row queries")
         return OrderMessages(orders, query_starts)
+
+    def _list_initial_entries(self) -> NDArray[np.int32]:
+        entries = np.arange(len(self._current_locations), dtype=np.int32)
+        for start, stop in zip(self._pool_starts, self._arrays.group_starts[1:], strict=True):
+            entries[start:stop] = NO_ROW
+        return entries
+
+    def _set_locations(self, entries: NDArray[np.int32]) -> None:
+        """`entries` has the entry of the row in each managed slot, or NO_ROW."""
+        arrays, locations = self._arrays, self._current_locations
+        locations.fill(NO_ROW)
+        for group, stop in enumerate(self._group_stops):
+            start = arrays.group_starts[group]
+            is_free = entries[start:stop] == NO_ROW
+            free_slots, filled_slots = np.flatnonzero(is_free), np.flatnonzero(~is_free) + start
+            locations[entries[filled_slots]] = filled_slots
+            arrays.free_slots[start:][: len(free_slots)] = free_slots + start
+            arrays.free_cursors[1:, group] = len(free_slots)
+        arrays.entries[:, LOCATION] = locations

@@ -108,7 +108,6 @@ class CostModel(TimeModel):
             "snapshot_bytes": np.array(
                 [
                     memory.get_snapshot_budget(size, profile.job.commit.buffer_fraction)
-                    + size * profile.job.commit.undo_fraction
                     for size in shard_bytes
                 ]
             ),

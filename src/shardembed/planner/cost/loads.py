@@ -18,6 +18,7 @@ from shardembed.planner.cost.access_profile import (
     IntArray,
 )
 from shardembed.storage.plan import TablePlan
+from shardembed.storage.slots import SLOT_REUSE_STEP_COUNT
 
 VECTOR_HEADER_BYTES = 2
 ID_BYTES = 4
@@ -283,7 +284,7 @@ def build_shard_shapes(
     sharded_counts, replicated_counts = np.concatenate(access_counts, axis=1)
     is_relocated = np.array([table.is_relocated for table in tables])
     pool_fraction = relocation_pool_row_count and relocation_pool_row_count / max(
-        profile.count_moved_rows(tables), 1
+        SLOT_REUSE_STEP_COUNT * profile.count_moved_rows(tables), 1
     )
     return ShardShapes(
         table_indices=table_indices,

@@ -120,16 +120,10 @@ def compute_shard_capacities(
         - compute_requester_buffer_bytes(profile, loads)
         - replica_bytes
     )
-    # The inverse of `factor * shard_bytes + get_snapshot_budget(shard_bytes, ...)`.
-    factor, buffer_fraction = (
-        1 + profile.job.commit.undo_fraction,
-        profile.job.commit.buffer_fraction,
-    )
-    large_capacities = (free_bytes - SNAPSHOT_STEP_BYTES) / (factor + buffer_fraction)
-    return np.minimum(
-        np.maximum(large_capacities, free_bytes / (factor + 1)),
-        (free_bytes - MIN_SNAPSHOT_BYTES) / factor,
-    )
+    # The inverse of `shard_bytes + get_snapshot_budget(shard_bytes, ...)`.
+    buffer_fraction = profile.job.commit.buffer_fraction
+    large_capacities = (free_bytes - SNAPSHOT_STEP_BYTES) / (1 + buffer_fraction)
+    return np.minimum(np.maximum(large_capacities, free_bytes / 2), free_bytes - MIN_SNAPSHOT_BYTES)
 
 
 def get_redundancy_factor(profile: AccessProfile) -> float:

@@ -1,0 +1,24 @@
+"""What an agent asks of its worker template, which is the parent of the workers."""
+
+import signal
+from typing import NamedTuple
+
+
+class ForkRequest(NamedTuple):
+    """The worker's socket follows this request. The reply is its process ID."""
+
+    worker_index: int
+
+
+class ReapRequest(NamedTuple):
+    """The reply is the exit status of a worker that has exited, or minus its signal's number."""
+
+    pid: int
+
+
+def describe_exit_status(status: int | None) -> str:
+    if status is None:
+        return "ended, and the worker template exited or does not respond"
+    if status >= 0:
+        return f"exited with status {status}"
+    return f"ended with signal {-status} ({signal.strsignal(-status)})"
