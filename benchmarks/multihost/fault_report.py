@@ -1,16 +1,22 @@
 """Print the pauses, commits and retained throughput of one job from the event logs of its hosts.
 
-    python -m benchmarks.multihost.fault_report state/*/events.jsonl
+    python -m benchmarks.multihost.fault_report */results/events.jsonl
 
-The fault-free rate is that before the first fault, commits included. The rate under faults counts
-the steps from the first fault to the last event.
+The logs are those of run_faults.py. The quiet rate is that before the first fault, commits
+included. A fault costs the time until the next one, less its net new steps at the quiet rate.
 """
 
+import itertools
 import json
 import sys
 from pathlib import Path
 
 import numpy as np
+
+# The quiet rate omits this time after the first step.
+WARM_UP_SECONDS = 10
+# Hosts log their progress at different times.
+PROGRESS_AGE_SECONDS = 2.5
 
 
 def select_events(
@@ -55,31 +61,39 @@ def print_report(events: list[dict]) -> None:
         "commits (time:step)", *(f"{commits[s]['time'] - origin:.0f}:{s}" for s in sorted(commits))
     )
     print("last digest", commits[max(commits)]["model_digest"])
-    progress = select_events(events, "progress")
-    faults = [
-        event for event in select_events(events, "training_paused", origin) if event["is_fault"]
-    ]
-    first, last = (faults or progress[-1:])[0], progress[-1]
-    rate = (first["step"] - starts[min(starts)]["step"] - 1) / (first["time"] - origin)
-    costs = select_events(events, "commit_cost")
     print(
         "commit seconds (cost/busy/idle)",
         *(
             f"{e['cost_seconds']:.1f}/{e['busy_seconds']:.0f}/{e['idle_seconds']:.0f}"
-            for e in costs
+            for e in select_events(events, "commit_cost")
         ),
     )
-    print(f"fault-free: {rate:.3f} steps/s over {first['time'] - origin:.0f} s")
-    if costs := select_events(costs, "commit_cost", stop=first["time"]):
-        total = {key: sum(event[key] for event in costs) for key in costs[0] if key != "event"}
-        step_count = total["busy_step_count"] + total["idle_step_count"]
-        useful_seconds = step_count * total["idle_seconds"] / max(1, total["idle_step_count"])
-        seconds = total["busy_seconds"] + total["idle_seconds"]
-        print(f"commits cost {1 - useful_seconds / seconds:.1%} of {seconds:.0f} s")
+    print_fault_costs(events, origin)
+
+
+def print_fault_costs(events: list[dict], origin: float) -> None:
+    def get_step(time: float) -> int:
+        """Return the step that the job had reached at `time`, which a rollback lowers."""
+        latest = select_events(events, "progress", time - PROGRESS_AGE_SECONDS, time)
+        return max(e["step"] for e in latest or select_events(events, "progress", stop=time)[-1:])
+
+    faults = select_events(events, "fault_injected")
+    times = [event["time"] for event in (*faults, select_events(events, "schedule_finished")[0])]
+    start_time = origin + WARM_UP_SECONDS
+    rate = (get_step(times[0]) - get_step(start_time)) / (times[0] - start_time)
+    for fault, (start, stop) in zip(faults, itertools.pairwise(times), strict=True):
+        lost_seconds = stop - start - (get_step(stop) - get_step(start)) / rate
+        exits = select_events(events, "agent_exited", start, stop)
+        print(
+            f"{start - origin:6.1f} {fault['kind']} on {fault['address']}"
+            + " (the coordinator)" * fault["is_coordinator"]
+            + f": {lost_seconds:.0f} s lost",
+            *(f"; exit after {event['time'] - start:.1f} s" for event in exits),
+        )
+    print(f"quiet: {rate:.3f} steps/s over {times[0] - start_time:.0f} s")
     if faults:
-        seconds = last["time"] - first["time"]
-        share = (last["step"] - first["step"]) / seconds / rate
-        print(f"under faults: {share:.1%} of that rate over {seconds:.0f} s")
+        fault_rate = (get_step(times[-1]) - get_step(times[0])) / (times[-1] - times[0])
+        print(f"under faults: {fault_rate:.3f} steps/s, {fault_rate / rate:.1%} of the quiet rate")
 
 
 if __name__ == "__main__":
