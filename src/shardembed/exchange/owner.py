@@ -75,7 +75,7 @@ def build_owner_index(
         scratch = temporary.create_array(np.int64, int(shard_starts.max()))
         entries = owner_kernels.RowGradients(
             temporary.create_array(np.int64, row_count),
-            temporary.create_array(np.int64, row_count),
+            temporary.create_array(np.int64, request_count),
             shard_starts,
         )
         owner_kernels.arrange_requests(

@@ -9,7 +9,13 @@ from numpy.typing import NDArray
 from shardembed.data.batch import SampleBatch
 from shardembed.exchange import request_messages, requester_kernels
 from shardembed.exchange.request_messages import MESSAGE_HEADER_BYTES, Incoming, Outgoing
-from shardembed.exchange.requester_kernels import REQUEST, RequestList, RowQueries
+from shardembed.exchange.requester_kernels import (
+    REQUEST,
+    Lookups,
+    MicroBatchLayout,
+    RequestList,
+    RowQueries,
+)
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import SumList
 from shardembed.jit.simd import LANE_COUNT
@@ -175,22 +181,21 @@ class RequestBuilder:
             np.zeros(3, np.int64),
         )
         rounds = np.arange(count) * routing.round_count // max(count, 1)
+        layout = MicroBatchLayout(
+            size=self.micro_batch_size,
+            rounds=rounds,
+            workers=np.arange(count) % self.worker_count,
+            vector_buffer=self.vector_buffer.offset,
+            float_starts=np.cumsum(float_counts, axis=1) - float_counts + vector_starts[:, None],
+            input_slice_cursors=input_slice_starts.copy(),
+            source_cursors=source_ranges[1],
+        )
         requester_kernels.list_embedding_requests(
             routing.routes,
             routing.features,
-            batch.offsets,
-            batch.ids,
-            *shape,
-            rounds,
-            np.arange(count) % self.worker_count,
-            self.vector_buffer.offset,
-            is_training,
-            queries.lookup_queries,
-            queries.keys,
-            queries.copies,
-            np.cumsum(float_counts, axis=1) - float_counts + vector_starts[:, None],
-            input_slice_starts.copy(),
-            source_ranges[1],
+            Lookups(batch.offsets, batch.ids, batch.sample_count, is_training),
+            queries,
+            layout,
             create_hash_slots(temporary, largest_lookup_count),
             input_slices,
             request_list,
