@@ -1,64 +1,32 @@
 """An engine whose peer is a plain socket."""
 
-import contextlib
 import os
 import random
-import socket
 
 import numpy as np
 import pytest
 
-from shardembed.engine.engine import Engine
 from shardembed.engine.graph import Graph, Messages
-from shardembed.engine.kernels.frames import HEADER_BYTES, hash_header, hash_words
-from shardembed.engine.kernels.state import ENGINE, FRAME
+from shardembed.engine.kernels.frames import HEADER_BYTES
+from shardembed.engine.kernels.state import FRAME
 from shardembed.errors import PeerError
-from shardembed.system.arena import Scope
-from shardembed.transport.frames import compute_stream_id
-from shardembed.transport.handshake import Handshake, Hello
-from shardembed.transport.mesh import Mesh
-from shardembed.transport.sockets import parse_address
 from tests.support.clusters import wait_until
-from tests.support.engines import MessageGraph, fork_pools
-from tests.support.mesh import JOB_ID, TIMEOUT_SECONDS, TOKEN, start_servers
-
-RECEIVER_INDEX = 2
-
-
-def hash_bytes(content):
-    words = np.frombuffer(content, np.uint64)
-    return hash_words(words.ctypes.data, words.nbytes)
-
-
-def encode_frame(payload=b"", job_id=JOB_ID, generation="1", **fields):
-    engine, frame = np.zeros(1, ENGINE)[0], np.zeros(1, FRAME)[0]
-    engine["stream_id"] = compute_stream_id(job_id, generation) >> 1
-    defaults = {"node": RECEIVER_INDEX, "destination": 1, "frame_count": 1}
-    for name, value in (defaults | {"byte_count": len(payload)} | fields).items():
-        frame[name] = value
-    payload += bytes(-len(payload) % 8)
-    frame["header_checksum"] = hash_header(engine, frame)
-    frame["payload_checksum"] = hash_bytes(payload)
-    return frame.tobytes()[-HEADER_BYTES:] + payload
+from tests.support.engines import MessageGraph
+from tests.support.raw_peer import (
+    connect_raw_peer,
+    connect_to_host,
+    encode_frame,
+    hash_bytes,
+    start_host,
+)
 
 
-@contextlib.contextmanager
-def connect_raw_peer(graph):
-    """Yield the engine of host 1, and a plain socket that has authenticated as host 0."""
-    with fork_pools(1, 1) as (pool,), start_servers(1) as (server,):
-        mesh = Mesh(server, "1", 1, [server.address] * 2, {"host"})
-        address = parse_address(server.address)
-        with contextlib.closing(mesh), socket.create_connection(address) as peer:
-            peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            Handshake(peer, TOKEN, TIMEOUT_SECONDS).request_connection(Hello(JOB_ID, "1", 0, 1, 2))
-            mesh.connect(TIMEOUT_SECONDS)
-            with contextlib.closing(Engine([graph], pool, mesh, Scope(pool.arena))) as engine:
-                yield engine, peer
-
-
-def draw_stream(generator, first_iteration=0):
+def draw_stream(generator, first_iteration=0, generation="1"):
     payloads = [generator.randbytes(generator.choice([0, 1, 50, 3000, 40_000])) for _ in range(5)]
-    frames = (encode_frame(each, iteration=i) for i, each in enumerate(payloads, first_iteration))
+    frames = (
+        encode_frame(each, generation=generation, iteration=i)
+        for i, each in enumerate(payloads, first_iteration)
+    )
     return payloads, bytearray().join(frames)
 
 
@@ -78,22 +46,29 @@ def test_messages_survive_any_fragmentation():
             assert [receive_payload(graph, engine) for _ in payloads] == payloads
 
 
+def corrupt_stream(generator, stream):
+    """Return the kind of the mutation."""
+    start = generator.randrange(generator.choice([HEADER_BYTES, len(stream)]))
+    stop = start + generator.randrange(1, 100)
+    if (mutation := generator.choice(["flip", "delete", "insert"])) == "flip":
+        stream[start] ^= 1 << generator.randrange(8)
+    else:
+        stream[start:stop] = b"" if mutation == "delete" else generator.randbytes(200)
+    return mutation
+
+
 def test_corrupted_stream_never_delivers_wrong_bytes():
     generator = random.Random(2)
-    for _ in range(60):
-        (payloads, stream), graph = draw_stream(generator), MessageGraph()
-        start = generator.randrange(generator.choice([HEADER_BYTES, len(stream)]))
-        stop = start + generator.randrange(1, 100)
-        if (mutation := generator.choice(["flip", "delete", "insert"])) == "flip":
-            stream[start] ^= 1 << generator.randrange(8)
-        else:
-            stream[start:stop] = b"" if mutation == "delete" else generator.randbytes(200)
-        with connect_raw_peer(graph) as (engine, peer):
-            peer.sendall(stream)
-            peer.close()
-            with pytest.raises(PeerError, match="frame" if mutation == "flip" else "failed"):
-                for payload in [*payloads, None]:
-                    assert receive_payload(graph, engine) == payload
+    with start_host() as host:
+        for generation in map(str, range(2000)):
+            (payloads, stream), graph = draw_stream(generator, 0, generation), MessageGraph()
+            mutation = corrupt_stream(generator, stream)
+            with connect_to_host(graph, *host, generation) as (engine, peer):
+                peer.sendall(stream)
+                peer.close()
+                with pytest.raises(PeerError, match="frame" if mutation == "flip" else "failed"):
+                    for payload in [*payloads, None]:
+                        assert receive_payload(graph, engine) == payload
 
 
 @pytest.mark.parametrize(

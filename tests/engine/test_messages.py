@@ -64,6 +64,17 @@ def test_a_grid_all_to_all_of_small_frames_takes_one_message_per_peer_and_hop(ho
             assert message_count == iteration_count * peer_count
 
 
+@pytest.mark.parametrize(("route", "message_count"), [("host", 8), ("grid", 4), ("direct", 8)])
+def test_message_count_of_one_frame_per_host_pair(route, message_count):
+    graphs = [MessageGraph(route, is_all_to_all=True) for _ in range(9)]
+    with start_engines(graphs, worker_count=1, routes={route}) as (engines, _, _):
+        for graph, engine in zip(graphs, engines, strict=True):
+            graph.start_exchange(engine, [b"abc"] * 9, 9)
+        assert list(map(MessageGraph.finish_exchange, graphs, engines)) == [[b"abc"] * 9] * 9
+        counts = {engine.monitor.get_counters().sent_message_count for engine in engines}
+    assert counts == {message_count}
+
+
 def test_slots_and_memory_are_reused():
     graphs, heap_cursors = [MessageGraph(), MessageGraph()], []
     with start_engines(graphs) as (engines, _, _):
@@ -102,7 +113,9 @@ def test_killed_worker_fails_the_engine_and_a_suspended_one_is_visible():
         os.kill(pool.get_worker_pids()[1], signal.SIGSTOP)
         wait_until(lambda: engine.monitor.get_longest_task_seconds() > 0.5, "the suspension")
         os.kill(pool.get_worker_pids()[1], signal.SIGKILL)
-        with pytest.raises(WorkerError, match=f"process {pool.get_worker_pids()[1]} exited"):
+        with pytest.raises(
+            WorkerError, match=f"process {pool.get_worker_pids()[1]} ended with signal 9"
+        ):
             graph.finish_exchange(engine)
 
 

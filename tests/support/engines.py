@@ -26,7 +26,8 @@ class ForkedPool(WorkerPool):
         load_engine_kernels()
         self.arena, self.arena_address, self.worker_count = arena, arena.address, worker_count
         self._lock, self._call, self._call_scope = threading.RLock(), None, Scope(arena)
-        self._worker_sockets, self.worker_descriptors = [], {}
+        self._worker_sockets, self.worker_descriptors, self._exit_statuses = [], {}, {}
+        self._processes = {}
         for index in range(worker_count):
             own_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
             context = types.SimpleNamespace(arena=arena, worker_index=index, scratch=0)
@@ -35,11 +36,16 @@ class ForkedPool(WorkerPool):
             )
             process.start()
             worker_end.close()
+            self._processes[process.pid] = process
             self._worker_sockets.append(own_end)
             self.worker_descriptors[process.pid] = open_pidfd(process.pid)
 
     def fence_workers(self):
         assert self.is_idle
+
+    def _reap_worker(self, pid):
+        self._processes[pid].join()
+        return self._processes[pid].exitcode
 
     def close(self):
         self._kill_workers()

@@ -5,6 +5,7 @@ import gc
 import numpy as np
 import pytest
 
+from shardembed.config.tables import COLUMN_BLOCK_WIDTH
 from tests.support.hosts import ThreadCluster, draw_plan, train_reference
 from tests.support.jobs import create_job
 
@@ -44,5 +45,8 @@ def test_compiled_tasks_equal_the_reference(tmp_path, name, widths, pooling, mic
         plans = [draw_plan(rng, cluster.layouts, host_count=1 + index % 2) for index in range(60)]
         plans.sort(key=lambda plan: max(table.column_block_count for table in plan.tables))
         assert all(table.column_block_count == 1 for table in plans[3].tables)
+        assert any(table.column_block_count > 1 for table in plans[-3].tables) == (
+            max(widths) > COLUMN_BLOCK_WIDTH
+        )
         for plan in plans[:4] + plans[-3:]:
             assert cluster.train(plan) == expected, plan
