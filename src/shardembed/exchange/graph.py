@@ -174,6 +174,7 @@ class ExchangeGraph(Graph):
             group=group,
             rules=rules,
             scales=scales,
+            pre_images=self.routing.store.pre_images.offset,
         )
         action = TaskKernel(
             row_tasks.update_row_group,

@@ -17,8 +17,8 @@ from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record, view_record
 from shardembed.numerics.optimizers import UPDATE_RULE
 
-# `rules` and `scales` are the arena offsets of those arguments of `update_rows`.
-ROW_GROUP = define_record("argument", "group", "rules", "scales")
+# `rules`, `scales` and `pre_images` are the arena offsets of those arguments of `update_rows`.
+ROW_GROUP = define_record("argument", "group", "rules", "scales", "pre_images")
 
 
 @inline_kernel
@@ -56,7 +56,16 @@ def update_row_group(worker_address: int) -> int:
     scales = view_array(instance, settings.scales, np.float64)
     no_square_sums = view_array(instance, 0, np.float32)[:0]
     failed_shard = update_rows(
-        base, scratch, sums, references, start, stop, rules, scales, no_square_sums
+        base,
+        scratch,
+        sums,
+        references,
+        start,
+        stop,
+        rules,
+        scales,
+        no_square_sums,
+        settings.pre_images,
     )
     return ~failed_shard if failed_shard >= 0 else TASK_FINISHED
 

@@ -38,6 +38,7 @@ from shardembed.numerics.optimizers import (
     update_row,
 )
 from shardembed.numerics.row_rounding import encode_rounded, load_rounded, round_floats
+from shardembed.storage.pre_image_kernels import open_block, save_row
 
 HEADER_BITS = 16
 HEADER_MASK = 2**HEADER_BITS - 1
@@ -346,14 +347,17 @@ def update_rows(
     rules: NDArray[Any],
     scales: NDArray[np.float64],
     square_sums: NDArray[np.float32],
+    pre_images: int,
 ) -> int:
     """Apply the summed gradients. Return a shard whose result is out of range, or -1.
 
     `scales` are the reciprocals of the sample count and, for buffers, of the micro-batch count.
     `square_sums` is empty, or has one whole-row value for each sum from `start`.
+    `pre_images` is the offset of the host's `PreImageLog`.
     """
     starts, keys = sums.starts, sums.targets
     sources, failed_shard = open_sources(base, sums, references, stop), -1
+    block, saved_bytes = open_block(base, pre_images, keys, start, stop), np.int64(0)
     for index in range(start, stop):
         if index % PAGE_WALK_COUNT == 0:
             for ahead in range(index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, stop)):
@@ -365,6 +369,8 @@ def update_rows(
         square_sum = square_sums[index - start] if len(square_sums) else np.float32(-1)
         next_rule = rules[next_key >> ROW_KEY_BITS]
         rest = (scratch, rule, row, scale, square_sum, next_rule, next_key & ROW_MASK)
+        if block:
+            saved_bytes = save_row(base, pre_images, block, index - start, saved_bytes)
         if rule.column_count == WIDE_LANE_COUNT:
             is_in_range = update_sum(
                 simd.get_wide_lanes(), sources, first, last, WIDE_LANE_COUNT, *rest

@@ -25,6 +25,22 @@ def add_atomically(typing_context: Any, address: Any, value: Any) -> Lowering:
     return types.int64(types.int64, types.int64), generate
 
 
+@intrinsic
+def store_in_order(typing_context: Any, address: Any, value: Any) -> Lowering:
+    """Store `value` after all earlier accesses of this thread and before all later ones.
+
+    The order holds for whoever reads the memory after the thread was killed. It costs no barrier.
+    """
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointer = builder.inttoptr(arguments[0], arguments[1].type.as_pointer())
+        builder.fence("seq_cst", "singlethread")
+        builder.store_atomic(arguments[1], pointer, "monotonic", 8)
+        builder.fence("seq_cst", "singlethread")
+
+    return types.void(types.int64, types.int64), generate
+
+
 @inline_kernel
 def acquire_lock(address: int) -> None:
     for _ in range(LOCK_ATTEMPT_COUNT):

@@ -183,6 +183,18 @@ def store(typing_context: Any, address: Any, value: Any) -> Lowering:
     return types.void(types.int64, value), generate
 
 
+@intrinsic
+def store_uncached(typing_context: Any, address: Any, vector: Any) -> Lowering:
+    """Write a whole, aligned cache line without reading it or keeping it in the caches."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointer = builder.inttoptr(arguments[0], arguments[1].type.as_pointer())
+        instruction = builder.store(arguments[1], pointer, align=CACHE_LINE_BYTES)
+        instruction.set_metadata("nontemporal", builder.module.add_metadata([INT32(1)]))
+
+    return types.void(types.int64, vector), generate
+
+
 def emit_prefix_load(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
     vector, (*_, address, _, count) = signature.return_type, arguments
     value_type = context.get_value_type(vector)

@@ -10,8 +10,9 @@ from shardembed.config.tables import ROW_KEY_BITS as ROW_KEY_BITS
 from shardembed.config.tables import TableLayout
 from shardembed.numerics.rows import initialize_rows, permute_rows
 from shardembed.storage.plan import Plan, Shard
+from shardembed.storage.pre_images import PreImageLog
 from shardembed.storage.slots import SlotLayout, has_relocation
-from shardembed.system.arena import Arena, ArenaOffset
+from shardembed.system.arena import Arena, ArenaOffset, Scope
 from shardembed.system.linux import get_core_count
 from shardembed.system.threads import map_in_threads
 
@@ -51,6 +52,19 @@ def has_larger_steps(plan: Plan, previous: Plan) -> bool:
     return has_same_buffers and plan.host_count < previous.host_count
 
 
+def has_same_placement(first: Plan, second: Plan) -> bool:
+    """Return whether each host has the same shards and slots in both plans."""
+
+    def describe_placement(plan: Plan) -> object:
+        relocation = has_relocation(plan) and (
+            plan.relocation_pool_row_count,
+            [table.is_relocated for table in plan.tables],
+        )
+        return plan.host_count, relocation, list(plan.iterate_shards())
+
+    return first == second or describe_placement(first) == describe_placement(second)
+
+
 class ShardStore:
     """The authoritative weights and optimizer state of one host. Replicas are not stored here.
 
@@ -63,11 +77,19 @@ class ShardStore:
         self.shards: list[LocalShard] = []
         self.slots: SlotLayout | None = None
         self.relocation_pools: list[LocalShard] = []
+        self.pre_images: PreImageLog  # Of `held_shards`.
+        self._pre_image_scope = Scope(arena)
         self._assignment: tuple[Plan, int] | None = None
 
     @property
     def held_shards(self) -> list[LocalShard]:
         return [*self.shards, *self.relocation_pools]
+
+    def has_placement(self, plan: Plan, host_index: int) -> bool:
+        """Return whether this host is `host_index` of a plan with the same shards and slots."""
+        if self._assignment is None:
+            return False
+        return self._assignment[1] == host_index and has_same_placement(plan, self._assignment[0])
 
     def apply_plan(self, plan: Plan, host_index: int) -> None:
         """Store this host's shards of `plan`, with their seeded values."""
@@ -83,6 +105,10 @@ class ShardStore:
         if self._assignment == (plan, host_index):
             return  # The same plan reuses the free step buffers, which therefore stay resident.
         slots = SlotLayout(plan, self.layouts, host_index) if has_relocation(plan) else None
+        if self.has_placement(plan, host_index):  # The pools keep their rows too.
+            self.arena.release_free_memory()
+            self._assignment = (plan, host_index)
+            return
         previous, self._assignment = self._assignment, None
         owned = [shard for owner, shard in plan.iterate_shards() if owner == host_index]
         retained = {local.shard: local for local in self.shards}
@@ -90,6 +116,7 @@ class ShardStore:
             self.arena.free(self.arena.get_offset(retained.pop(shard).weights))
         while self.relocation_pools:
             self.arena.free(self.arena.get_offset(self.relocation_pools.pop().weights))
+        self._pre_image_scope.free()
         self.arena.release_free_memory(previous is not None and has_larger_steps(plan, previous[0]))
         self.shards = [retained.get(shard) or self.allocate_shard(shard) for shard in owned]
         self.relocation_pools = [
@@ -97,6 +124,8 @@ class ShardStore:
             for item in (slots.ranges if slots else ())
             if item.is_pool and item.host_index == host_index
         ]
+        arrays = [(local.weights, local.state) for local in self.held_shards]
+        self.pre_images = PreImageLog(self._pre_image_scope, arrays, slots)
         self.slots, self._assignment = slots, (plan, host_index)
 
     def initialize_range(self, local: LocalShard, start: int, stop: int) -> None:

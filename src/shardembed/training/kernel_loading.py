@@ -22,6 +22,7 @@ from shardembed.jit.compilation import load_kernel
 from shardembed.numerics import clipping, optimizers
 from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
 from shardembed.storage.plan import Plan, TablePlan
+from shardembed.storage.pre_images import load_pre_image_kernels
 from shardembed.storage.shards import ShardStore
 from shardembed.system.arena import Arena, GrowingBuffer, Scope
 
@@ -58,6 +59,7 @@ def load_agent_kernels() -> None:
     routing, scope = create_minimal_routing()
     routing.store.apply_plan(routing.plan, 0)
     compute_checksums(routing, list_all_copies(routing, scope))
+    load_pre_image_kernels()
 
 
 def load_index_kernels() -> None:
@@ -96,7 +98,7 @@ def load_worker_kernels() -> None:
     no_work = (0, 0, NO_SUMS, NO_INTEGERS, 0, 0)
     sums.get_task_range(NO_SUMS.starts, 0, 0, 0, 1)
     sums.write_sums(*no_work, 0, 0)
-    sums.update_rows(*no_work, NO_RULES, np.ones(2), NO_FLOATS)
+    load_kernel(sums.update_rows, *no_work, NO_RULES, np.ones(2), NO_FLOATS, 0)
     sums.write_block_squares(*no_work, 1.0, NO_FLOATS, NO_INTEGERS)
     sum_owned_squares(*no_work, NO_RULES, NO_INTEGERS)
     optimizers.set_step_sizes(NO_RULES, 0, 1.0)

@@ -27,6 +27,7 @@ class SplitRowNodes:
         dependencies: Dependencies,
     ) -> None:
         self._state, self._layout, self._build_error = state, layout, build_error
+        self._pre_images = graph.routing.store.pre_images.offset
         self._group = graph.routing.round_count + 1
         self._task_count = count = TASKS_PER_WORKER * graph.worker_count
         priority, frame_priority = priorities.BLOCK_SUMS
@@ -86,5 +87,6 @@ class SplitRowNodes:
     def _update_rows(self, task: Task) -> None:
         (sums, first_row), state = self._select_rows(task), self._state
         square_sums = task.get_result(self._totals)[first_row:]
-        if (failed_shard := update_rows(*sums, state.rules, state.scales, square_sums)) >= 0:
+        failed_shard = update_rows(*sums, state.rules, state.scales, square_sums, self._pre_images)
+        if failed_shard >= 0:
             raise self._build_error(task.iteration, failed_shard)

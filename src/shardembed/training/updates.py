@@ -68,7 +68,7 @@ class UpdateNodes:
         self._state = state = UpdateState(
             index.indexed, graph.scope.copy_array(rules), graph.scope.create_zeros(np.float64, 2)
         )
-        writable = graph.add_node("set_step_sizes", [accepted], self._set_step_sizes)
+        writable = graph.add_node("begin_updates", [accepted], self._begin_updates)
         dense_scales, dense_writable = state.scales, [writable, attempt.dense.received]
         if (max_norm := job.training.max_gradient_norm) is not None:
             clipping = ClippingNodes(graph, state, index.input, max_norm, dense_writable)
@@ -95,8 +95,9 @@ class UpdateNodes:
             index.replicated_rows, priorities.REPLICAS, [published], accepted
         )
 
-    def _set_step_sizes(self, task: Task) -> None:
+    def _begin_updates(self, task: Task) -> None:
         step_input, training = task.get_result(self._input), self._training
+        self._routing.store.pre_images.begin_step(step_input.step)
         optimizers.set_step_sizes(self._state.rules, step_input.step, step_input.rate_factor)
         micro_batch_count = -(-step_input.sample_count // training.micro_batch_size)
         self._state.scales[:] = 1 / step_input.sample_count, 1 / micro_batch_count

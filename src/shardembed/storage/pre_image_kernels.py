@@ -1,0 +1,126 @@
+"""Saves each row before a step updates it, so that a worker may be killed at any instruction.
+
+An update task adds one block to the log. The block counts a row only after it has been copied, and
+the row is written only after that. All offsets are relative to the arena.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.tables import ROW_KEY_BITS
+from shardembed.jit import simd
+from shardembed.jit.addresses import load_word
+from shardembed.jit.atomics import add_atomically, store_in_order
+from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.records import (
+    Record,
+    define_record,
+    locate_field,
+    locate_record,
+    view_element,
+    view_record,
+)
+from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
+
+ROW_MASK = 2**ROW_KEY_BITS - 1
+SKIPPED_KEY = -1
+
+PRE_IMAGE_LOG = define_record(
+    "step",  # The latest step whose updates may have begun.
+    "is_enabled",  # Whether that step saves its rows.
+    "shards",
+    "blocks",
+    "block_capacity",
+    "block_count",
+    "free_offset",
+)
+# `filled_flags` has one byte per row, or is 0 if the shard is not relocated.
+LOGGED_SHARD = define_record("weights", "weight_width", "state", "state_width", "filled_flags")
+# `keys` has one row key or SKIPPED_KEY per row of the task. `values` has the weights and the state
+# of the other rows, each padded to whole cache lines. A block fills a cache line too.
+BLOCK = define_record("keys", "values", "row_count", *(f"padding_{index}" for index in range(5)))
+
+
+@inline_kernel
+def get_padded_bytes(byte_count: int) -> int:
+    return (byte_count + CACHE_LINE_BYTES - 1) & -CACHE_LINE_BYTES
+
+
+@inline_kernel
+def get_shard(base: int, log: Record, key: int) -> Record:
+    return view_element(base + log.shards, key >> ROW_KEY_BITS, LOGGED_SHARD)
+
+
+@inline_kernel
+def open_block(base: int, log_offset: int, keys: NDArray[np.int64], start: int, stop: int) -> int:
+    """Return the address of a new block for `keys[start:stop]`, or 0 if no row is to be saved.
+
+    A row that has moved in this step is skipped, since its previous slot still has it.
+    """
+    log = view_record(base + log_offset, PRE_IMAGE_LOG)
+    if start == stop or not log.is_enabled:
+        return 0
+    block_index = add_atomically(locate_field(log, "block_count"), 1)
+    if block_index >= log.block_capacity:
+        log.is_enabled = 0
+        return 0
+    block = view_element(base + log.blocks, block_index, BLOCK)
+    free_offset = locate_field(log, "free_offset")
+    block.keys = add_atomically(free_offset, get_padded_bytes(8 * (stop - start)))
+    address, byte_count = base + block.keys - 8 * start, 0
+    for index in range(start, stop):
+        shard, is_filled = get_shard(base, log, keys[index]), np.int64(0)
+        if shard.filled_flags:
+            flag = base + shard.filled_flags + (keys[index] & ROW_MASK)
+            is_filled = np.int64(simd.load_scalar(flag, np.uint8))
+        simd.store(address + 8 * index, keys[index] | is_filled * SKIPPED_KEY)
+        weight_bytes = get_padded_bytes(4 * shard.weight_width)
+        byte_count += (1 - is_filled) * (weight_bytes + get_padded_bytes(4 * shard.state_width))
+    block.values = add_atomically(free_offset, byte_count)
+    return locate_record(block)
+
+
+@inline_kernel
+def save_words(target: int, source: int, count: int) -> int:
+    for index in range(0, count, LANE_COUNT):
+        words = simd.load_prefix(source + 4 * index, np.uint32, count - index)
+        simd.store_uncached(target + 4 * index, words)
+    return get_padded_bytes(4 * count)
+
+
+@inline_kernel
+def save_row(base: int, log_offset: int, block_address: int, index: int, saved_bytes: int) -> int:
+    """Save row `index` of a block after `saved_bytes` of earlier rows. Return their new size."""
+    block = view_record(block_address, BLOCK)
+    key = load_word(base + block.keys + 8 * index)
+    if key == SKIPPED_KEY:
+        return saved_bytes
+    shard, row = get_shard(base, view_record(base + log_offset, PRE_IMAGE_LOG), key), key & ROW_MASK
+    target, width, state_width = base + block.values, shard.weight_width, shard.state_width
+    saved_bytes += save_words(target + saved_bytes, base + shard.weights + 4 * row * width, width)
+    state = base + shard.state + 4 * row * state_width
+    saved_bytes += save_words(target + saved_bytes, state, state_width)
+    store_in_order(locate_field(block, "row_count"), index + 1)
+    return saved_bytes
+
+
+@inline_kernel
+def restore_words(target: int, source: int, count: int) -> int:
+    for index in range(0, count, LANE_COUNT):
+        words = simd.load(source + 4 * index, np.uint32)
+        simd.store_prefix(target + 4 * index, words, count - index)
+    return get_padded_bytes(4 * count)
+
+
+@kernel
+def restore_block(base: int, log_offset: int, block_index: int) -> None:
+    log = view_record(base + log_offset, PRE_IMAGE_LOG)
+    block = view_element(base + log.blocks, block_index, BLOCK)
+    source = base + block.values
+    for index in range(block.row_count):
+        key = load_word(base + block.keys + 8 * index)
+        if key != SKIPPED_KEY:
+            shard, row = get_shard(base, log, key), key & ROW_MASK
+            width, state_width = shard.weight_width, shard.state_width
+            source += restore_words(base + shard.weights + 4 * row * width, source, width)
+            source += restore_words(base + shard.state + 4 * row * state_width, source, state_width)
