@@ -1,11 +1,13 @@
 """The settings that determine the trained model. Resuming with other values is refused."""
 
+import os
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 import msgspec
 
 from shardembed.config.job import Job, TableConfig
+from shardembed.config.redaction import redact_text
 from shardembed.errors import InvalidJobError
 
 # Every other setting counts, so a new one is checked unless it is listed here. The listing
@@ -73,6 +75,12 @@ def describe_arithmetic(job: Job) -> dict[str, str]:
             }
         )
     return settings
+
+
+def get_warm_start_paths(job: Job) -> tuple[str, str]:
+    """Return `warm_start.path`, both absolute and relative to the job file."""
+    path = redact_text(job.warm_start.path) if job.warm_start else "unset"
+    return path, os.path.relpath(path, job.base_directory) if os.path.isabs(path) else path
 
 
 def check_same_arithmetic(stored: Mapping[str, str], current: Mapping[str, str]) -> None:

@@ -20,6 +20,17 @@ Auto = Literal["auto"]
 MAX_BAG_LENGTH = 2**20
 MAX_ROW_COUNT = 2**40
 MAX_EMBEDDING_DIM = 2**14
+# The keys of [data] that describe files. The others are part of the model.
+FORMAT_KEYS = (
+    "format",
+    "delimiter",
+    "header",
+    "quoting",
+    "backslash_escapes",
+    "check_quotes",
+    "column_names",
+    "list_separator",
+)
 
 BagLength = Annotated[int, Meta(gt=0, le=MAX_BAG_LENGTH)]
 
@@ -158,6 +169,10 @@ class EvaluationConfig(Section, frozen=True, kw_only=True):
 class ExportConfig(Section, frozen=True, kw_only=True):
     # A fraction of the warm start's log loss.
     max_log_loss_increase: Literal["off"] | NonNegativeFloat = 0.02
+    # The fraction of its AUC above 0.5 that the warm start may lose on this job's evaluation data.
+    max_data_shift: Literal["off"] | PositiveFloat = 0.5
+    # The exports that the output keeps for `rollback`, including the published one.
+    keep_count: PositiveInt = 3
 
 
 class FeatureConfig(Section, frozen=True, kw_only=True):

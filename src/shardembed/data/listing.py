@@ -50,15 +50,17 @@ def get_file_url(job: Job, pattern: str, name: str) -> str:
     return join_url(split_pattern(pattern, job.base_directory)[0], name)
 
 
-def list_dataset(job: Job, split: Split, known: Listing | None = None) -> Listing:
+def list_dataset(
+    job: Job, split: Split, known: Listing | None = None, hashes_content: bool = False
+) -> Listing:
     """Find the files of `split`, and check their columns.
 
     `known` is an earlier listing of the same job. Its unchanged files are not opened again, and the
-    result has content checksums only if it has them.
+    result has content checksums only if it has them, or with `hashes_content`.
     """
     source_key = get_source_key(job, split)
     known_files = known.files if known and known.source_key == source_key else ()
-    files = list_files(job, get_patterns(job, source_key), known_files=known_files)
+    files = list_files(job, get_patterns(job, source_key), True, known_files, hashes_content)
     return build_listing(job, split, files)
 
 
@@ -110,14 +112,20 @@ def list_files(
     patterns: Sequence[str],
     has_labels: bool = True,
     known_files: Sequence[InputFile] = (),
+    hashes_content: bool = False,
 ) -> tuple[InputFile, ...]:
     entries = find_entries(job, patterns)
     files = {get_file_version(file): file for file in known_files}
-    hashes_content = any(file.content_checksum is not None for file in known_files)
+    hashes_content |= any(file.content_checksum is not None for file in known_files)
     new_entries = [entry for entry in entries if get_file_version(entry) not in files]
     new_files = FileDescriber(job, has_labels, hashes_content).describe_files(new_entries)
     files.update((get_file_version(file), file) for file in new_files)
     return tuple(files[get_file_version(entry)] for entry in entries)
+
+
+def get_content_key(file: InputFile) -> tuple:
+    """Return a value that is equal for files with the same samples, wherever they are."""
+    return file.size, file.checksum, file.content_checksum, file.partition_values
 
 
 def has_same_content(stored: InputFile, current: InputFile) -> bool:

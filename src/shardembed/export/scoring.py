@@ -18,7 +18,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from shardembed.config.job import EvaluationConfig, Job
+from shardembed.config.job import FORMAT_KEYS, EvaluationConfig, Job
 from shardembed.config.loader import apply_override, expand_column_names, resolve_path
 from shardembed.config.validation import validate_data
 from shardembed.data.decode import RawRows, check_columns
@@ -37,17 +37,6 @@ from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.system.linux import get_core_count
 from shardembed.system.threads import map_bounded
 
-# The keys of [data] that describe files. The others are part of the model.
-FORMAT_KEYS = (
-    "format",
-    "delimiter",
-    "header",
-    "quoting",
-    "backslash_escapes",
-    "check_quotes",
-    "column_names",
-    "list_separator",
-)
 # Fewer rows do not repay the start of a process, or decoding the beginning of an extent again.
 MIN_TASK_ROW_COUNT = 4096
 

@@ -49,17 +49,16 @@ def extract_logits(outputs: object, label_names: tuple[str, ...], sample_count: 
     return torch.cat(columns, dim=1)
 
 
-def compute_custom_loss(
+def compute_sample_losses(
     outputs: object, batch: SampleBatch, label_names: tuple[str, ...], loss_function: LossFunction
 ) -> Tensor:
-    """Return the sum of each sample's loss times its weight."""
+    """Return the unweighted values of `model.loss`, with the shape [sample_count, 1]."""
     logits = extract_logits(outputs, label_names, batch.sample_count)
     named_outputs = dict(outputs) if isinstance(outputs, Mapping) else {}
     named_outputs.update(zip(label_names, logits.unbind(1), strict=True))
     labels = dict(zip(label_names, map(torch.tensor, batch.labels.T), strict=True))
     subject = 'the result of model.loss, which must use reduction="none",'
-    losses = check_shape(loss_function(named_outputs, labels), (batch.sample_count, 1), subject)
-    return (losses * torch.tensor(batch.sample_weights[:, None])).sum()
+    return check_shape(loss_function(named_outputs, labels), (batch.sample_count, 1), subject)
 
 
 def compute_default_loss(
@@ -84,7 +83,8 @@ def backpropagate_loss(
         # A scalar root avoids torch's shape check of `gradient`, which imports SymPy (0.4 s).
         root = (root * torch.tensor(gradients)).sum()
     else:
-        root = compute_custom_loss(outputs, batch, label_names, loss_function)
+        losses = compute_sample_losses(outputs, batch, label_names, loss_function)
+        root = (losses * torch.tensor(batch.sample_weights[:, None])).sum()
         loss_sum = root.item()
     if root.requires_grad:
         root.backward()

@@ -1,25 +1,17 @@
 """Decides whether a job can continue from a commit."""
 
-import os
-
 from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import Manifest
 from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.cluster.common.host import PreparedJob
 from shardembed.cluster.common.identity import JobIdentity, check_resumable
+from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
-from shardembed.config.redaction import redact_text
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
 from shardembed.models.layout import DenseLayout
-
-
-def get_warm_start_paths(job: Job) -> tuple[str, str]:
-    """Return `warm_start.path`, both absolute and relative to the job file."""
-    path = redact_text(job.warm_start.path) if job.warm_start else "unset"
-    return path, os.path.relpath(path, job.base_directory) if os.path.isabs(path) else path
 
 
 def check_same_warm_start(stored_job: Job, export_id: str | None, job: Job) -> None:

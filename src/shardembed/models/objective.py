@@ -1,0 +1,32 @@
+"""The value of `model.loss` for each sample of an evaluation."""
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from shardembed.data.batch import SampleBatch
+from shardembed.models.loss import compute_sample_losses
+from shardembed.models.runner import DenseRunner
+
+
+def predict_with_loss(
+    runner: DenseRunner, batch: SampleBatch, vectors: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    """Return the logits of one micro-batch. With `model.loss`, its values are one more column."""
+    if runner.loss_function is None:
+        return runner.predict_logits(batch, vectors)
+    # The loss also receives the outputs that are not labels. A compiled model has none.
+    module_outputs: list[object] = []
+    with runner.module.register_forward_hook(lambda *call: module_outputs.append(call[2])):
+        logits = runner.predict_logits(batch, vectors)
+    result = np.pad(logits, ((0, 0), (0, 1)), constant_values=np.nan)
+    outputs = module_outputs[-1] if module_outputs else torch.tensor(logits)
+    try:
+        with torch.no_grad():
+            losses = compute_sample_losses(
+                outputs, batch, runner.spec.label_names, runner.loss_function
+            )
+    except Exception:  # It may need gradients, or an output that exists only in training mode.
+        return result
+    result[:, -1:] = losses.detach().numpy()
+    return result
