@@ -19,6 +19,7 @@ from shardembed.jit.atomics import LOCK_BYTES
 from shardembed.numerics import gradient_exponents, optimizers
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.planner.cluster import NARROW_WIDTH, REFERENCE_WIDTH, KernelTimes, RowTimes
+from shardembed.storage.pre_image_kernels import PRE_IMAGE_LOG
 from shardembed.system.arena import Arena, Scope
 from shardembed.system.locks import initialize_locks
 from shardembed.training.micro_batches import GradientSums, WorkerContext, compute_gradients
@@ -69,6 +70,7 @@ def build_row_benchmark(
     rules = np.array([rule], optimizers.UPDATE_RULE)  # With a step size of 0.
     rules["step_epsilon"] = 1
     references = np.zeros(VECTOR_COUNT, np.int64)
+    no_square_sums, log_header = np.empty(0, np.float32), np.zeros(1, PRE_IMAGE_LOG)
     received = build_sums(~np.arange(VECTOR_COUNT), 1, width)
 
     def time_kernel(kernel: Callable[..., object], work: sums.SumList, *rest: Any) -> float:
@@ -89,13 +91,14 @@ def build_row_benchmark(
         return seconds
 
     def time_kernels() -> list[float]:
+        disabled_log = arena.get_offset(log_header)
         updates = received._replace(targets=rng.integers(row_count, size=VECTOR_COUNT + 1))
         return [
             time_kernel(sums.write_sums, draw_rows(BAG_LENGTH), arena.address + next(buffers), 0),
             encode_rows(next(buffers), is_packed=False),
             encode_rows(next(buffers), is_packed=True),
             time_kernel(sums.write_sums, received, arena.address + next(buffers), 0),
-            time_kernel(sums.update_rows, updates, rules, np.ones(2), np.empty(0, np.float32)),
+            time_kernel(sums.update_rows, updates, rules, np.ones(2), no_square_sums, disabled_log),
         ]
 
     return time_kernels
