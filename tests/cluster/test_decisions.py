@@ -11,12 +11,14 @@ from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     GenerationView,
+    HandOverView,
     Observation,
     Policy,
     ProbeResult,
     RetryState,
 )
 from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.leaving import select_released_ids
 from shardembed.cluster.coordinator.rules.members import find_excluded, select_standby_ids
 
 POLICY = Policy(min_host_count=4, required_host_count=3)
@@ -226,3 +228,52 @@ def test_recovery_waits_a_bounded_time_for_a_restarted_member():
     assert isinstance(decide_action(observation, POLICY), decisions.Wait)
     assert decide_action(replace(planning, idle_seconds=20), POLICY) == decisions.Continue()
     assert decide_action(replace(observation, idle_seconds=20), POLICY).agent_ids == tuple("acd")
+
+
+def observe_leaving(leaving_names, seconds=1.0, **fields):
+    changes = {name: {"is_leaving": True, "leaving_seconds": seconds} for name in leaving_names}
+    return observe("abcde", changes, probe=CLEAN_PROBE, **fields)
+
+
+def list_released(observation):
+    return "".join(
+        sorted(select_released_ids(observation, POLICY, decide_action(observation, POLICY)))
+    )
+
+
+def test_hand_over_precedes_a_start_and_a_stop_and_releases_only_after_success():
+    expected = decisions.HandOverFiles(("d", "e"), ("a", "b", "c"))
+    assert decide_action(observe_leaving("de"), POLICY) == expected
+    assert decide_action(observe_leaving("de", is_stop_requested=True), POLICY) == expected
+    finished = HandOverView(frozenset("cde"), frozenset("ab"))
+    assert list_released(observe_leaving("cde", hand_over=finished)) == "cde"
+    for hand_over in (
+        None,
+        replace(finished, is_running=True),
+        replace(finished, error_message="no space"),
+        replace(finished, leaving_ids=frozenset("de"), remaining_ids=frozenset("abc")),
+        replace(finished, remaining_ids=frozenset("abf")),
+    ):
+        assert list_released(observe_leaving("cde", 100, hand_over=hand_over)) == ""
+
+
+def test_leaving_host_stays_a_bounded_time_for_the_repair():
+    hand_over = HandOverView(frozenset("e"), frozenset(IDS))
+    fields = {"hand_over": hand_over, "generation": GenerationView(IDS, is_redundant=False)}
+    assert decide_action(observe_leaving("e", **fields), POLICY) == decisions.Continue()
+    assert list_released(observe_leaving("e", **fields)) == ""
+    assert list_released(observe_leaving("e", 21, **fields)) == "e"
+    assert list_released(observe_leaving("e", generation=GenerationView(IDS))) == "e"
+    assert list_released(observe_leaving("de", 21, generation=GenerationView(IDS))) == ""
+
+
+@pytest.mark.parametrize("phase", ["planning", "restoring", "evaluating", "exporting"])
+def test_signal_waits_for_no_phase_without_uncommitted_steps(phase):
+    observation = observe_leaving("d", generation=GenerationView(IDS, phase))
+    assert isinstance(decide_action(observation, POLICY), decisions.Pause)
+
+
+def test_signal_to_all_running_hosts_waits_a_bounded_time_for_an_absent_member():
+    for seconds, expected_type in ((1, decisions.Wait), (21, decisions.End)):
+        observation = observe_leaving("abcde", seconds, committed_host_count=6)
+        assert isinstance(decide_action(observation, POLICY), expected_type)

@@ -79,6 +79,8 @@ class CommitCoordinator:
         """Read the manifest of `head`, and check that all of its files can be read."""
         self.head = head
         self.manifest: Manifest | None = None
+        # Whether the members alone give every file of `head` its full redundancy.
+        self.is_redundant = False
         self._checkpointer = checkpointer
         self._fence = fence
         self._cancellation = cancellation or Cancellation()
@@ -104,8 +106,8 @@ class CommitCoordinator:
             reader = checkpointer.create_reader()
             future = start_thread("commit-manifest", lambda: read_manifest(reader, head, file))
             self.manifest = index.locate_segments(self._cancellation.get_result(future))
-            check_readable(head, self._list_files())
-            self._corrupt_files |= index.find_truncated_pieces(self._list_files())
+            check_readable(head, self.list_files())
+            self._corrupt_files |= index.find_truncated_pieces(self.list_files())
             self._corrupt_files |= checkpointer.maintainer.corrupt_files
 
     def begin_generation(
@@ -187,6 +189,7 @@ class CommitCoordinator:
             model_digest=format_digest(sum(commit.digest for commit in commits)),
             time=time.time(),
             manifest=self._write_manifest_file(sequence, encode_record(manifest)),
+            host_count=len(self._members),
         )
         self._proposal = head, manifest, assignments
         return head
@@ -200,6 +203,12 @@ class CommitCoordinator:
         self._complete_head(head, self._call_agents(HEAD_METHOD, lambda address: head))
         self._send_views(assignments)
 
+    def list_files(self) -> list[StoredFile]:
+        """Return the files of `head`, its manifest first."""
+        if self.manifest is None or self._manifest_file is None:
+            return []
+        return [self._manifest_file, *(segment.file for segment in self.manifest.segments)]
+
     def _check_head_is_latest(self, listings: dict[str, dict[str, int]]) -> None:
         for address, sizes in listings.items():
             names = select_job_files(sizes, self._checkpointer.job_tag).values()
@@ -209,11 +218,6 @@ class CommitCoordinator:
                     f"the latest readable head is {head_text}, but the files at {address} show "
                     f"that commit {sequence} was made; refusing to restore an older state"
                 )
-
-    def _list_files(self) -> list[StoredFile]:
-        if self.manifest is None or self._manifest_file is None:
-            return []
-        return [self._manifest_file, *(segment.file for segment in self.manifest.segments)]
 
     def _write_manifest_file(self, sequence: int, content: bytes) -> StoredFile:
         checkpointer = self._checkpointer
@@ -247,10 +251,18 @@ class CommitCoordinator:
         return not has_full_redundancy(file, is_intact, self._member_set, bool(self._shared_store))
 
     def _send_views(self, assignments: Sequence[Sequence[Segment]]) -> None:
-        files = self._list_files()
+        files = self.list_files()
         referenced = group_pieces(files)
-        self._corrupt_files &= {piece.name for file in files for piece in file.pieces}
+        piece_names = {piece.name for file in files for piece in file.pieces}
+        self._corrupt_files &= piece_names
         degraded = {file.name for file in files if self._is_degraded(file)}
+        self.is_redundant = not degraded
+        if degraded:  # After a hand-over, a piece can be on several hosts.
+            for address, inventory in self._inventories.items():
+                copies = {
+                    name: inventory.files[name] for name in piece_names & inventory.files.keys()
+                }
+                referenced[address] = copies | referenced[address]
         allows_deletion = not any(
             piece.is_missing for file in files if file.name in degraded for piece in file.pieces
         )

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import secrets
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -98,14 +99,18 @@ class CommitDirectory:
         return DurableFile(self.path / name)
 
     def publish_file(self, name: str, content: bytes) -> None:
+        self.publish_contents(name, lambda file: file.append(content))
+
+    def publish_contents(self, name: str, write_contents: Callable[[DurableFile], None]) -> None:
+        """Like `publish_file`, for a file that is written in parts."""
         temporary_name = f"{name}.{secrets.token_hex(4)}.tmp"
         file = self.create_file(temporary_name)
         try:
-            file.append(content)
+            write_contents(file)
             file.finish()
             reach_fault_point("commit.rename", path=self.path / name)
             os.rename(self.path / temporary_name, self.path / name)
-        except OSError:
+        except Exception:
             file.discard()
             raise
         sync_directory(self.path)

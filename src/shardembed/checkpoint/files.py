@@ -92,8 +92,8 @@ def publish_payload(store: ManagedFileStore, name: str, payload: bytes) -> None:
 
 def verify_file(
     store: FileStore, name: str, size: int, consume: Callable[[memoryview], object]
-) -> None:
-    """Pass a file's payload to `consume` in blocks, then compare it with the file's trailer."""
+) -> bytes:
+    """Pass a file's payload to `consume` in blocks. Return its trailer, which must match it."""
     byte_count = size - TRAILER.size
     if byte_count < 0:
         raise CorruptFileError(f"{name} is truncated to {size} bytes")
@@ -105,3 +105,4 @@ def verify_file(
     expected = build_trailer(name, byte_count, hasher.intdigest())
     if store.read_range(name, byte_count, TRAILER.size) != expected:
         raise CorruptFileError(f"{name} does not match the checksum in its trailer")
+    return expected

@@ -86,6 +86,14 @@ class PlanReviewedEvent(Event, frozen=True):
     message_factor: float
 
 
+class FilesHandedOverEvent(Event, frozen=True):
+    """The latest commit can be restored without the leaving hosts `names`."""
+
+    names: list[str]
+    copied_bytes: int
+    seconds: float
+
+
 class ShardsPreloadedEvent(Event, frozen=True):
     load_seconds: float
 

@@ -1,5 +1,6 @@
 """The live state of a job, as shown by `status`, the progress display and /metrics."""
 
+import functools
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
@@ -86,6 +87,20 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     def has_ended(self) -> bool:
         return self.phase in ("finished", "stopped", "failed")
 
+    def keep_latest_commit(self, other: "JobStatus") -> "JobStatus":
+        """Return this status with the commit of `other`, if that one is later."""
+        if other.committed_step is None or (
+            self.committed_step is not None and self.committed_step >= other.committed_step
+        ):
+            return self
+        return msgspec.structs.replace(
+            self,
+            step=max(self.step, other.committed_step),
+            committed_step=other.committed_step,
+            commit_time=other.commit_time,
+            model_digest=other.model_digest,
+        )
+
 
 def write_status(directory: Path, status: JobStatus) -> None:
     temporary_path = directory / f"{STATUS_FILE_NAME}.tmp"
@@ -102,4 +117,5 @@ def read_latest_status(directories: Iterable[Path]) -> JobStatus | None:
             statuses.append(msgspec.json.decode(content, type=JobStatus))
         except (FileNotFoundError, msgspec.DecodeError):
             continue
-    return max(statuses, key=lambda status: (status.time, len(status.hosts)), default=None)
+    statuses.sort(key=lambda status: (status.time, len(status.hosts)), reverse=True)
+    return functools.reduce(JobStatus.keep_latest_commit, statuses) if statuses else None

@@ -103,6 +103,7 @@ class CommitHead(Struct, frozen=True, kw_only=True):
     model_digest: str
     time: float
     manifest: StoredFile
+    host_count: Count = 0  # The members that made the commit. 0 before release 0.4.0.
 
 
 class Inventory(Struct, frozen=True, kw_only=True):

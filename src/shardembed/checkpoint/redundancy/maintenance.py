@@ -29,6 +29,7 @@ class FileMaintainer:
         self._is_closed = threading.Event()
         self._deleter = ThreadPoolExecutor(1, "commit-delete")
         self._deletions: dict[str, Future[None]] = {}
+        self._retained_sequence = -1
         self._thread = threading.Thread(
             target=self._run_verification, name="commit-verify", daemon=True
         )
@@ -91,12 +92,18 @@ class FileMaintainer:
     ) -> None:
         """A deletion that fails is repeated after the next commit."""
         with self._lock:
-            if not self._is_closed.is_set():
+            if not self._is_closed.is_set() and head.sequence > self._retained_sequence:
                 if previous := self._deletions.get(store.location):
                     previous.cancel()
                 self._deletions[store.location] = self._deleter.submit(
                     delete_obsolete_files, store, head, referenced_files
                 )
+
+    def retain_files(self, sequence: int) -> None:
+        """Delete nothing from now on, until a commit later than `sequence` is confirmed."""
+        with self._lock:
+            self._retained_sequence = max(self._retained_sequence, sequence)
+        self.wait_for_deletions()
 
     def wait_for_deletions(self) -> None:
         self._deleter.submit(lambda: None).result()

@@ -49,7 +49,8 @@ class HeartbeatClient:
         self.executor: GenerationExecutor | None = None
         self.heartbeat_response: HeartbeatResponse | None = None
         self.contact_time = host.clock.get_time()
-        self.is_leaving = False
+        self.leave_time: float | None = None
+        self.needs_release = True
         host.control_rpc.register_command_handler(
             self._handle_command, host.timeouts.progress_seconds
         )
@@ -59,6 +60,10 @@ class HeartbeatClient:
         host.control_rpc.register_method(
             "identity", type(None), lambda _: host.get_prepared_job().identity
         )
+
+    @property
+    def is_leaving(self) -> bool:
+        return self.leave_time is not None
 
     def follow_coordinator(self, coordinator: MemberRecord | None) -> None:
         """Each coordinator gets its own thread, so a hung one does not delay its successor."""
@@ -117,6 +122,8 @@ class HeartbeatClient:
             fingerprint=prepared.fingerprint if prepared else None,
             description=prepared.description if prepared else None,
             is_leaving=self.is_leaving,
+            leaving_seconds=host.clock.get_time() - self.leave_time if self.leave_time else 0.0,
+            needs_release=self.needs_release,
             activity_counter=host.listing_provider.activity_counter,
             waiting_for="" if prepared else host.startup_wait_reason,
         )

@@ -61,7 +61,7 @@ class Supervisor:
             host.member,
             host.timeouts.host_seconds,
             host.timeouts.get_watch_interval(host.settings.min_host_count),
-            lambda: workers is not None and not leave_requested.is_set(),
+            self._is_candidate,
             lambda: host.prepared is not None,
             self._set_coordinator,
             self._set_outcome,
@@ -69,7 +69,14 @@ class Supervisor:
         self._heartbeat_client = HeartbeatClient(host, self._membership, self._set_outcome)
         self._watchdog = Watchdog(host, workers) if workers else None
         self._check: Future[None] | None = None
-        self._leave_time: float | None = None
+        head = host.checkpointer.get_inventory().head
+        self._status = JobStatus(
+            job_id=host.settings.job_id,
+            time=0,
+            committed_step=head.step if head else None,
+            commit_time=head.time if head else None,
+            model_digest=head.model_digest if head else None,
+        )
         self._progress_event_time = 0.0
         self._store_error = ""
         control_rpc = host.control_rpc
@@ -83,7 +90,7 @@ class Supervisor:
             tuple[ResultHeader, bytes],
             lambda request: self._get_coordinator().handle_result(*request),
         )
-        control_rpc.register_method("status", type(None), lambda _: self.get_status())
+        control_rpc.register_method("status", type(None), lambda _: self._serve_status())
 
     def run(self) -> Outcome:
         start_thread("join", self._join_job).add_done_callback(self._check_task)
@@ -101,11 +108,12 @@ class Supervisor:
         return self._outcome
 
     def get_status(self) -> JobStatus:
-        host, coordinator, heartbeat_response = (
-            self._host,
-            self._coordinator,
-            self._heartbeat_client.heartbeat_response,
-        )
+        self._status = status = self._build_status().keep_latest_commit(self._status)
+        return status
+
+    def _build_status(self) -> JobStatus:
+        coordinator = self._coordinator
+        heartbeat_response = self._heartbeat_client.heartbeat_response
         failure = self._metadata.get_write_failure()
         if coordinator and not coordinator.is_closed:
             if failure is None:
@@ -116,11 +124,7 @@ class Supervisor:
             )
         if heartbeat_response and self.is_healthy():
             return heartbeat_response.status
-        status = (
-            heartbeat_response.status
-            if heartbeat_response
-            else JobStatus(job_id=host.settings.job_id, time=0)
-        )
+        status = heartbeat_response.status if heartbeat_response else self._status
         error = failure.message if failure else self._store_error or self._membership.last_error
         waiting_for = f"the metadata store: {error}" if error else "a coordinator"
         # The old time lets a reader prefer the status of an agent that has a coordinator.
@@ -132,6 +136,18 @@ class Supervisor:
             self._heartbeat_client.heartbeat_response is not None
             and heartbeat_age_seconds < self._host.timeouts.host_seconds
         )
+
+    def _serve_status(self) -> JobStatus:
+        """Until a new coordinator has read the store, the caller's own read of it is newer."""
+        if not self._get_coordinator().has_read_store:
+            raise PeerError(f"{self._host.member.name} has only just been elected")
+        return self.get_status()
+
+    def _is_candidate(self) -> bool:
+        """A leaving agent needs a coordinator too, but stands for election after the others."""
+        seconds = self._host.clock.get_time() - self._heartbeat_client.contact_time
+        is_overdue = seconds > self._host.timeouts.host_seconds / 2
+        return self._workers is not None and (is_overdue or not self._leave_requested.is_set())
 
     def _check_task(self, task: Future[Any]) -> None:
         if error := task.exception():
@@ -257,17 +273,26 @@ class Supervisor:
                 coordinator.end_term()
 
     def _continue_leaving(self, now: float) -> None:
-        heartbeat_client, timeouts = self._heartbeat_client, self._host.timeouts
-        if self._leave_time is None:
-            self._leave_time = now
-            heartbeat_client.is_leaving = True
+        """The disk may be deleted after the exit, so only the coordinator can allow that."""
+        host, heartbeat_client = self._host, self._heartbeat_client
+        is_disk_expendable = bool(host.settings.local_agent_count or host.job.commit.url)
+        if heartbeat_client.leave_time is None:
+            host.piece_copier.close()
+            heartbeat_client.needs_release = (
+                heartbeat_client.executor is not None
+                or bool(self._coordinator and self._coordinator.status.host_count)
+                or (host.piece_copier.has_pieces() and not is_disk_expendable)
+            )
+            heartbeat_client.leave_time = now
             heartbeat_client.request_heartbeat()
+            return
         recipient_state = heartbeat_client.recipient_state
+        is_disconnected = now - heartbeat_client.contact_time > 2 * host.timeouts.host_seconds
         if (
-            heartbeat_client.executor is None
+            not heartbeat_client.needs_release
             or (recipient_state and recipient_state.may_leave)
-            or now - heartbeat_client.contact_time > 2 * timeouts.host_seconds
-            or now - self._leave_time > timeouts.wait_seconds
+            or (is_disconnected and is_disk_expendable)
+            or now - heartbeat_client.leave_time > host.timeouts.wait_seconds
         ):
             head = self._host.checkpointer.confirmed_head
             summary = build_summary(head, "signal", self.get_status().recovery_count)
@@ -288,6 +313,7 @@ class Supervisor:
 
     def _build_final_status(self, outcome: Outcome) -> JobStatus:
         status = self._coordinator.status if self._coordinator else self.get_status()
+        status = status.keep_latest_commit(self._status)
         if not outcome.is_job_ended:
             return status
         if summary := outcome.summary:

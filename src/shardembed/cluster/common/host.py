@@ -13,6 +13,7 @@ from shardembed.calibration.host import describe_host
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
+from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, PieceCopier
 from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.identity import JobIdentity, build_identity, hash_value
 from shardembed.cluster.common.job_metadata import MemberRecord
@@ -112,6 +113,15 @@ class Host:
             self.client,
             on_confirmed=self._report_commit,
         )
+        self.piece_copier = PieceCopier(
+            self.checkpointer.job_tag,
+            self.checkpointer.locations,
+            self.checkpointer.maintainer,
+            self.timeouts.abort_seconds,
+        )
+        self.control_rpc.register_method(
+            "copy_pieces", CopyRequest, self.piece_copier.handle_request
+        )
         self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
         self.prepared: PreparedJob | None = None
         # Held by the one thread that may change the shards, such as that of a generation.
@@ -207,6 +217,7 @@ class Host:
                 self.shard_lock.release()
 
     def close(self) -> None:
+        self.piece_copier.close()
         self.checkpointer.close()
         self.client.close()
         self.server.close()

@@ -14,6 +14,7 @@ from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.errors import AbortedError, InvalidJobError, RecoverableError
@@ -206,6 +207,21 @@ class JobMetadata:
             puts = {"generation": generation}
             if self._try_transaction("generation", state, compared, puts, ("outcome",)):
                 return generation, state.head
+
+    def fence_generation(
+        self, coordinator: MemberRecord, aborted: threading.Event
+    ) -> CommitHead | None:
+        """Like `raise_generation`, but start no generation, and raise if the store is down."""
+        while True:
+            state = self.read_state()
+            if aborted.is_set():
+                raise AbortedError("the fence is no longer needed")
+            check_coordinator(state, coordinator)
+            if state.generation is None:
+                return state.head
+            puts = {"generation": replace(state.generation, nonce=secrets.token_hex(8))}
+            if self._transact("fence", state, ("coordinator", "generation", "head"), puts):
+                return state.head
 
     def publish_head(
         self,

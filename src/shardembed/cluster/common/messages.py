@@ -43,6 +43,9 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     fingerprint: str | None = None
     description: HostDescription | None = None
     is_leaving: bool = False
+    leaving_seconds: float = 0.0  # Since the signal.
+    # False for a leaving agent that exits at once, because the job has nothing on its host.
+    needs_release: bool = True
     # The newest generation that this process took part in. The fields below belong to it.
     generation: GenerationRecord | None = None
     failure: Failure | None = None
@@ -87,6 +90,8 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     pause_reason: str = ""
     # The generation that must commit and stop.
     stopping_generation_id: str | None = None
+    # Whether that stop interrupts an evaluation.
+    is_stop_urgent: bool = False
     # These agents stand for the next election first.
     standby_ids: tuple[str, ...] = ()
     # With relays, more frequent heartbeats do not overload the coordinator.

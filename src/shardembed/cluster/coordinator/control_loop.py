@@ -26,6 +26,7 @@ from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry, lengthen_switch_interval
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver, GenerationRequest
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor, is_recovery
+from shardembed.cluster.coordinator.hand_over import HandOver
 from shardembed.cluster.coordinator.job_status import build_job_status, shorten_status
 from shardembed.cluster.coordinator.observation import (
     Policy,
@@ -37,6 +38,7 @@ from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.probes import probe_agents
 from shardembed.cluster.coordinator.responses import ResponseTable, assign_relays
 from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.leaving import select_released_ids
 from shardembed.cluster.coordinator.rules.members import select_standby_ids
 from shardembed.cluster.coordinator.state import (
     ControlEvent,
@@ -98,7 +100,7 @@ class Coordinator:
         self.is_closed = False
         self.tick_time = now = host.clock.get_time()
         self._state = CoordinatorState(AgentRegistry(host.clock), now, now)
-        self.is_announcing = False
+        self.is_announcing = self.has_read_store = False
         self._stragglers = self._state.registry.stragglers = StragglerTracker(stragglers)
         self._straggler_monitor = StragglerMonitor(self._stragglers, host.events)
         self.status = build_job_status(host, (), None, None, None, "", stragglers)
@@ -153,6 +155,8 @@ class Coordinator:
             self.close()
             if state.monitor:
                 state.monitor.driver.abort()
+            if state.hand_over:
+                state.hand_over.cancel()
 
     def _receive_events(self) -> None:
         """Apply events until a pass is due and the queue is empty."""
@@ -182,17 +186,21 @@ class Coordinator:
             agent.agent_id for agent in select_connected(observation, policy)
         )
         self._apply_decision(decision, connected, policy)
-        is_settled = observation.term_seconds > policy.timeouts.host_seconds
-        is_blocked = is_settled and isinstance(decision, decisions.Wait)
+        released_ids = select_released_ids(observation, policy, decision)
         standby_ids = select_standby_ids(observation, policy)
-        self._publish_responses(connected, is_blocked, standby_ids)
+        self._publish_responses(connected, released_ids, standby_ids)
+        self.has_read_store = True
 
     def _get_head(self) -> CommitHead | None:
         """Return the latest head that may be reported, which hosts have fsynced if it is new."""
         monitor, snapshot = self._state.last_monitor, self._state.snapshot
         heads = [monitor.state.confirmed_head if monitor else None]
         heads.append(self._host.checkpointer.confirmed_head)
-        return snapshot.state.head if snapshot and not any(heads) else select_latest_head(heads)
+        # An earlier coordinator may have reported any head that this one has not stored itself.
+        stored_head = snapshot.state.head if snapshot else None
+        if not monitor or stored_head != monitor.state.proposed_head:
+            heads.append(stored_head)
+        return select_latest_head(heads)
 
     def _apply_decision(
         self, decision: decisions.Decision, connected: tuple[Heartbeat, ...], policy: Policy
@@ -231,11 +239,13 @@ class Coordinator:
                 self._start_generation(decision, connected, policy)
             case decisions.Pause():
                 self._pause_generation(decision)
-            case decisions.Stop(description, stop_reason):
+            case decisions.Stop(description, stop_reason, is_urgent):
                 assert state.monitor
                 self._host.events.append(StopRequestedEvent(reason=description))
-                state.monitor.request_stop(stop_reason)
+                state.monitor.request_stop(stop_reason, is_urgent)
                 state.waiting_for = f"a commit, because {description}"
+            case decisions.HandOverFiles():
+                self._start_hand_over(decision)
             case decisions.Resign(reason):
                 self._host.events.append(CoordinatorResignedEvent(reason=reason))
                 self.end_term()
@@ -260,12 +270,27 @@ class Coordinator:
             state.probe = start_thread("probe", probe_agents, self._host.control_rpc, *arguments)
             state.probe.add_done_callback(lambda task: self._events.put(ProbeFinished(task)))
 
+    def _start_hand_over(self, decision: decisions.HandOverFiles) -> None:
+        state = self._state
+        if state.hand_over:
+            state.hand_over.cancel()
+        leaving, remaining = (
+            [beat.member for beat in state.registry.get_heartbeats(agent_ids)]
+            for agent_ids in (decision.leaving_ids, decision.remaining_ids)
+        )
+        head = state.last_monitor.state.proposed_head if state.last_monitor else None
+        state.hand_over = HandOver(
+            self._host, self._metadata, leaving, remaining, head, lambda: self._events.put(None)
+        )
+
     def _start_generation(
         self, decision: decisions.Start, connected: tuple[Heartbeat, ...], policy: Policy
     ) -> None:
         state, registry = self._state, self._state.registry
         members, member_ids = registry.describe_members(decision.agent_ids), set(decision.agent_ids)
         previous = state.last_monitor
+        if state.hand_over:
+            state.hand_over.cancel()
         for agent_id in set(previous.driver.agent_ids if previous else ()) - member_ids:
             registry.count_failure(agent_id, tolerated_failure_count=1)
         state.available_ids = frozenset(beat.member.agent_id for beat in connected)
@@ -277,9 +302,11 @@ class Coordinator:
         omitted_ids = member_ids | (
             set() if needs_all_files else registry.unreachable_ids | slow_ids
         )
+        spares = (beat for beat in connected if beat.member.agent_id not in omitted_ids)
         request = GenerationRequest(
             members=members,
-            spares=tuple(beat for beat in connected if beat.member.agent_id not in omitted_ids),
+            # A piece is read from the first agent that has it.
+            spares=tuple(sorted(spares, key=lambda beat: beat.is_leaving)),
             min_number=1
             + max(beat.generation.number if beat.generation else 0 for beat in members),
             is_restart=decision.is_restart,
@@ -336,7 +363,10 @@ class Coordinator:
         return build_summary(self._get_head(), stop_reason, self.status.recovery_count)
 
     def _publish_responses(
-        self, connected: tuple[Heartbeat, ...], is_blocked: bool, standby_ids: tuple[str, ...]
+        self,
+        connected: tuple[Heartbeat, ...],
+        released_ids: frozenset[str],
+        standby_ids: tuple[str, ...],
     ) -> None:
         state, member = self._state, self._host.member
         monitor, snapshot = state.monitor, state.snapshot
@@ -356,10 +386,6 @@ class Coordinator:
             waiting_for,
             self._stragglers.list_stragglers(),
         )
-        # A leaving host serves its files until the others have committed without it.
-        required_ids = frozenset[str]() if is_blocked else None
-        if monitor and monitor.state.commit_count:
-            required_ids = frozenset(monitor.driver.agent_ids)
         is_stopping = monitor and monitor.is_stopping
         relay_addresses = assign_relays(connected, member.agent_id)
         shared = HeartbeatResponse(
@@ -368,11 +394,12 @@ class Coordinator:
             ended_generation_number=generation.number - bool(monitor) if generation else 0,
             pause_reason=state.pause_reason,
             stopping_generation_id=generation.generation_id if generation and is_stopping else None,
+            is_stop_urgent=bool(monitor and monitor.is_stop_urgent),
             standby_ids=standby_ids,
             has_relays=bool(relay_addresses),
         )
         self._responses = ResponseTable(
-            shared, snapshot.registered_ids, required_ids, dict(state.refusals), relay_addresses
+            shared, snapshot.registered_ids, released_ids, dict(state.refusals), relay_addresses
         )
 
     def _publish_outcome(self, outcome: Outcome) -> None:

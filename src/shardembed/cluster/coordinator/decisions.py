@@ -60,6 +60,16 @@ class Stop:
 
     description: str
     stop_reason: StopReason | None = None
+    # An urgent stop does not wait for a running evaluation.
+    is_urgent: bool = False
+
+
+@dataclass(frozen=True)
+class HandOverFiles:
+    """Copy to the remaining agents what the latest commit needs from the leaving ones."""
+
+    leaving_ids: tuple[str, ...]
+    remaining_ids: tuple[str, ...]
 
 
 @dataclass(frozen=True)
@@ -90,6 +100,7 @@ Decision = (
     | Start
     | Pause
     | Stop
+    | HandOverFiles
     | Refuse
     | Resign
     | End

@@ -138,7 +138,11 @@ class GenerationDriver:
 
         self._enter_phase("restoring")
         commits.begin_generation(self._get_generation().number, plan, self.addresses)
-        self._update_state(confirmed_head=self._state.head, confirmed_manifest=manifest)
+        self._update_state(
+            confirmed_head=self._state.head,
+            confirmed_manifest=manifest,
+            is_redundant=commits.is_redundant,
+        )
         restore = Restore(plan, manifest is not None, self.request.is_full_restore)
         results: list[RestoreResult] = self._run_command(restore, RestoreResult)
         if manifest:
@@ -268,7 +272,7 @@ class GenerationDriver:
         ]
 
     def _publish_head(self, head: CommitHead) -> None:
-        self._update_state(store_call_time=time.monotonic())
+        self._update_state(store_call_time=time.monotonic(), proposed_head=head)
         self._metadata.publish_head(
             self._get_generation(), self._state.head, head, self._cancellation.canceled
         )
@@ -309,6 +313,7 @@ class GenerationDriver:
         self._update_state(
             confirmed_head=head,
             confirmed_manifest=commits.manifest,
+            is_redundant=commits.is_redundant,
             committed_disk_ids=frozenset(cluster_state.disk_ids),
             commit_count=self._state.commit_count + 1,
         )

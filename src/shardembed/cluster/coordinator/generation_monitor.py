@@ -39,13 +39,14 @@ class GenerationMonitor:
         self.driver = driver
         self.state = GenerationState()
         self.error: Exception | None = None
-        self.is_stopping = False
+        self.is_stopping = self.is_stop_urgent = False
         self.planned_ids: tuple[str, ...] = ()
         self._stop_time = math.inf
         self.task: Future[Outcome | None] = start_thread("generation", driver.run)
 
-    def request_stop(self, stop_reason: StopReason | None) -> None:
+    def request_stop(self, stop_reason: StopReason | None, is_urgent: bool) -> None:
         self.is_stopping, self._stop_time = True, self._host.clock.get_time()
+        self.is_stop_urgent = is_urgent
         if stop_reason == "deadline":
             self.driver.deadline_reached.set()
 
@@ -104,6 +105,9 @@ class GenerationMonitor:
             stalled_seconds=self._measure_stall(heartbeats),
             planned_ids=self.planned_ids,
             is_stopping=self.is_stopping,
+            is_stop_urgent=self.is_stop_urgent,
+            is_redundant=self.state.is_redundant,
+            store_seconds=self.state.store_seconds,
             stopping_seconds=max(self._host.clock.get_time() - self._stop_time, 0.0),
             uncommitted_seconds=self._estimate_uncommitted_seconds() if self.is_stopping else 0.0,
             has_outdated_speeds=self._registry.stragglers.has_other_speeds(

@@ -27,6 +27,10 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     head: CommitHead | None = None
     confirmed_head: CommitHead | None = None
     confirmed_manifest: Manifest | None = None
+    # Whether `confirmed_head` has its full redundancy on the members alone.
+    is_redundant: bool = False
+    # The head of the latest attempt to store one. After a timeout it may still be applied.
+    proposed_head: CommitHead | None = None
     # Of the members of the latest commit. Empty until its manifest has been read.
     committed_disk_ids: frozenset[str] = frozenset()
     estimate: Estimate | None = None  # Of the plan.
@@ -50,9 +54,12 @@ class GenerationState(Struct, frozen=True, kw_only=True):
         return self.phase not in ("planning", "restoring") and not is_stopped
 
     @property
+    def store_seconds(self) -> float:
+        return 0.0 if self.store_call_time is None else time.monotonic() - self.store_call_time
+
+    @property
     def is_waiting_for_store(self) -> bool:
-        call_time = self.store_call_time
-        return call_time is not None and time.monotonic() - call_time > SLOW_STORE_SECONDS
+        return self.store_seconds > SLOW_STORE_SECONDS
 
     def build_summary(
         self, stop_reason: StopReason, evaluation: EvaluationResult | None = None

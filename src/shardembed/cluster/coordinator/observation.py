@@ -28,7 +28,11 @@ class AgentView:
     # Since the first heartbeat.
     age_seconds: float = 0.0
     is_registered: bool = True
+    # Whether a later agent runs with the same disk.
+    is_replaced: bool = False
     is_leaving: bool = False
+    leaving_seconds: float = 0.0
+    needs_release: bool = True
     has_trained: bool = False
     # Whether its disk is that of a member of the latest commit.
     is_commit_member: bool = False
@@ -58,6 +62,7 @@ class GenerationView:
     # The agents for which a background search has found the next plan.
     planned_ids: tuple[str, ...] = ()
     is_stopping: bool = False
+    is_stop_urgent: bool = False
     stopping_seconds: float = 0.0
     # The predicted time of the steps after the last commit.
     uncommitted_seconds: float = 0.0
@@ -66,11 +71,26 @@ class GenerationView:
     is_deadline_due: bool = False
     # Whether the commit that restores redundancy after a change of members is running.
     is_repairing: bool = False
+    # Whether the confirmed commit has its full redundancy on the members alone.
+    is_redundant: bool = True
+    # The duration of the running call of the metadata store.
+    store_seconds: float = 0.0
     # Whether a review of the running plan has found a better one.
     has_proposal: bool = False
     age_seconds: float = 0.0
     # The members of a next generation whose joining hosts have loaded their shards.
     preloaded_ids: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class HandOverView:
+    """The latest attempt to make the commit independent of the agents `leaving_ids`."""
+
+    leaving_ids: frozenset[str]
+    remaining_ids: frozenset[str]
+    is_running: bool = False
+    error_message: str | None = None
+    ended_seconds: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -103,6 +123,7 @@ class Policy:
     coordinator_host_count: int = 0
     # Set if no other agents than this many exist.
     fixed_agent_count: int | None = None
+    has_shared_storage: bool = False
     timeouts: Timeouts = field(default_factory=Timeouts)
 
 
@@ -115,8 +136,11 @@ class Observation:
     unconnected_agent_count: int = 0
     generation: GenerationView | None = None
     has_head: bool = False
+    # The members of the latest generation, and of the latest commit.
     previous_host_count: int = 0
+    committed_host_count: int = 0
     probe: ProbeResult | None = None
+    hand_over: HandOverView | None = None
     retry_state: RetryState | None = None
     is_stop_requested: bool = False
     # Since the election.
@@ -147,6 +171,7 @@ def build_policy(job: Job, settings: AgentSettings, observation: Observation) ->
         coordinator_host_count=settings.coordinator_host_count
         or min(agent_count // HOSTS_PER_COORDINATOR_HOST, MAX_COORDINATOR_HOST_COUNT),
         fixed_agent_count=settings.local_agent_count,
+        has_shared_storage=bool(job.commit.url),
         timeouts=settings.timeouts.scale_to_cluster(max(len(observation.agents), agent_count)),
     )
 

@@ -17,8 +17,8 @@ class ResponseTable:
     shared: HeartbeatResponse
     # None if unknown.
     registered_ids: frozenset[str] | None = None
-    # The agents that may not leave yet. None means all.
-    required_ids: frozenset[str] | None = None
+    # The leaving agents that may exit.
+    released_ids: frozenset[str] = frozenset()
     # The next two are indexed by agent ID.
     conflicting_addresses: Mapping[str, str] = field(default_factory=dict)
     relay_addresses: Mapping[str, str] = field(default_factory=dict)
@@ -28,7 +28,7 @@ class ResponseTable:
         recipient = RecipientState(
             is_registered=is_registered,
             conflicting_address=self.conflicting_addresses.get(agent_id),
-            may_leave=self.required_ids is not None and agent_id not in self.required_ids,
+            may_leave=agent_id in self.released_ids,
             relay_address=self.relay_addresses.get(agent_id) if is_registered else None,
         )
         return msgspec.structs.replace(self.shared, recipient=recipient)

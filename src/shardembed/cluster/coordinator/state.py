@@ -10,6 +10,7 @@ from shardembed.cluster.coordinator.failure_history import FailureHistory
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
 from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.hand_over import HandOver
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     Observation,
@@ -73,6 +74,7 @@ class CoordinatorState:
     # The running generation, and the latest one, running or not.
     monitor: GenerationMonitor | None = None
     last_monitor: GenerationMonitor | None = None
+    hand_over: HandOver | None = None
     probe: Future[ProbeResult] | None = None
     probe_result: ProbeResult | None = None
     # By agent ID, the address of a host whose job differs.
@@ -133,7 +135,9 @@ class CoordinatorState:
             generation=self.monitor.build_view() if self.monitor else None,
             has_head=snapshot.state.head is not None or self.registry.has_any_head(),
             previous_host_count=previous.host_count if previous else 0,
+            committed_host_count=snapshot.state.head.host_count if snapshot.state.head else 0,
             probe=self.probe_result,
+            hand_over=self.hand_over.build_view() if self.hand_over else None,
             retry_state=self.history.get_retry_state(now),
             is_stop_requested=snapshot.state.is_stop_requested,
             term_seconds=now - self.election_time,

@@ -12,6 +12,7 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.rules.idle import (
     decide_between_generations,
 )
+from shardembed.cluster.coordinator.rules.leaving import decide_hand_over
 from shardembed.cluster.coordinator.rules.running import decide_during_generation
 from shardembed.errors import RESUMABLE_EXIT_STATUS
 
@@ -25,4 +26,6 @@ def decide_action(observation: Observation, policy: Policy) -> Decision:
             RESUMABLE_EXIT_STATUS,
             f"Gave up after {policy.timeouts.wait_seconds:g} s of waiting: {decision.reason}",
         )
+    if isinstance(decision, Wait) and observation.hand_over:
+        return decide_hand_over(observation, policy, is_blocked=True) or decision
     return decision

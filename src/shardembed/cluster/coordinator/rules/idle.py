@@ -18,6 +18,7 @@ from shardembed.cluster.coordinator.observation import (
     select_ready,
     select_starting,
 )
+from shardembed.cluster.coordinator.rules.leaving import decide_hand_over, is_member_expected
 from shardembed.cluster.coordinator.rules.members import (
     find_refusal,
     select_members,
@@ -61,17 +62,19 @@ def find_restart_delay(
 
 def decide_between_generations(observation: Observation, policy: Policy) -> Decision:
     connected = select_connected(observation, policy)
-    if observation.is_stop_requested:
-        return End(RESUMABLE_EXIT_STATUS, "A stop was requested.", "stopped")
-    if observation.retry_state and observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT:
-        count, message = observation.repeated_fault_count, observation.retry_state.message
-        return End(1, f"Training failed {count} times at the same step: {message}")
     # A coordinator that agents still connect to is overloaded, and so would its successor be.
     seconds_since_change = min(
         [observation.term_seconds, *(a.age_seconds for a in observation.agents)]
     )
     if observation.unconnected_agent_count and seconds_since_change < policy.timeouts.probe_seconds:
         return Wait("hosts are connecting to the coordinator")
+    if hand_over := decide_hand_over(observation, policy, is_blocked=False):
+        return hand_over
+    if observation.is_stop_requested:
+        return End(RESUMABLE_EXIT_STATUS, "A stop was requested.", "stopped")
+    if observation.retry_state and observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT:
+        count, message = observation.repeated_fault_count, observation.retry_state.message
+        return End(1, f"Training failed {count} times at the same step: {message}")
     alive = [
         a
         for a in observation.agents
@@ -79,6 +82,10 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     ]
     leaving_flags = {agent.is_leaving for agent in alive if agent.worker_count}
     if leaving_flags == {True} and not observation.unconnected_agent_count:
+        if hand_over := decide_hand_over(observation, policy, is_blocked=True):
+            return hand_over
+        if is_member_expected(observation, policy):
+            return Wait("an absent member, which could take the files of the leaving hosts")
         return End(RESUMABLE_EXIT_STATUS, "All hosts received a signal.", "signal")
     registered_count = observation.unconnected_agent_count + sum(
         a.is_registered for a in observation.agents

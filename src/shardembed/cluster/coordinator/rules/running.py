@@ -19,6 +19,7 @@ from shardembed.cluster.coordinator.observation import (
     select_starting,
 )
 from shardembed.cluster.coordinator.rules.faults import find_fault
+from shardembed.cluster.coordinator.rules.leaving import handle_leaving_hosts
 from shardembed.cluster.coordinator.rules.members import (
     find_refusal,
     select_members,
@@ -37,6 +38,8 @@ def decide_during_generation(
     ready = select_ready(connected)
     if refusal := find_refusal(ready):
         return refusal
+    if departure := handle_leaving_hosts(observation, generation, policy):
+        return departure
     # A requested stop commits every step, however long that takes.
     is_ending = observation.is_stop_requested or generation.is_deadline_due
     is_ending = is_ending or any(agent.is_leaving for agent in connected)
@@ -47,11 +50,9 @@ def decide_during_generation(
         return Continue()
     member_ids = set(generation.agent_ids)
     if observation.is_stop_requested:
-        return Stop("a stop was requested", "stopped")
+        return Stop("a stop was requested", "stopped", is_urgent=True)
     if generation.is_deadline_due:
         return Stop("training.deadline is near", "deadline")
-    if leaving := [a for a in connected if a.is_leaving and a.agent_id in member_ids]:
-        return Stop(f"{format_names(leaving)} received a signal")
 
     if generation.phase == "planning" and (
         restarted := [

@@ -1,0 +1,127 @@
+"""What happens to hosts that received a signal: commit, hand over their files, and release them.
+
+Their disks may be deleted when they exit. See journal/hand-over.md.
+"""
+
+from collections.abc import Sequence
+
+from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.coordinator.decisions import (
+    Continue,
+    Decision,
+    HandOverFiles,
+    Pause,
+    Stop,
+    Wait,
+)
+from shardembed.cluster.coordinator.observation import (
+    AgentView,
+    GenerationView,
+    HandOverView,
+    Observation,
+    Policy,
+    format_names,
+    select_connected,
+)
+
+# After the hand-over, a host still adds redundancy until the others have restored theirs. It stays
+# for that until this long after its signal, since two of three large clouds give 30 s of notice.
+MAX_OPTIONAL_STAY_SECONDS = 20.0
+HAND_OVER_RETRY_SECONDS = 1.0
+
+
+def select_leaving(connected: Sequence[AgentView]) -> list[AgentView]:
+    """Return the agents that wait for their release. One without commit files exits at once."""
+    return [agent for agent in connected if agent.is_leaving and agent.needs_release]
+
+
+def find_current_hand_over(
+    observation: Observation, connected: Sequence[AgentView]
+) -> HandOverView | None:
+    """Return the last hand-over, unless another host is leaving or a remaining one is lost."""
+    hand_over = observation.hand_over
+    leaving_ids = {agent.agent_id for agent in select_leaving(connected)}
+    remaining_ids = {agent.agent_id for agent in connected if not agent.is_leaving}
+    if hand_over and leaving_ids <= hand_over.leaving_ids:
+        return hand_over if hand_over.remaining_ids <= remaining_ids else None
+    return None
+
+
+def handle_leaving_hosts(
+    observation: Observation, generation: GenerationView, policy: Policy
+) -> Stop | Pause | Continue | None:
+    """End `generation` if it depends on a leaving host, or its commit may."""
+    connected = select_connected(observation, policy)
+    leaving = select_leaving(connected)
+    required_ids = {observation.coordinator_id, *generation.agent_ids}
+    is_protected = generation.is_redundant or find_current_hand_over(observation, connected)
+    if is_protected and not any(agent.agent_id in required_ids for agent in leaving):
+        return None
+    if not leaving or generation.phase == "finished":
+        return None
+    description = f"{format_names(leaving)} received a signal"
+    # In the other phases, every finished step is committed.
+    if generation.phase != "training":
+        return Pause(Failure(kind="peer", message=description))
+    if not generation.is_stop_urgent:
+        return Stop(description, is_urgent=True)
+    # The last steps are worth less than the earlier ones, which one leaving host cannot endanger.
+    is_endangered = len(leaving) > 1 or not generation.is_redundant
+    has_receiver = not all(agent.is_leaving for agent in connected)
+    if is_endangered and has_receiver and generation.store_seconds > policy.timeouts.host_seconds:
+        return Pause(Failure(kind="peer", message=f"{description}, and the metadata store is down"))
+    return Continue()
+
+
+def decide_hand_over(
+    observation: Observation, policy: Policy, is_blocked: bool
+) -> HandOverFiles | Wait | None:
+    """Between generations. A failed hand-over is repeated only while the job `is_blocked`."""
+    connected = select_connected(observation, policy)
+    leaving = select_leaving(connected)
+    remaining_ids = tuple(agent.agent_id for agent in connected if not agent.is_leaving)
+    if not leaving or not remaining_ids:
+        return None
+    hand_over = find_current_hand_over(observation, connected)
+    if hand_over is None or (
+        is_blocked and hand_over.error_message and hand_over.ended_seconds > HAND_OVER_RETRY_SECONDS
+    ):
+        return HandOverFiles(tuple(agent.agent_id for agent in leaving), remaining_ids)
+    if hand_over.is_running:
+        return Wait(f"the hand-over of the commit files of {format_names(leaving)}")
+    if is_blocked and hand_over.error_message:
+        names = format_names(leaving)
+        return Wait(f"a host that can take the files of {names}: {hand_over.error_message}")
+    return None
+
+
+def is_member_expected(observation: Observation, policy: Policy) -> bool:
+    """Return whether all running hosts are leaving, but a restarting one may still take files."""
+    if policy.fixed_agent_count or policy.has_shared_storage or not observation.has_head:
+        return False
+    leaving = [agent for agent in observation.agents if agent.is_leaving]
+    seconds = min(agent.leaving_seconds for agent in leaving)
+    is_member_absent = len(leaving) < observation.committed_host_count or any(
+        agent.is_commit_member and not (agent.is_leaving or agent.is_replaced)
+        for agent in observation.agents
+    )
+    return is_member_absent and seconds < MAX_OPTIONAL_STAY_SECONDS
+
+
+def select_released_ids(
+    observation: Observation, policy: Policy, decision: Decision
+) -> frozenset[str]:
+    """Return the leaving agents that may exit. A coordinator resigns first."""
+    connected, generation = select_connected(observation, policy), observation.generation
+    leaving = [a for a in select_leaving(connected) if a.agent_id != observation.coordinator_id]
+    remaining_ids = {agent.agent_id for agent in connected if not agent.is_leaving}
+    if generation and not remaining_ids.issuperset(generation.agent_ids):
+        return frozenset()
+    if not (generation and generation.is_redundant):
+        hand_over = find_current_hand_over(observation, connected)
+        if hand_over is None or hand_over.is_running or hand_over.error_message:
+            return frozenset()
+        is_settled = observation.term_seconds > policy.timeouts.host_seconds
+        if not (is_settled and isinstance(decision, Wait)):
+            leaving = [a for a in leaving if a.leaving_seconds > MAX_OPTIONAL_STAY_SECONDS]
+    return frozenset(agent.agent_id for agent in leaving)
