@@ -109,17 +109,20 @@ def test_intact_restart_needs_no_commit(cluster):
 def test_restore_does_not_wait_for_a_host_whose_pieces_are_redundant(cluster, monkeypatch):
     monkeypatch.setattr(host_module, "FAST_READ_TIMEOUT_SECONDS", 0.2)
     monkeypatch.setattr(Locations.get_store, "__defaults__", (3600,))
-    is_released = threading.Event()
+    is_blocked, is_released, finished_reads = threading.Event(), threading.Event(), []
 
     def block_reads(name, path=None, **context):
         if name == "commit.read" and "host-3" in path.parts and not path.match("*-head"):
-            is_released.wait()
+            is_blocked.set()
+            is_released.wait(60)
+            finished_reads.append(path)
 
     cluster.begin_generation(range(4))
     cluster.train()
     with inject_faults(block_reads):
         try:
             cluster.begin_generation(range(3), is_full=True)
+            assert is_blocked.is_set() and not finished_reads
         finally:
             is_released.set()
 

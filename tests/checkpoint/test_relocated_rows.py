@@ -1,14 +1,29 @@
-"""Hosts commit the relocated rows that they hold, and any plan restores them to their shards."""
+"""Hosts commit the relocated rows that they hold, and a restore leaves them there."""
+
+import threading
+from collections import Counter
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from shardembed.checkpoint import host as host_module
+from shardembed.checkpoint.errors import CorruptFileError
+from shardembed.checkpoint.inspection import verify_commit
+from shardembed.checkpoint.reader import open_commit
+from shardembed.checkpoint.redundancy.remote import RemoteDirectory
+from shardembed.checkpoint.relocation import slot_loader, slot_map
 from shardembed.checkpoint.snapshot import tracker
 from shardembed.config.tables import ROW_KEY_BITS
-from shardembed.storage.slots import SlotChanges
-from tests.support.checkpoints import CheckpointCluster, build_job, build_row_wise_plan, draw_plan
+from shardembed.storage.slots import NO_ROW, SlotChanges
+from shardembed.system.cancellation import Cancellation
+from tests.support.checkpoints import (
+    CheckpointCluster,
+    Host,
+    build_job,
+    build_row_wise_plan,
+    draw_plan,
+)
 
 # Two relocation classes. The last table is not relocated.
 SHAPES = ((200, 32), (7, 32), (60, 5), (40, 32))
@@ -18,22 +33,49 @@ RELOCATED_TABLE_COUNT = 3
 class RelocatingCluster(CheckpointCluster):
     """Before each update, moves the updated rows to random free slots of their managers."""
 
-    def begin_relocation(self, numbers, pool_row_count=30):
-        plan = build_row_wise_plan(self.layouts, len(numbers))
-        tables = [
-            replace(table, is_relocated=index < RELOCATED_TABLE_COUNT)
-            for index, table in enumerate(plan.tables)
-        ]
-        plan = replace(plan, tables=tuple(tables), relocation_pool_row_count=pool_row_count)
-        self.begin_generation(numbers, plan)
-        self.slots = self.members[0].store.slots
-        self.slot_rows = {
-            start + row: (item, row)
-            for item, start in zip(self.slots.ranges, self.slots.arrays.range_starts, strict=False)
-            for row in range(item.shard.row_count)
-        }
-        owner_slots = [slot for slot, (item, _) in self.slot_rows.items() if not item.is_pool]
-        self.locations = dict(zip(owner_slots, owner_slots, strict=True))
+    def build_plan(self, host_count, pool_row_count=30, tables=range(RELOCATED_TABLE_COUNT)):
+        plan = build_row_wise_plan(self.layouts, host_count)
+        tables = [replace(item, is_relocated=i in tables) for i, item in enumerate(plan.tables)]
+        return replace(plan, tables=tuple(tables), relocation_pool_row_count=pool_row_count)
+
+    def begin_relocation(self, numbers, **options):
+        self.begin_generation(numbers, self.build_plan(len(numbers)), **options)
+
+    def check_rows(self):
+        """Find the slot of each relocated row, and compare every row with the model."""
+        self.slot_rows, self.locations = {}, {}
+        if (slots := self.members[0].store.slots) is None:
+            return super().check_rows()
+        for item, start in zip(slots.ranges, slots.arrays.range_starts, strict=False):
+            self.slot_rows |= {start + row: (item, row) for row in range(item.shard.row_count)}
+        for host in self.members:
+            entries, first_slot = host.checkpointer.list_slot_entries(), host.store.slots.first_slot
+            for slot in np.flatnonzero(entries != NO_ROW):
+                owner_slot = int(slots.get_owner_slots(slot, entries[slot]))
+                assert self.locations.setdefault(owner_slot, first_slot + slot) == first_slot + slot
+            for index, local in enumerate(host.store.shards):
+                if index not in host.store.slots.local_starts:
+                    self.check_values(local, slice(None), local, np.arange(local.shard.row_count))
+        assert self.locations.keys() == {k for k, v in self.slot_rows.items() if not v[0].is_pool}
+        for owner_slot, slot in self.locations.items():
+            (owner, owner_row), (holder, row) = self.slot_rows[owner_slot], self.slot_rows[slot]
+            rows = np.array([owner_row])
+            self.check_values(self.get_local_shard(holder), row, self.get_local_shard(owner), rows)
+
+    def check_values(self, holder, rows, owner, owner_rows):
+        weights, state = self.model.read_shard(owner, owner_rows)
+        assert holder.weights[rows].tobytes() == weights.tobytes()
+        assert holder.state[rows].tobytes() == state.tobytes()
+
+    def list_holders(self):
+        """Return the directory of the host that holds each relocated row, by table and row ID."""
+        holders = {}
+        for owner_slot, slot in self.locations.items():
+            owner, row = self.slot_rows[owner_slot]
+            (row_id,) = self.get_local_shard(owner).get_row_ids(np.array([row]))
+            holder = self.members[self.slot_rows[slot][0].host_index]
+            holders[owner.shard.table_index, row_id] = holder.directory.name
+        return holders
 
     def get_local_shard(self, item):
         return self.members[item.host_index].store.held_shards[item.local_index]
@@ -57,6 +99,8 @@ class RelocatingCluster(CheckpointCluster):
         return moves
 
     def update_rows(self, fraction=0.3):
+        if not self.locations:
+            return super().update_rows(fraction)
         owner_slots = self.rng.permutation(list(self.locations))[
             : int(fraction * len(self.locations))
         ]
@@ -127,9 +171,153 @@ def test_rows_return_to_their_shards_for_an_export(cluster):
     cluster.begin_relocation(range(3))
     cluster.train(3, 0.2)
     segments = cluster.coordinator.manifest.segments
-    digests = [host.checkpointer.return_rows(segments) for host in cluster.members]
+    digests = [host.checkpointer.return_rows(host.store, segments) for host in cluster.members]
     cluster.coordinator.check_digests(digests)
-    cluster.check_rows()
+    CheckpointCluster.check_rows(cluster)
+    cluster.begin_relocation(range(3))
+
+
+@pytest.fixture
+def decoded_rows(monkeypatch):
+    """The number of rows that restores have decoded into slots, by the segment's name."""
+    counts, decode_chunk = Counter(), slot_loader.decode_chunk
+    lock = threading.Lock()
+
+    def count_rows(layout, entry, content, name, positions):
+        with lock:
+            counts[name] += len(positions)
+        return decode_chunk(layout, entry, content, name, positions)
+
+    monkeypatch.setattr(slot_loader, "decode_chunk", count_rows)
+    return counts
+
+
+def test_rollback_reloads_only_changed_rows_into_their_slots(cluster, decoded_rows):
+    cluster.begin_relocation(range(4))
+    cluster.train(1, 1.0)
+    cluster.train(3, 0.3)
+    locations = dict(cluster.locations)
+    assert any(owner_slot != slot for owner_slot, slot in locations.items())
+    cluster.begin_relocation(range(4))
+    assert (cluster.locations, decoded_rows.total()) == (locations, 0)
+    cluster.update_rows(0.2)
+    cluster.begin_relocation(range(4))
+    assert (cluster.locations, decoded_rows.total()) == (locations, int(0.2 * len(locations)))
+
+
+def test_restarted_hosts_read_relocated_rows_from_their_own_disks(cluster, decoded_rows):
+    cluster.begin_relocation(range(4))
+    cluster.train(1, 1.0)
+    cluster.train(3, 0.3)
+    cluster.stop_hosts(*range(4))
+    remote_reads, read_range = [], RemoteDirectory.read_range
+
+    def record_read(self, name, offset, byte_count):
+        remote_reads.append((name, byte_count))
+        return read_range(self, name, offset, byte_count)
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(RemoteDirectory, "read_range", record_read)
+        cluster.begin_relocation(range(4))
+    assert decoded_rows.total() == len(cluster.locations)
+    segments = cluster.coordinator.manifest.segments
+    index_bytes = sum(segment.file.byte_count - segment.index_offset for segment in segments)
+    assert sum(count for name, count in remote_reads if "manifest" not in name) <= 3 * index_bytes
+
+
+@pytest.mark.parametrize("numbers", [[0, 1, 3], [3, 2, 1, 0], [1, 2]])
+def test_survivors_keep_their_rows_under_another_plan(cluster, numbers):
+    cluster.begin_relocation(range(4))
+    cluster.train(1, 1.0)
+    cluster.train(3, 0.3)
+    holders = cluster.list_holders()
+    cluster.update_rows()
+    cluster.destroy_hosts(*{0, 1, 2, 3} - set(numbers))
+    cluster.begin_generation(numbers, cluster.build_plan(len(numbers), 200))
+    kept = {row: name for row, name in holders.items() if int(name[-1]) in numbers}
+    assert kept.items() <= cluster.list_holders().items()
+    cluster.train(2)
+
+
+def test_joining_host_keeps_the_shards_that_it_preloaded(cluster, decoded_rows):
+    cluster.begin_relocation(range(3))
+    cluster.train(1, 1.0)
+    plan, manifest = cluster.build_plan(4), cluster.coordinator.manifest
+    host = cluster.hosts[3] = Host(cluster.job, cluster.layouts, cluster.directory / "host-3")
+    arguments = (manifest.segments, cluster.head.sequence, Cancellation())
+    host.checkpointer.preload_shards(host.store, plan, 3, *arguments)
+    cluster.begin_generation(range(4), plan)
+    owner_slots = [slot for slot in cluster.locations if slot >= host.store.slots.first_slot]
+    assert all(cluster.locations[slot] == slot for slot in owner_slots)
+    assert decoded_rows.total() <= len(cluster.locations) - len(owner_slots)
+
+
+def test_spare_preloads_the_slots_of_the_host_that_it_replaces(cluster, decoded_rows):
+    cluster.begin_relocation(range(4))
+    cluster.train(3, 0.5)
+    plan, manifest = cluster.build_plan(4), cluster.coordinator.manifest
+    host = cluster.hosts[4] = Host(cluster.job, cluster.layouts, cluster.directory / "host-4")
+    arguments = (manifest.segments, cluster.head.sequence, Cancellation())
+    host.checkpointer.preload_shards(host.store, plan, 2, *arguments)
+    assert decoded_rows.total() > 0
+    decoded_rows.clear()
+    cluster.destroy_hosts(2)
+    cluster.begin_relocation([0, 1, 4, 3])
+    assert decoded_rows.total() == 0
+
+
+def test_commit_without_changed_rows_has_slot_maps(cluster):
+    cluster.begin_relocation(range(4))
+    cluster.train(2)
+    cluster.commit()
+    locations = dict(cluster.locations)
+    cluster.destroy_hosts(1)
+    cluster.begin_relocation(range(4), is_full=True)
+    assert cluster.locations == locations
+    with open_commit([cluster.directory]) as commit:
+        assert verify_commit(commit)["model_digest"] == cluster.head.model_digest
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda stored: replace(stored, sources=stored.sources[1:]),
+        lambda stored: replace(stored, entries=stored.entries[4:]),
+        lambda stored: replace(stored, segment_names=("unknown",) * 20),
+        lambda stored: replace(stored, entries=memoryview(b"\x7f" * len(stored.entries))),
+        lambda stored: replace(stored, entries=memoryview(bytes(len(stored.entries)))),
+    ],
+)
+def test_invalid_slot_map_is_refused(cluster, monkeypatch, change):
+    cluster.begin_relocation(range(3))
+    cluster.train(2)
+    decode_record = slot_map.decode_record
+    monkeypatch.setattr(slot_map, "decode_record", lambda *args: change(decode_record(*args)))
+    with pytest.raises(CorruptFileError):
+        cluster.begin_relocation(range(3), is_full=True)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_plans_restore_relocated_rows(tmp_path, monkeypatch, seed):
+    """Plans differ in their hosts, pools, relocated tables, owners and row permutations."""
+    monkeypatch.setattr(tracker, "MAX_CHUNK_SPAN", 16)
+    monkeypatch.setattr(slot_map, "BLOCK_SLOT_COUNT", 50)
+    with RelocatingCluster(tmp_path, build_job(SHAPES), seed) as cluster:
+        rng = cluster.rng
+        for _ in range(8):
+            numbers = rng.permutation(5)[: rng.integers(2, 6)].tolist()
+            plan = draw_plan(cluster.layouts, len(numbers), rng)
+            tables = [
+                replace(table, is_relocated=rng.random() < 0.8) for table in plan.embedding_tables
+            ]
+            pool_row_count = int(rng.choice([1, 10, 100]))
+            plan = replace(
+                plan, tables=(*tables, plan.dense_table), relocation_pool_row_count=pool_row_count
+            )
+            for _ in range(rng.integers(1, 3)):
+                cluster.begin_generation(numbers, plan, is_full=rng.random() < 0.2)
+                cluster.train(rng.integers(3), rng.random())
+                cluster.update_rows(rng.random() / 2)
 
 
 @pytest.mark.parametrize("seed", range(4))

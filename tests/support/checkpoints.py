@@ -27,7 +27,9 @@ from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.numerics.rows import choose_row_multiplier, initialize_rows
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.shards import ShardStore
+from shardembed.storage.slots import has_relocation
 from shardembed.system.arena import Arena
+from shardembed.system.threads import map_in_threads
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
 
@@ -220,10 +222,13 @@ class CheckpointCluster:
         )
         addresses = [host.server.address for host in self.members]
         self.coordinator.begin_generation(self.generation, plan, addresses)
-        digests = [
-            host.checkpointer.restore(self.generation, host.store, plan, index, is_full)
-            for index, host in enumerate(self.members)
-        ]
+
+        def restore_host(index):
+            host = self.members[index]
+            return host.checkpointer.restore(self.generation, host.store, plan, index, is_full)
+
+        thread_count = len(numbers) if has_relocation(plan) else 1
+        digests = map_in_threads(restore_host, range(len(numbers)), thread_count)
         self.coordinator.check_digests(digests)
         self.model = self.committed_model.copy()
         self.step = self.head.step if self.head else 0

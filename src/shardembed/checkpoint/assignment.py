@@ -64,6 +64,8 @@ def iterate_overlapping_hosts(table: TablePlan, shard: Shard) -> Iterator[int]:
 
 def assign_segments(manifest: Manifest, plan: Plan) -> list[list[Segment]]:
     """Return, for each host of `plan`, the segments that can have rows of its shards."""
+    if has_relocation(plan) and any(segment.slot_map for segment in manifest.segments):
+        return [list(manifest.segments)] * plan.host_count  # Any host can get any row.
     readers: defaultdict[tuple[int, int], set[int]] = defaultdict(set)
     # Any segment of a generation can have any of its relocated rows.
     relocation_readers: defaultdict[int, set[int]] = defaultdict(set)
@@ -90,7 +92,7 @@ def merge_segments(
     for commit in commits:
         live_bytes.update(commit.live_bytes)
     kept = {
-        segment.name: replace(segment, live_bytes=live_bytes[segment.name])
+        segment.name: replace(segment, live_bytes=live_bytes[segment.name], slot_map=None)
         for segment in previous
         if segment.name in live_bytes
     }

@@ -4,6 +4,7 @@ A segment has a chunk for each shard, and with relocation also for the shards of
 request for each would dominate a restore. See journal/fault-campaign.md.
 """
 
+import itertools
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -40,6 +41,11 @@ def coalesce_tasks(tasks: Iterable[ChunkTask]) -> list[list[ChunkTask]]:
         else:
             reads.append([task])
     return reads
+
+
+def interleave_reads(segment_reads: Iterable[list[list[ChunkTask]]]) -> list[list[ChunkTask]]:
+    """Alternate between the reads of several segments, which uses all their storage hosts."""
+    return list(filter(None, itertools.chain(*itertools.zip_longest(*segment_reads))))
 
 
 def read_chunks(reader: FileReader, tasks: list[ChunkTask]) -> list[memoryview]:

@@ -1,6 +1,5 @@
 """The commits of one host in one generation."""
 
-import contextlib
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
@@ -9,10 +8,17 @@ from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segmen
 from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.format.chunks import ChunkEntry, encode_index
 from shardembed.checkpoint.format.names import FileName
-from shardembed.checkpoint.format.records import HostCommit, HostView, Segment, get_next_sequence
+from shardembed.checkpoint.format.records import (
+    HostCommit,
+    HostView,
+    Segment,
+    SlotMapInfo,
+    get_next_sequence,
+)
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.writer import RateLimit, RedundantWriter
+from shardembed.checkpoint.relocation.slot_map import SlotSnapshot, compute_layout_checksum
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
 from shardembed.storage.row_keys import RowKeys
@@ -60,12 +66,12 @@ class HostCommitter:
         return self.view.is_manifest_degraded or bool(self.view.degraded_segments)
 
     def record_moves(self, changes: SlotChanges) -> None:
-        with self._copy_rows():
-            self.tracker.record_moves(changes)
+        self._decouple_sweep()
+        self.tracker.record_moves(changes)
 
     def prepare_update(self, row_keys: RowKeys) -> None:
-        with self._copy_rows():
-            self.tracker.mark_rows(row_keys)
+        self._decouple_sweep()
+        self.tracker.mark_rows(row_keys)
 
     def remove_rate_limit(self) -> None:
         self._rate_limit.duration_seconds = 0
@@ -82,6 +88,7 @@ class HostCommitter:
         retired = select_retired_segments(self._get_usages(live_bytes), dirty_bytes)
         self.tracker.begin_snapshot(retired)
         row_bytes = dirty_bytes + sum(live_bytes.pop(name) for name in retired)
+        slots = SlotSnapshot(self.tracker, list(live_bytes)) if self.tracker.slot_contents else None
         self._rate_limit = RateLimit(duration_seconds, row_bytes)
         sequence = get_next_sequence(self.view.head)
         name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
@@ -89,7 +96,7 @@ class HostCommitter:
 
         def write_commit() -> HostCommit:
             try:
-                segment = self._write_segment(writer, sequence, row_bytes)
+                segment = self._write_segment(writer, sequence, row_bytes, slots)
             except BaseException as error:
                 self._cancellation.cancel(error)
                 raise
@@ -122,12 +129,10 @@ class HostCommitter:
         self.is_commit_running = False
         self._cancellation.notify()
 
-    @contextlib.contextmanager
-    def _copy_rows(self) -> Iterator[None]:
-        """Time a call that may wait for the sweep, which must then not wait for the link."""
+    def _decouple_sweep(self) -> None:
+        """Marking rows may wait for the sweep, which must then not wait for the link."""
         if self._writer:
             self._writer.byte_queue.close()
-        yield
 
     def _get_usages(self, live_bytes: dict[str, int]) -> list[SegmentUsage]:
         corrupt_files = self._maintainer.corrupt_files
@@ -158,16 +163,24 @@ class HostCommitter:
                 self._cancellation.wait_until(is_urgent, timeout)
 
     def _write_segment(
-        self, writer: RedundantWriter, sequence: int, row_bytes: int
+        self, writer: RedundantWriter, sequence: int, row_bytes: int, slots: SlotSnapshot | None
     ) -> Segment | None:
-        if row_bytes == 0:
+        if row_bytes == 0 and slots is None:
             self.tracker.end_snapshot()
             return None
         entries: list[ChunkEntry] = []
+        slot_map = None
 
         def write_chunks(stream: BlockStream) -> None:
+            nonlocal slot_map
             entries.extend(self._limit_cpu_share(self.tracker.sweep_snapshot(stream)))
             self.tracker.end_snapshot()
+            if slots:
+                content, layout_checksum = slots.encode_map(), compute_layout_checksum(slots.layout)
+                slot_map = SlotMapInfo(
+                    stream.byte_count, compute_checksum(content), layout_checksum
+                )
+                stream.append(content)
             stream.append(encode_index(entries))
 
         file = writer.write_file(write_chunks, self._rate_limit)
@@ -181,4 +194,5 @@ class HostCommitter:
             index_checksum=compute_checksum(index),
             row_bytes=row_bytes,
             live_bytes=row_bytes,
+            slot_map=slot_map,
         )

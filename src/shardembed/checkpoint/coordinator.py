@@ -51,6 +51,7 @@ from shardembed.errors import PeerError
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
 from shardembed.storage.plan import Plan
+from shardembed.storage.slots import has_relocation
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import map_in_threads, start_thread
 from shardembed.transport.methods import (
@@ -139,7 +140,9 @@ class CommitCoordinator:
         if self.head:
             self._complete_head(self.head, failures)
         no_segments: list[list[Segment]] = [[] for _ in self._members]
-        self._send_views(assign_segments(self.manifest, plan) if self.manifest else no_segments)
+        self._send_views(
+            assign_segments(self.manifest, plan) if self.manifest else no_segments, True
+        )
 
     def check_digests(self, digests: Sequence[int]) -> None:
         """Compare the members' results of `restore` with the head."""
@@ -165,7 +168,7 @@ class CommitCoordinator:
         plans = (previous.plans if previous else {}) | {self._generation: self._plan}
         generations = {self._generation, *(segment.generation for segment in segments)}
         manifest = Manifest(
-            version=1,
+            version=2,
             generation=self._generation,
             job=redact_job(job),
             dense_layout=dense_layout,
@@ -250,7 +253,7 @@ class CommitCoordinator:
         ]
         return not has_full_redundancy(file, is_intact, self._member_set, bool(self._shared_store))
 
-    def _send_views(self, assignments: Sequence[Sequence[Segment]]) -> None:
+    def _send_views(self, assignments: Sequence[Sequence[Segment]], is_first: bool = False) -> None:
         files = self.list_files()
         referenced = group_pieces(files)
         piece_names = {piece.name for file in files for piece in file.pieces}
@@ -266,6 +269,7 @@ class CommitCoordinator:
         allows_deletion = not any(
             piece.is_missing for file in files if file.name in degraded for piece in file.pieces
         )
+        has_slots = is_first and has_relocation(self._plan)
         host_indices = {address: index for index, address in enumerate(self._members)}
 
         def build_view(address: str) -> HostView:
@@ -282,6 +286,8 @@ class CommitCoordinator:
                 storage_host_addresses=()
                 if index is None
                 else list_candidates(self._members, index),
+                committed_plan=self.manifest.plan if self.manifest and has_slots else None,
+                member_addresses=tuple(self._members) if has_slots else (),
             )
 
         is_own_head = self.head and self.head.generation not in self._other_generations

@@ -9,12 +9,12 @@ from concurrent.futures import Future
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.checkpoint.committer import HostCommitter
 from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
 from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.files import Bytes
 from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_job_tag
 from shardembed.checkpoint.format.records import (
     CommitHead,
@@ -45,7 +45,11 @@ from shardembed.checkpoint.redundancy.retention import (
 )
 from shardembed.checkpoint.redundancy.stripes import FileReader
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
-from shardembed.checkpoint.restore import RetainedState, RowLoader, prepare_retained_state
+from shardembed.checkpoint.relocation.all_to_all import AllToAll, MessageHeader
+from shardembed.checkpoint.relocation.slot_assignment import reassign_rows
+from shardembed.checkpoint.relocation.slot_loader import load_commit
+from shardembed.checkpoint.relocation.slot_map import SlotMap, read_own_slot_map
+from shardembed.checkpoint.restore import RetainedState
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
@@ -56,7 +60,7 @@ from shardembed.planner.cost.memory import MAX_DATA_STRIPE_COUNT, get_snapshot_b
 from shardembed.storage.plan import Plan
 from shardembed.storage.row_keys import RowKeys, build_row_keys
 from shardembed.storage.shards import LocalShard, ShardStore
-from shardembed.storage.slots import SlotChanges
+from shardembed.storage.slots import SlotChanges, SlotLayout
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 from shardembed.transport.methods import (
@@ -108,6 +112,7 @@ class HostCheckpointer:
         self._activity_counter = 0
         self._sent_bytes = 0
         self._service = FileService(self._directory, self.job_tag, self._count_activity)
+        self._all_to_all = AllToAll(server, client)
         register_bulk_method(server, FILE_METHOD, FileRequest, self._service.handle_request)
         register_method(server, START_METHOD, GenerationStart, self._handle_start)
         register_method(server, HEAD_METHOD, CommitHead, self._handle_head)
@@ -178,22 +183,26 @@ class HostCheckpointer:
     ) -> int:
         """Make `store` hold this host's shards of `plan` as of the head. Return their digest.
 
-        Shards that the host already has keep their unchanged rows, unless `is_full`.
+        Shards that the host already has keep their unchanged rows, unless `is_full`. With
+        relocation, all members must call this at the same time.
         """
         view, cancellation = self._view, self.cancellation
         load_checkpoint_kernels()
         cancellation.raise_if_canceled()
         if view is None or view.generation != generation:
             raise AbortedError(f"generation {generation} is not current on this host")
-        retained_state = self._take_retained_state()
-        retained_state = (
-            None
-            if is_full
-            else prepare_retained_state(retained_state, get_next_sequence(view.head) - 1)
-        )
-        self._restore_arguments = (generation, store, plan, host_index)
+        retained_state = self._take_retained_state(get_next_sequence(view.head) - 1)
         store.assign_shards(plan, host_index)
-        tracker = self._load_shards(store, view.segments, retained_state, cancellation)
+        reader = self.create_reader()
+        slot_map = self._find_slot_map(view, store.slots, reader, cancellation)
+        tracker = self._load_shards(
+            store,
+            view.segments,
+            slot_map,
+            None if is_full else retained_state,
+            reader,
+            cancellation,
+        )
         self._committer = HostCommitter(
             tracker,
             view,
@@ -215,16 +224,22 @@ class HostCheckpointer:
         cancellation: Cancellation,
     ) -> None:
         """Outside a generation, load commit `sequence`. Then `restore` reads only later ones."""
-        retained_state = prepare_retained_state(self._take_retained_state(), sequence)
+        retained_state, reader = self._take_retained_state(sequence), self.create_reader()
         store.assign_shards(plan, host_index)
-        tracker = self._load_shards(store, segments, retained_state, cancellation)
+        slot_map = read_own_slot_map(reader, segments, store.slots) if store.slots else None
+        tracker = self._load_shards(store, segments, slot_map, retained_state, reader, cancellation)
         self._preloaded = RetainedState(tracker, sequence)
 
-    def return_rows(self, segments: tuple[Segment, ...]) -> int:
+    def return_rows(self, store: ShardStore, segments: Sequence[Segment]) -> int:
         """After the last commit, reload relocated rows into their shards. Return their digest."""
-        assert self._view
-        self._view = replace(self._view, segments=segments)
-        return self.restore(*self._restore_arguments)
+        assert self.confirmed_head
+        sequence, reader = self.confirmed_head.sequence, self.create_reader()
+        retained_state = self._take_retained_state(sequence)
+        tracker = self._load_shards(
+            store, segments, None, retained_state, reader, self.cancellation
+        )
+        self._preloaded = RetainedState(tracker, sequence)
+        return tracker.digest
 
     def load_rows(self, local: LocalShard, chunks: Iterable[RowChunk]) -> None:
         """Overwrite rows of one of the store's shards, as changes for the next commit."""
@@ -311,19 +326,47 @@ class HostCheckpointer:
             self.locations, candidates, stripe_count, name, cancellation, self._count_activity
         )
 
-    def _take_retained_state(self) -> RetainedState | None:
-        """If the caller's load fails, no row is known to be intact, and the next one loads all."""
-        retained_state, committer = self._preloaded, self._committer
+    def _take_retained_state(self, sequence: int) -> RetainedState | None:
+        """Return the rows in memory, if the commit `sequence` can be loaded on top of them.
+
+        If the caller's load fails, no row is known to be intact, and the next one loads all.
+        """
+        state, committer = self._preloaded, self._committer
         self._preloaded = self._committer = None
         if committer:
-            return RetainedState(committer.tracker, get_next_sequence(committer.view.head) - 1)
-        return retained_state
+            state = RetainedState(committer.tracker, get_next_sequence(committer.view.head) - 1)
+        return state if state and state.sequence <= sequence else None
+
+    def _find_slot_map(
+        self,
+        view: HostView,
+        slots: SlotLayout | None,
+        reader: FileReader,
+        cancellation: Cancellation,
+    ) -> SlotMap | None:
+        if slots is None or not any(segment.slot_map for segment in view.segments):
+            return None
+
+        def exchange_messages(name: str, messages: Sequence[Bytes]) -> list[Bytes]:
+            header = MessageHeader(view.generation, name, slots.host_index)
+            self._count_activity()
+            return self._all_to_all.exchange_messages(
+                header, view.member_addresses, messages, cancellation
+            )
+
+        def find_slot_map() -> SlotMap:
+            own_map = read_own_slot_map(reader, view.segments, slots)
+            return own_map or reassign_rows(view, slots, reader, exchange_messages)
+
+        return cancellation.get_result(start_thread("restore", find_slot_map))
 
     def _load_shards(
         self,
         store: ShardStore,
         segments: Sequence[Segment],
+        slot_map: SlotMap | None,
         retained_state: RetainedState | None,
+        reader: FileReader,
         cancellation: Cancellation,
     ) -> RowTracker:
         """Two trackers together never use more memory than the plan has for one."""
@@ -336,17 +379,17 @@ class HostCheckpointer:
         tracker.allocate_buffer(budget, previous.buffer if previous else None)
         self._latest_tracker = tracker
         population = None if previous else start_thread("commit-prepare", tracker.populate_pages)
-        loader = RowLoader(
-            tracker,
-            store.layouts,
-            self.create_reader(),
-            cancellation,
-            store.initialize_range,
-            retained_state,
-            self._count_activity,
-        )
         try:
-            loader.load_segments(segments)
+            load_commit(
+                tracker,
+                store,
+                segments,
+                slot_map,
+                retained_state,
+                reader,
+                cancellation,
+                self._count_activity,
+            )
         finally:
             if previous:
                 previous.release_row_pages()
@@ -373,6 +416,7 @@ class HostCheckpointer:
                 raise PeerError(f"generation {start.generation} is older than {self._generation}")
             self._generation, self._view = start.generation, None
         self._service.set_generation(start.generation)
+        self._all_to_all.set_generation(start.generation)
         with contextlib.suppress(OSError):  # The next confirmed commit deletes them too.
             sequence = get_next_sequence(start.head)
             delete_abandoned_files(self._directory, self.job_tag, sequence, start.generation)

@@ -9,6 +9,7 @@ from shardembed.checkpoint.format.chunk_kernels import ShardTarget, place_rows
 from shardembed.checkpoint.format.chunks import decode_chunk
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.stripes import encode_groups
+from shardembed.checkpoint.relocation.slot_loader import copy_rows_to_slots
 from shardembed.checkpoint.snapshot.tracker import RowTracker, hash_local_rows
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
@@ -35,8 +36,8 @@ def load_checkpoint_kernels() -> None:
     output = stream.get_free_space()
     for entry in tracker.sweep_snapshot(stream):
         target = ShardTarget(weights, state, tracker.versions[0], rows == 0, 1, 1, 0, 0, True)
-        place_rows(
-            decode_chunk(layout, entry, output[: entry.byte_count].data, ""), target, 0, False
-        )
+        chunk = decode_chunk(layout, entry, output[: entry.byte_count].data, "")
+        place_rows(chunk, target, 0, False)
+        copy_rows_to_slots(chunk, tracker.arrays.shards, rows, rows.astype(np.int32))
     hash_local_rows(local, rows, weights, state)
     encode_groups(np.zeros(2, np.uint8), 2, True)

@@ -3,14 +3,19 @@
 import itertools
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.checkpoint.chunk_reads import ChunkTask, coalesce_tasks, read_chunks
+from shardembed.checkpoint.chunk_reads import (
+    ChunkTask,
+    coalesce_tasks,
+    interleave_reads,
+    read_chunks,
+)
 from shardembed.checkpoint.format.chunk_kernels import ChunkRows, ShardTarget, place_rows
 from shardembed.checkpoint.format.chunks import (
     ChunkEntry,
@@ -47,14 +52,34 @@ class RetainedState(NamedTuple):
     sequence: int
 
 
-def prepare_retained_state(
-    retained_state: RetainedState | None, sequence: int
-) -> RetainedState | None:
-    """Return `retained_state` if the commit `sequence` can be loaded on top of it."""
-    if retained_state is None or retained_state.sequence > sequence:
-        return None
-    retained_state.tracker.drop_foreign_rows()
-    return retained_state
+def translate_versions(previous: RowTracker, tracker: RowTracker) -> NDArray[np.int32]:
+    """Return `tracker`'s number for each version of `previous`, or -1 if it is not committed."""
+    new_versions = np.full(previous.dirty_version + 1, -1, np.int32)
+    new_versions[SEEDED_VERSION] = SEEDED_VERSION
+    for name, version in previous.segment_versions.items():
+        new_versions[version] = tracker.segment_versions.get(name, -1)
+    return new_versions
+
+
+def list_row_ranges(
+    shards: Sequence[LocalShard], shard_indices: Iterable[int]
+) -> list[tuple[int, slice]]:
+    return [
+        (index, slice(start, min(start + stride, local.shard.row_count)))
+        for index in shard_indices
+        for local in [shards[index]]
+        for stride in [RANGE_BYTES // get_shard_row_bytes(local)]
+        for start in range(0, local.shard.row_count, stride)
+    ]
+
+
+def reset_rows(local: LocalShard, rows: NDArray[np.int64]) -> None:
+    """Give local rows their seeded values."""
+    if len(rows):
+        weights = np.empty((len(rows), local.shard.column_count), np.float32)
+        initialize_rows(local.layout, local.get_row_ids(rows), local.shard.column_start, weights)
+        local.weights[rows] = weights
+        local.state[rows] = 0
 
 
 def may_overlap(first: Shard, second: Shard) -> bool:
@@ -76,7 +101,8 @@ def read_index(
     layouts: Sequence[TableLayout],
     shards: Sequence[Shard] | None = None,
 ) -> list[ChunkEntry]:
-    byte_count = segment.file.byte_count - segment.index_offset
+    if not (byte_count := segment.file.byte_count - segment.index_offset):
+        return []
     content = reader.read_verified(
         segment.file, segment.index_offset, byte_count, segment.index_checksum
     )
@@ -88,7 +114,8 @@ class RowLoader:
 
     A shard that is not in `retained_state` gets its seeded values from `initialize_range`, while
     the first chunks are read. Of the others, only stale rows are loaded: those changed since the
-    retained commit, by this host or by a later commit.
+    retained commit, by this host or by a later commit. Each row is loaded into its own shard. The
+    shards with `skipped_indices` are left to another loader.
     """
 
     def __init__(
@@ -100,6 +127,7 @@ class RowLoader:
         initialize_range: Callable[[LocalShard, int, int], None],
         retained_state: RetainedState | None = None,
         report_activity: Callable[[], object] = lambda: None,
+        skipped_indices: Collection[int] = (),
     ) -> None:
         self._tracker = tracker
         self._layouts = layouts
@@ -108,17 +136,20 @@ class RowLoader:
         self._initialize_range = initialize_range
         self._retained_state = retained_state
         self._report_activity = report_activity
-        self._is_stale = [np.ones(local.shard.row_count, np.bool_) for local in tracker.shards]
+        shards = {i: local for i, local in enumerate(tracker.shards) if i not in skipped_indices}
+        self._is_stale = {
+            i: np.ones(local.shard.row_count, np.bool_) for i, local in shards.items()
+        }
         previous_shards = set(retained_state.tracker.shards if retained_state else ())
         # The shards whose stale rows have not been reset.
-        self._retained = {i for i, local in enumerate(tracker.shards) if local in previous_shards}
+        self._retained = {i for i, local in shards.items() if local in previous_shards}
         self._uninitialized_counts = [
             0 if local in previous_shards else local.shard.row_count for local in tracker.shards
         ]
         self._pending_chunk_counts: Counter[int] = Counter()
         self._lock = threading.Lock()
         self._shard_indices: defaultdict[int, list[int]] = defaultdict(list)
-        for index, local in enumerate(tracker.shards):
+        for index, local in shards.items():
             self._shard_indices[local.shard.table_index].append(index)
 
     def load_segments(
@@ -127,10 +158,10 @@ class RowLoader:
         get_index: Callable[[Segment], list[ChunkEntry]] | None = None,
     ) -> None:
         shards = self._tracker.shards
-        self._start_phase(self._seed_range, set(range(len(shards))) - self._retained)
+        self._start_phase(self._seed_range, self._is_stale.keys() - self._retained)
         if self._retained_state:
             self._apply_retained_state(self._retained_state.tracker)
-        regions = [local.shard for local in shards]
+        regions = [shards[index].shard for index in self._is_stale]
         indices = map_in_threads(
             get_index
             or (lambda segment: read_index(self._reader, segment, self._layouts, regions)),
@@ -149,15 +180,13 @@ class RowLoader:
         split = {i for i in self._retained if shards[i].shard.table_index in split_tables}
         self._process_ranges(self._reset_range, split)
         self._retained -= split
-        # The chunks of one commit are disjoint. Interleaving its segments uses all their storage
-        # hosts.
-        groups = []
-        for _, group in itertools.groupby(pairs, key=lambda pair: pair[0].sequence):
-            reads = [coalesce_tasks(self._iterate_tasks(*pair)) for pair in group]
-            groups.append(list(filter(None, itertools.chain(*itertools.zip_longest(*reads)))))
+        groups = [  # The chunks of one commit are disjoint.
+            interleave_reads(coalesce_tasks(self._iterate_tasks(*pair)) for pair in group)
+            for _, group in itertools.groupby(pairs, key=lambda pair: pair[0].sequence)
+        ]
         for task in itertools.chain.from_iterable(itertools.chain(*groups)):
             self._pending_chunk_counts.update(task.shard_indices)
-        completion = self._start_phase(self._finish_range, range(len(shards)), self._is_loaded)
+        completion = self._start_phase(self._finish_range, self._is_stale, self._is_loaded)
         try:
             for group_reads in groups:
                 map_in_threads(self._load_chunks, group_reads, THREAD_COUNT, self._cancellation)
@@ -206,22 +235,14 @@ class RowLoader:
                 process(*task)
             self._report_activity()
 
-        tasks = [
-            (index, slice(start, min(start + stride, local.shard.row_count)))
-            for index in shard_indices
-            for local in [self._tracker.shards[index]]
-            for stride in [RANGE_BYTES // get_shard_row_bytes(local)]
-            for start in range(0, local.shard.row_count, stride)
-        ]
+        tasks = list_row_ranges(self._tracker.shards, shard_indices)
         map_in_threads(process_range, tasks, CORE_COUNT, self._cancellation)
 
     def _apply_retained_state(self, previous: RowTracker) -> None:
         """Keep rows that are seeded or in a segment of both commits, and mark the others stale."""
         tracker = self._tracker
-        new_versions = np.full(previous.dirty_version + 1, -1, np.int32)
-        new_versions[SEEDED_VERSION] = SEEDED_VERSION
-        for name, version in previous.segment_versions.items():
-            new_versions[version] = tracker.segment_versions.get(name, -1)
+        previous.drop_foreign_rows()
+        new_versions = translate_versions(previous, tracker)
         previous_indices = {local: index for index, local in enumerate(previous.shards)}
 
         def copy_range(index: int, rows: slice) -> None:
@@ -234,14 +255,9 @@ class RowLoader:
         self._process_ranges(copy_range, self._retained)
 
     def _reset_range(self, index: int, rows: slice) -> None:
-        local = self._tracker.shards[index]
         is_seeded = self._tracker.versions[index][rows] == SEEDED_VERSION
-        if len(reset := np.flatnonzero(self._is_stale[index][rows] & is_seeded) + rows.start):
-            weights = np.empty((len(reset), local.shard.column_count), np.float32)
-            row_ids = local.get_row_ids(reset)
-            initialize_rows(local.layout, row_ids, local.shard.column_start, weights)
-            local.weights[reset] = weights
-            local.state[reset] = 0
+        reset = np.flatnonzero(self._is_stale[index][rows] & is_seeded) + rows.start
+        reset_rows(self._tracker.shards[index], reset)
 
     def _is_after_retained_state(self, segment: Segment) -> bool:
         return self._retained_state is None or segment.sequence > self._retained_state.sequence

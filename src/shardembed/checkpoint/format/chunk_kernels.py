@@ -88,52 +88,53 @@ def decode_rows(
     encoded: NDArray[np.uint8],
     position_start: int,
     span: int,
+    row_count: int,
     is_packed: bool,
     scratch: NDArray[np.float64],
     rows: ChunkRows,
 ) -> bool:
-    """Fill `rows`, and return whether `encoded` is a valid chunk of exactly their shape."""
+    """Fill `rows` from a chunk of `row_count` rows. Return whether it is valid and has them all.
+
+    The positions of `rows` are an input, unless the first is negative. Then all rows are decoded.
+    """
     positions, weights, state = rows
-    row_count, width = weights.shape
+    width, state_width, is_complete = weights.shape[1], state.shape[1], positions[0] < 0
     address, scratch_address = simd.get_address(encoded), simd.get_address(scratch)
-    offset = get_position_bytes(span, row_count)
-    if offset + 4 * state.size + row_count * (2 if is_packed else 4 * width) > len(encoded):
+    state_offset = get_position_bytes(span, row_count)
+    header_offset = state_offset + 4 * row_count * state_width
+    if header_offset + row_count * (2 if is_packed else 4 * width) > len(encoded):
         return False
-    position = -1
+    position, count, offset = -1, 0, header_offset + 2 * row_count * is_packed
     for row in range(row_count):
-        previous = position
-        if offset < 4 * row_count:
+        previous, header, size = position, np.int64(0), 4 * width
+        if state_offset < 4 * row_count:
             position += 1
             while position < span and not encoded[position >> 3] >> (position & 7) & 1:
                 position += 1
         else:
             position = simd.load_scalar(address + 4 * row, np.uint32) & 0xFFFFFFFF
-        if not previous < position < span:
+        if is_packed:
+            header = np.int64(simd.load_scalar(address + header_offset + 2 * row, np.uint16))
+            size = codec.get_encoded_size(header, width)
+        is_header_invalid = 0 < header & codec.BIT_COUNT_MASK < codec.MIN_BIT_COUNT
+        if not previous < position < span or is_header_invalid or offset + size > len(encoded):
             return False
-        positions[row] = position_start + position
-    copy_words(simd.get_address(state), address + offset, state.size)
-    offset += 4 * state.size
-    if not is_packed:
-        copy_words(simd.get_address(weights), address + offset, weights.size)
-        return offset + 4 * weights.size == len(encoded)
-    headers = address + offset
-    offset += 2 * row_count
-    for row in range(row_count):
-        header = np.int64(simd.load_scalar(headers + 2 * row, np.uint16))
-        size = codec.get_encoded_size(header, width)
-        if 0 < header & codec.BIT_COUNT_MASK < codec.MIN_BIT_COUNT or offset + size > len(encoded):
-            return False
-        codec.add_vector(
-            simd.get_narrow_lanes(), scratch_address, address + offset, header, width, True
-        )
-        codec.write_float32(
-            simd.get_narrow_lanes(),
-            scratch_address,
-            simd.get_address(weights) + 4 * row * width,
-            width,
-        )
-        offset += size
-    return offset == len(encoded)
+        source, offset = address + offset, offset + size
+        if count == len(positions):
+            continue
+        if is_complete:
+            positions[count] = position_start + position
+        elif positions[count] != position_start + position:
+            continue
+        target = simd.get_address(state) + 4 * count * state_width
+        copy_words(target, address + state_offset + 4 * row * state_width, state_width)
+        target, count = simd.get_address(weights) + 4 * count * width, count + 1
+        if is_packed:
+            codec.add_vector(simd.get_narrow_lanes(), scratch_address, source, header, width, True)
+            codec.write_float32(simd.get_narrow_lanes(), scratch_address, target, width)
+        else:
+            copy_words(target, source, width)
+    return offset == len(encoded) and count == len(positions)
 
 
 class ShardTarget(NamedTuple):

@@ -53,20 +53,24 @@ def build_entry(
 
 
 def decode_chunk(
-    layout: TableLayout, entry: ChunkEntry, content: memoryview, file_name: str
+    layout: TableLayout,
+    entry: ChunkEntry,
+    content: memoryview,
+    file_name: str,
+    positions: NDArray[np.int64] | None = None,
 ) -> ChunkRows:
-    """Decode the chunk of an `entry` that `decode_index` returned."""
+    """Decode all rows, or those at `positions`, of an `entry` that `decode_index` returned."""
     encoded = np.require(np.frombuffer(content, np.uint8), requirements=["W"])
-    span, width = entry.region.row_count, entry.region.column_count
+    region, width = entry.region, entry.region.column_count
+    positions = np.full(entry.row_count, -1) if positions is None else positions
     rows = ChunkRows(
-        np.empty(entry.row_count, np.int64),
-        np.empty((entry.row_count, width), np.float32),
-        np.empty((entry.row_count, layout.get_state_width(width)), np.float32),
+        positions,
+        np.empty((len(positions), width), np.float32),
+        np.empty((len(positions), layout.get_state_width(width)), np.float32),
     )
     scratch = np.empty(width + LANE_COUNT, np.float64)
-    if not decode_rows(
-        encoded, entry.region.position_start, span, is_packed(layout, width), scratch, rows
-    ):
+    shape = (region.position_start, region.row_count, entry.row_count, is_packed(layout, width))
+    if not decode_rows(encoded, *shape, scratch, rows):
         raise CorruptFileError(f"the chunk at byte {entry.offset} of {file_name} is invalid")
     return rows
 

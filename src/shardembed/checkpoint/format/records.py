@@ -50,6 +50,14 @@ class StoredFile(Struct, frozen=True):
         return self.pieces[0].name
 
 
+class SlotMapInfo(Struct, frozen=True):
+    """The slot map of a segment, which ends at the index."""
+
+    offset: Count
+    checksum: Count
+    layout_checksum: Count
+
+
 class Segment(Struct, frozen=True):
     """The rows that one host wrote in one commit: chunks, followed by their index."""
 
@@ -63,6 +71,8 @@ class Segment(Struct, frozen=True):
     # The unpacked size of all its rows, and of those that no later segment replaces.
     row_bytes: Count
     live_bytes: Count
+    # Only in the segments of the latest commit, if its plan relocates rows.
+    slot_map: SlotMapInfo | None = None
 
     @property
     def name(self) -> str:
@@ -72,7 +82,7 @@ class Segment(Struct, frozen=True):
 class Manifest(Struct, frozen=True, kw_only=True):
     """Everything needed to continue a job from one commit."""
 
-    version: Literal[1]
+    version: Literal[1, 2]  # Version 2 adds slot maps, and segments without a chunk.
     generation: Count
     job: Job
     dense_layout: DenseLayout
@@ -125,7 +135,7 @@ class HostCommit(Struct, frozen=True, kw_only=True):
     sequence: int
     progress: TrainingProgress
     digest: int
-    segment: Segment | None  # None if the host had no row to write.
+    segment: Segment | None  # None if the host had no row and no slot map to write.
     live_bytes: dict[str, int]  # Of each earlier segment that still has rows of this host.
     corrupt_files: frozenset[str]
 
@@ -152,6 +162,9 @@ class HostView(Struct, frozen=True, kw_only=True):
     is_manifest_degraded: bool = False
     # This host, then the members on which it may store pieces, in the order of preference.
     storage_host_addresses: tuple[str, ...] = ()
+    # Only at the start of a generation: the plan of `head`, and the members by host index.
+    committed_plan: Plan | None = None
+    member_addresses: tuple[str, ...] = ()
 
 
 def get_next_sequence(head: CommitHead | None) -> int:

@@ -24,7 +24,10 @@ class SlotContents:
     def __init__(self, layout: SlotLayout) -> None:
         self.layout = layout
         self.entries = layout.list_initial_entries()
-        self._snapshot_entries = self.entries.copy()
+        self.snapshot_entries = self.entries.copy()
+
+    def load_entries(self, entries: NDArray[np.int32]) -> None:
+        self.entries[:] = self.snapshot_entries[:] = entries
 
     def find_foreign_rows(self) -> NDArray[np.bool_]:
         """Return whether each local slot was last filled with a row of another owner slot."""
@@ -32,15 +35,15 @@ class SlotContents:
 
     def begin_snapshot(self) -> NDArray[np.bool_]:
         """Return whether each local slot has the same row as in the previous snapshot."""
-        is_same = self._snapshot_entries == self.entries
-        self._snapshot_entries[:] = self.entries
+        is_same = self.snapshot_entries == self.entries
+        self.snapshot_entries[:] = self.entries
         return is_same
 
     def group_by_shard(self, parts: Iterable[NDArray[np.int64]]) -> list[HeldRows]:
         """Sort the local slots in `parts` by the rows that they hold in the snapshot."""
         layout = self.layout
         local_slots = np.concatenate([part.astype(np.int32) for part in parts])
-        owner_slots = layout.get_owner_slots(local_slots, self._snapshot_entries[local_slots])
+        owner_slots = layout.get_owner_slots(local_slots, self.snapshot_entries[local_slots])
         local_slots = local_slots[np.argsort(owner_slots)]
         owner_slots.sort()
         starts = layout.arrays.range_starts

@@ -59,6 +59,11 @@ def hash_local_rows(
     return hash_rows(local.layout, shard.table_index, row_ids, shard.column_start, weights, state)
 
 
+def number_segments(names: Iterable[str]) -> dict[str, int]:
+    """Return the version of each segment in a tracker that is restored from these."""
+    return {name: version for version, name in enumerate(names, SEEDED_VERSION + 1)}
+
+
 def release_pages(*arrays: NDArray) -> None:
     """Return the whole pages of `arrays` to the system. Their contents become undefined."""
     for array in arrays:
@@ -95,11 +100,11 @@ class RowTracker:
         relocation_pools: Sequence[LocalShard] = (),
     ) -> None:
         self.shards = list(shards)
-        self._held_shards = shards = [*shards, *relocation_pools]
-        self._slot_contents = SlotContents(slots) if slots else None
-        self.segment_versions = {name: 1 + index for index, name in enumerate(segment_names)}
-        self._empty_slot_version = 1 + len(segment_names)
-        self.dirty_version = self._empty_slot_version + 1
+        self.held_shards = shards = [*shards, *relocation_pools]
+        self.slot_contents = SlotContents(slots) if slots else None
+        self.segment_versions = number_segments(segment_names)
+        self.empty_slot_version = 1 + len(segment_names)
+        self.dirty_version = self.empty_slot_version + 1
         # The sum of `hashes`, which describe the rows as of the last sweep or restore.
         self.digest = 0
         row_counts = [local.shard.row_count for local in shards]
@@ -122,10 +127,10 @@ class RowTracker:
         )
         self.versions = [self.arrays.versions[rows] for rows in ranges]
         for versions in self.versions[len(self.shards) :]:
-            versions.fill(self._empty_slot_version)
+            versions.fill(self.empty_slot_version)
         hashes = np.zeros((2, sum(row_counts)), np.uint64)
-        self._hashes, self._seeded_hashes = hashes
-        self.hashes = [self._hashes[rows] for rows in ranges]
+        self.row_hashes, self._seeded_hashes = hashes
+        self.hashes = [self.row_hashes[rows] for rows in ranges]
         self._shard_order = np.argsort(table["row_offset"])
         self.buffer: ByteArray = np.empty(0, np.uint8)
         self._cancellation = cancellation
@@ -138,7 +143,7 @@ class RowTracker:
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
         """Create the pools of copied rows, in `reusable` if that has their size."""
-        slot_counts = divide_buffer(self._held_shards, buffer_bytes)
+        slot_counts = divide_buffer(self.held_shards, buffer_bytes)
         counts = list(slot_counts.values())
         offsets = np.cumsum([0, *(size * count for size, count in slot_counts.items())])
         self.buffer = self.buffer if reusable is None else reusable
@@ -149,8 +154,8 @@ class RowTracker:
         pools["address"] = self.buffer.ctypes.data + offsets[:-1]
         pools["stack_offset"] = np.cumsum([0, *counts])[:-1]
         pools["free_count"] = counts
-        row_counts = count_rows_by_size(self._held_shards)
-        resident_counts = divide_buffer(self._held_shards, get_resident_bytes(buffer_bytes))
+        row_counts = count_rows_by_size(self.held_shards)
+        resident_counts = divide_buffer(self.held_shards, get_resident_bytes(buffer_bytes))
         self._low_free_counts = np.zeros(len(counts), np.int64)
         for index, (row_bytes, count) in enumerate(resident_counts.items()):
             self._resident_arrays.append(self.buffer[offsets[index] :][: count * row_bytes])
@@ -158,7 +163,7 @@ class RowTracker:
                 self._low_free_counts[index] = counts[index] - int(LOW_BUFFER_USAGE * count)
         pool_indices = {row_bytes: index for index, row_bytes in enumerate(slot_counts)}
         self.arrays.shards["pool_index"] = [
-            pool_indices[get_shard_row_bytes(local)] for local in self._held_shards
+            pool_indices[get_shard_row_bytes(local)] for local in self.held_shards
         ]
         stacks = [np.arange(count, dtype=np.int32)[::-1] for count in (0, *counts)]
         self.arrays = self.arrays._replace(pools=pools, free_slots=np.concatenate(stacks))
@@ -169,7 +174,7 @@ class RowTracker:
 
     def release_row_pages(self) -> None:
         """Free the other arrays. Exceptions and blocked threads may still refer to this tracker."""
-        release_pages(self.arrays.versions, self._hashes)
+        release_pages(self.arrays.versions, self.row_hashes)
 
     def populate_pages(self) -> None:
         """Take the page faults of the first snapshot ahead of it. The contents are unchanged."""
@@ -185,26 +190,24 @@ class RowTracker:
 
     def record_moves(self, changes: SlotChanges) -> None:
         """Like `mark_rows`, allow the vacated slots to be overwritten."""
-        assert self._slot_contents
-        self._set_versions(changes.vacated_keys, self._empty_slot_version)
+        assert self.slot_contents
+        self._set_versions(changes.vacated_keys, self.empty_slot_version)
         with self._cancellation.access_rows():
-            self._slot_contents.entries[changes.filled_slots] = changes.filled_entries
+            self.slot_contents.entries[changes.filled_slots] = changes.filled_entries
 
     def list_slot_entries(self) -> NDArray[np.int32] | None:
         """Return the entry of the row in each local slot, or NO_ROW. None without relocation."""
-        if self._slot_contents is None:
+        if self.slot_contents is None:
             return None
-        entries = self._slot_contents.entries
-        is_empty = self.arrays.versions[: len(entries)] == self._empty_slot_version
+        entries = self.slot_contents.entries
+        is_empty = self.arrays.versions[: len(entries)] == self.empty_slot_version
         return np.where(is_empty, np.int32(NO_ROW), entries)
 
     def drop_foreign_rows(self) -> None:
         """Make a restore from this tracker reload each slot that does not hold its own row."""
-        if self._slot_contents:
-            is_foreign = self._slot_contents.find_foreign_rows()
-            np.putmask(
-                self.arrays.versions[: len(is_foreign)], is_foreign, self._empty_slot_version
-            )
+        if self.slot_contents:
+            is_foreign = self.slot_contents.find_foreign_rows()
+            np.putmask(self.arrays.versions[: len(is_foreign)], is_foreign, self.empty_slot_version)
 
     def _set_versions(self, keys: NDArray[np.int64], version: int) -> None:
         while True:
@@ -241,17 +244,17 @@ class RowTracker:
             is_pending[[self.segment_versions[name] for name in retired_segments]] = True
             live_bytes = np.append(self.arrays.live_bytes, [0, 0])
             self.arrays = self.arrays._replace(is_pending=is_pending, live_bytes=live_bytes)
-        if self._slot_contents:
-            has_same_row = self._slot_contents.begin_snapshot()
+        if self.slot_contents:
+            has_same_row = self.slot_contents.begin_snapshot()
             self._seeded_hashes[: len(has_same_row)] *= has_same_row
             versions = self.arrays.versions[: len(has_same_row)]
-            empty_slots = np.flatnonzero(versions == self._empty_slot_version)
-            self.digest = (self.digest - int(self._hashes[empty_slots].sum())) % DIGEST_MODULUS
-            self._hashes[empty_slots] = 0
+            empty_slots = np.flatnonzero(versions == self.empty_slot_version)
+            self.digest = (self.digest - int(self.row_hashes[empty_slots].sum())) % DIGEST_MODULUS
+            self.row_hashes[empty_slots] = 0
 
     def sweep_snapshot(self, stream: BlockStream) -> Iterator[ChunkEntry]:
         """Append the snapshot's rows to `stream`, one chunk at a time, and update `digest`."""
-        contents = self._slot_contents
+        contents = self.slot_contents
         parts: list[tuple[Shard, RowLists]] = [
             (local.shard, self._iterate_snapshot_rows(offset, local.shard.row_count))
             for local, offset in zip(self.shards, self.arrays.shards["row_offset"], strict=False)
@@ -297,7 +300,7 @@ class RowTracker:
             position_start=shard.position_start,
             inverse_multiplier=pow(shard.row_multiplier, -1, layout.row_count),
             table_row_count=layout.row_count,
-            hashes=self._hashes,
+            hashes=self.row_hashes,
             seeded_hashes=self._seeded_hashes,
             shard_order=self._shard_order,
             row_offsets=self.arrays.shards["row_offset"][self._shard_order],

@@ -266,7 +266,7 @@ class GenerationExecutor:
                 self.has_unfinished_work = True
                 assert self.trainer
                 self.trainer.stop_workers(self._host.timeouts.host_seconds)
-                return self._host.checkpointer.return_rows(segments)
+                return self._host.checkpointer.return_rows(self._prepared.store, segments)
             case Export(output):
                 self.has_unfinished_work = True
                 return self._export_shards(output)

@@ -1,0 +1,1 @@
+"""Committing which relocated rows a host holds, and restoring them there."""
