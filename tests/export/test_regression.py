@@ -24,6 +24,20 @@ def compute_loss(outputs, labels):
     output, label = outputs["seconds"], labels["seconds"]
     return cross_entropy(outputs["click"], labels["click"]) + ({expression})
 """
+DERIVED_OUTPUT_SOURCE = """
+import torch
+
+class Model(torch.nn.Linear):
+    def __init__(self, spec):
+        super().__init__(8, 1)
+
+    def forward(self, dense, embeddings):
+        logit = super().forward(embeddings["item"])[:, 0]
+        return {"label": logit.sigmoid(), "logit": logit}
+
+def compute_loss(outputs, labels):
+    return torch.nn.BCEWithLogitsLoss(reduction="none")(outputs["logit"], labels["label"])
+"""
 
 
 def create_two_label_job(directory, expression, **model):
@@ -49,11 +63,45 @@ def create_two_label_job(directory, expression, **model):
         ("(output.sigmoid() - label) ** 2", False),
         ("(output.sigmoid() - label) ** 2 * cross_entropy(output, label)", False),
         ("0", False),
+        ("(label >= 2) * functional.huber_loss(output, label, reduction='none')", True),
+        ("(output - label) ** 2 if (label > 300).any() else 0", True),
+        ("(output - (label - 0.5) / 0.01) ** 2", True),
+        ("(functional.softplus(output) - label) ** 2", True),
+        ("-label * output.clamp(1e-6, 1 - 1e-6).log()", True),
+        ("cross_entropy(output.clamp(1e-6, 1 - 1e-6).logit(), label)", True),
+        ("cross_entropy(output, (label >= 30).float())", False),
+        ("cross_entropy(output, label / 5)", False),
+        ("cross_entropy(output, 0.4 * label + 0.3)", False),
+        ("cross_entropy(output, label) + 1e-3 * output**2", False),
+        ("functional.softplus(output) - label * output", False),
+        ("output.clamp(min=0) - label * output + (-output.abs()).exp().log1p()", False),
     ],
 )
 def test_output_type_is_inferred_from_the_loss(tmp_path, expression, is_raw):
     layout = describe_model(DenseRunner(create_two_label_job(tmp_path, expression))).layout
     assert layout.raw_labels == (("seconds",) if is_raw else ())
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "functional.softplus(output) - (label >= 30) * output",
+        "label * (-output).exp() + output",
+        "(label >= 2) * (functional.softplus(output) - label).abs()",
+    ],
+)
+def test_unknown_output_type_is_refused(tmp_path, expression):
+    with pytest.raises(InvalidJobError, match=r"'seconds' is a logit.*model\.raw_outputs"):
+        describe_model(DenseRunner(create_two_label_job(tmp_path, expression)))
+    job = create_two_label_job(tmp_path, expression, raw_outputs=[])
+    assert describe_model(DenseRunner(job)).layout.raw_labels == ()
+
+
+def test_output_derived_from_the_trained_one_is_refused(tmp_path):
+    (tmp_path / "derived.py").write_text(DERIVED_OUTPUT_SOURCE)
+    job = create_job(tmp_path, model={"factory": "derived:Model", "loss": "derived:compute_loss"})
+    with pytest.raises(InvalidJobError, match=r"model\.raw_outputs"):
+        describe_model(DenseRunner(job))
 
 
 def test_setting_overrides_the_inference(tmp_path):

@@ -1,6 +1,7 @@
 import json
 import subprocess
 import sys
+import threading
 
 import numpy as np
 import pyarrow as pa
@@ -9,7 +10,7 @@ import torch
 
 from shardembed import load_model
 from shardembed.errors import InvalidInputError, InvalidJobError
-from shardembed.export.serving import writer
+from shardembed.export.serving import serving_model, writer
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
 from shardembed.reference.trainer import run_reference
@@ -38,7 +39,7 @@ def compute_loss(outputs, labels):
 """
 SERVER_SOURCE = """
 import json, sys
-sys.modules.update(dict.fromkeys(["shardembed", "ranker", "numpy", "pyarrow", "msgspec"]))
+sys.modules.update(dict.fromkeys(["shardembed", "ranker", "boto3", "httpx", "psutil", "typer"]))
 from serving_model import ServingModel
 print(ServingModel(".").predict(json.load(sys.stdin)).tolist())
 """
@@ -77,18 +78,27 @@ def test_builtin_model_has_the_scores_of_predict(tmp_path, name):
     assert not check_scores(tmp_path, samples).is_batch_size_fixed
 
 
-@pytest.mark.parametrize("sample_count", ["len(dense)", "embeddings.sample_count"])
-def test_user_model_runs_without_the_trainer_and_its_source(tmp_path, sample_count):
+def train_user_model(directory, sample_count):
     user, item, tag = DEFAULT_TABLES
-    (tmp_path / "ranker.py").write_text(MODEL_SOURCE.replace("SAMPLE_COUNT", sample_count))
+    (directory / "ranker.py").write_text(MODEL_SOURCE.replace("SAMPLE_COUNT", sample_count))
     job = create_job(
-        tmp_path,
+        directory,
         tables=[user, item | {"features": {"history": {"pooling": "none"}}}, tag],
         model={"factory": "ranker:Model", "loss": "ranker:compute_loss"},
         data={"label": ["click", "price"]},
     )
-    run_reference(job, tmp_path / "model")
-    samples = draw_samples(job, 41, np.random.default_rng(0))
+    run_reference(job, directory / "model")
+    return draw_samples(job, 41, np.random.default_rng(0))
+
+
+@pytest.mark.parametrize("sample_count", ["len(dense)", "embeddings.sample_count"])
+def test_user_model_has_the_scores_of_predict(tmp_path, sample_count):
+    index = check_scores(tmp_path, train_user_model(tmp_path, sample_count))
+    assert index.is_batch_size_fixed == (sample_count == "len(dense)")
+
+
+def test_user_model_runs_without_the_trainer_and_its_source(tmp_path):
+    samples = train_user_model(tmp_path, "len(dense)")
     run_command("export-serving", tmp_path / "model", "--output", tmp_path / "serving")
     output = subprocess.check_output(
         [sys.executable, "-c", SERVER_SOURCE],
@@ -121,7 +131,7 @@ def test_ids_select_the_rows_of_training(tmp_path):
     check_scores(tmp_path, pa.table(columns))
     check_scores(tmp_path, pa.table(columns), "float16", 1e-3)
     check_scores(tmp_path, pa.table(columns), "int8", 1e-2)
-    with pytest.raises(ValueError, match=r"feature 'text': the ID '1\.5e3'"):
+    with pytest.raises(ValueError, match=r"feature 'text': '1\.5e3' is a float that may be"):
         ServingModel(tmp_path / "int8").predict(columns | {"text": ["1.5e3"] * len(texts)})
 
 
@@ -166,3 +176,50 @@ def test_base_and_changed_rows_equal_the_full_export(tmp_path, monkeypatch, dtyp
     (tmp_path / "full" / "serving.json").unlink()  # As after a crash.
     write_serving_export(second, tmp_path / "full", dtype)
     assert ServingModel(tmp_path / "full").predict(samples).equal(expected.predict(samples))
+
+
+def test_update_waits_for_a_running_request(tmp_path, monkeypatch):
+    job = create_job(tmp_path)
+    for seed, name in enumerate(("first", "second")):
+        write_sharded_export(tmp_path / name, job, seed)
+    write_serving_export(tmp_path / "first", tmp_path / "base")
+    write_serving_export(tmp_path / "second", tmp_path / "update", base_url=tmp_path / "base")
+    served = ServingModel(tmp_path / "base")
+    samples = draw_samples(job, 2 * served.index["batch_size"], np.random.default_rng(0))
+    update = threading.Thread(target=served.apply_update, args=[tmp_path / "update"])
+    is_loaded, load_version = threading.Event(), serving_model.load_version
+    run_program = serving_model.run_program
+
+    def load_and_notify(*arguments):
+        version = load_version(*arguments)
+        is_loaded.set()
+        return version
+
+    def update_after_micro_batch(*arguments):
+        if not is_loaded.is_set():
+            update.start()
+            assert is_loaded.wait(60)
+            update.join(0.5)
+        return run_program(*arguments)
+
+    monkeypatch.setattr(serving_model, "load_version", load_and_notify)
+    monkeypatch.setattr(serving_model, "run_program", update_after_micro_batch)
+    for name in ("first", "second"):
+        expected = load_model(tmp_path / name).predict(samples)
+        np.testing.assert_allclose(served.predict(samples), expected, atol=1e-5)
+        update.join()
+
+
+def test_corrupt_update_changes_nothing(tmp_path):
+    job = create_job(tmp_path)
+    for seed, name in enumerate(("first", "second")):
+        write_sharded_export(tmp_path / name, job, seed)
+    write_serving_export(tmp_path / "first", tmp_path / "base")
+    write_serving_export(tmp_path / "second", tmp_path / "update", base_url=tmp_path / "base")
+    max((tmp_path / "update").glob("table-*")).write_bytes(b"")
+    samples = draw_samples(job, 40, np.random.default_rng(0))
+    served = ServingModel(tmp_path / "base")
+    expected = served.predict(samples)
+    with pytest.raises(ValueError, match="is corrupt"):
+        served.apply_update(tmp_path / "update")
+    assert served.predict(samples).equal(expected)

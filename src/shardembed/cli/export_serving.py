@@ -22,7 +22,7 @@ def run_export_serving(
     ] = None,
     code_directory: CodeDirectoryOption = None,
 ) -> None:
-    """Convert a model to files that need only PyTorch and safetensors.
+    """Convert a model to files that need neither shardembed nor the model's code.
 
     Example: shardembed export-serving model --output serving --dtype int8
     """

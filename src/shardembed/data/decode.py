@@ -108,10 +108,14 @@ def check_schema(job: Job, schema: pa.Schema, source: str, has_labels: bool) -> 
         schema = append_nested_columns(job, nested_names, RawRows(empty_batch, source)).batch.schema
     check_columns(names, schema.names, source)
     scalar_names = {*job.data.label_names, job.data.sample_weight, *job.data.dense_features}
+    weight_names = {feature.weight_column for feature in job.features}
     for name in names:
         data_type = schema.field(name).type
         if name in scalar_names:
             is_valid, expected = columns.is_numeric(data_type), "a number"
+        elif name in weight_names:
+            is_valid = columns.is_numeric(columns.get_element_type(data_type))
+            expected = "a number or a list of numbers"
         else:
             is_valid = columns.is_id_type(columns.get_element_type(data_type))
             expected = "a number, a string, a date, a UUID or a list of them"

@@ -4,19 +4,17 @@ import contextlib
 import os
 import tempfile
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 import pyarrow.fs
 from numpy.typing import NDArray
 
 from shardembed.config.suggestions import suggest_name
 from shardembed.data.batch import SampleBatch, slice_batch
-from shardembed.data.decode import SampleDecoder
 from shardembed.data.ids import log_unseen_ids
 from shardembed.data.interleaving import predict_interleaved
 from shardembed.errors import InvalidInputError, InvalidJobError
@@ -25,6 +23,7 @@ from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.inspection import verify_weights
 from shardembed.export.mapped_tables import MappedTables
 from shardembed.export.reader import create_table_readers
+from shardembed.export.requests import CHUNK_ROW_COUNT, RequestDecoder, compute_predictions
 from shardembed.export.row_ids import decode_row_ids
 from shardembed.models.layout import DenseLayout
 from shardembed.models.sources import verify_sources
@@ -36,9 +35,6 @@ if TYPE_CHECKING:
     import torch
 
     from shardembed.models.runner import DenseRunner
-
-# The rows that are decoded or copied at once, which bounds the memory used besides the result.
-CHUNK_ROW_COUNT = 8192
 
 
 class DenseModel(NamedTuple):
@@ -66,8 +62,7 @@ class ExportedModel:
         self._dense_layout = index.dense_layout
         self._dense_values = dense_reader.read_table()
         self._lock = threading.Lock()
-        # It keeps its analysis of the last schema, which takes longer than scoring a few rows.
-        self._decoder = SampleDecoder(self.job, has_labels=False, skips_unseen_ids=True)
+        self._decoder = RequestDecoder(self.job)
         # The IDs outside their tables that all calls of `predict` have scored as null.
         self.unseen_id_count = 0
 
@@ -76,6 +71,12 @@ class ExportedModel:
         """The dense model with its trained tensors, in evaluation mode."""
         with self._lock:
             return self._dense_model.runner.module
+
+    @property
+    def dense_runner(self) -> "DenseRunner":
+        """The runner of `dense_module`. It must not be used during another call."""
+        with self._lock:
+            return self._dense_model.runner
 
     @property
     def raw_labels(self) -> tuple[str, ...]:
@@ -118,18 +119,10 @@ class ExportedModel:
 
         For `raw_labels`, such as those of a regression, the values are the model's outputs.
 
-        `table` is an Arrow table, or a value that `pyarrow.table` accepts, with the job's feature
-        columns. Hashing, truncation and transforms are applied as in training.
+        `table` is an Arrow table, a data frame, or a mapping from names to lists or arrays, with
+        the job's feature columns. Hashing, truncation and transforms are applied as in training.
         """
-        # With 600 columns, even a conversion or a slice that copies no value takes milliseconds.
-        if not isinstance(table, pa.Table | pa.RecordBatch):
-            table = pa.table(table)
-        logits = np.empty((table.num_rows, len(self.label_names)), np.float32)
-        for start in range(0, table.num_rows, CHUNK_ROW_COUNT):
-            rows = table.slice(start, CHUNK_ROW_COUNT) if len(table) > CHUNK_ROW_COUNT else table
-            logits[start : start + rows.num_rows] = self.predict_logits(
-                self._decode_rows(rows, start)
-            )
+        logits = np.concatenate(list(map(self.predict_logits, self._decode_request(table))))
         predictions = compute_predictions(logits, self.label_names, self.raw_labels)
         return predictions[:, 0] if len(self.label_names) == 1 else predictions
 
@@ -141,15 +134,16 @@ class ExportedModel:
             return predict_interleaved(self.job, batch, self._predict_micro_batches)
         return self._predict_micro_batches(batch)
 
-    def _decode_rows(self, rows: pa.Table, first_row: int) -> SampleBatch:
-        with self._lock:
-            decoder = self._decoder
-            decoder.unseen_id_count = 0
-            batch = decoder.decode_table(rows, first_row=first_row)
-            if not self.unseen_id_count:  # A server logs one warning, not one per request.
-                log_unseen_ids(decoder.unseen_id_count)
-            self.unseen_id_count += decoder.unseen_id_count
-        return batch
+    def _decode_request(self, request: Any) -> Iterator[SampleBatch]:
+        batches = self._decoder.decode_request(request)
+        while True:
+            with self._lock:
+                if (batch := next(batches, None)) is None:
+                    return
+                if not self.unseen_id_count:  # A server logs one warning, not one per request.
+                    log_unseen_ids(self._decoder.unseen_id_count)
+                self.unseen_id_count = self._decoder.unseen_id_count
+            yield batch
 
     def _predict_micro_batches(self, batch: SampleBatch) -> NDArray[np.float32]:
         logits = np.empty((batch.sample_count, len(self.label_names)), np.float32)
@@ -165,6 +159,7 @@ class ExportedModel:
 
     @cached_property
     def _dense_model(self) -> DenseModel:
+        from shardembed.models.constants import restore_constants
         from shardembed.models.mixing import should_interleave_predictions
         from shardembed.models.module_state import allocate_dense_values
         from shardembed.models.output_types import find_raw_labels
@@ -175,10 +170,12 @@ class ExportedModel:
             register_sources(verify_sources(self.job, code.sources), self.job.base_directory)
         with isolate_torch_state():
             runner = DenseRunner(self.job)
-            raw_labels = code.raw_labels if code else find_raw_labels(runner)
+            check_same_tensors(self._dense_layout, runner.layout)
+            if code and code.constants:
+                restore_constants(runner, code.constants)
+            raw_labels = code.raw_labels if code else find_raw_labels(runner, is_strict=False)
             interleaves_predictions = should_interleave_predictions(runner)
         values = allocate_dense_values(runner.layout.row_count)
-        check_same_tensors(self._dense_layout, runner.layout)
         stored_tensors = {tensor.name: tensor for tensor in self._dense_layout.tensors}
         for tensor in runner.layout.tensors:
             tensor.write(values, stored_tensors[tensor.name].read(self._dense_values))
@@ -213,14 +210,6 @@ def check_same_tensors(stored: DenseLayout, current: DenseLayout) -> None:
                 f"{current_types.get(name, 'missing')} in the code, but "
                 f"{stored_types.get(name, 'missing')} in the export"
             )
-
-
-def compute_predictions(
-    outputs: NDArray[np.float32], label_names: Sequence[str], raw_labels: Sequence[str]
-) -> NDArray[np.float32]:
-    """Apply the sigmoid to each column of `outputs` that is not one of `raw_labels`."""
-    probabilities = np.exp(-np.logaddexp(0, -outputs.astype(np.float64))).astype(np.float32)
-    return np.where([name in raw_labels for name in label_names], outputs, probabilities)
 
 
 def download_weights(source: ExportDirectory, index: ExportIndex, path: str) -> None:

@@ -11,7 +11,7 @@ import pyarrow.parquet
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.atomic_output import open_atomic_output
 from shardembed.export.csv_escaping import escape_formulas
-from shardembed.export.model import compute_predictions
+from shardembed.export.requests import compute_predictions
 from shardembed.export.scoring import ScoredRows, ScoringRequest, score_files
 
 EXTENSIONS = (".parquet", ".csv")

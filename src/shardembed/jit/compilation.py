@@ -46,15 +46,19 @@ def read_source(path: Path) -> tuple[bytes, set[Path]]:
     }
 
 
+def find_imported_sources(path: Path) -> set[Path]:
+    """Return `path` and the package's files that it imports, directly or not."""
+    paths, pending_paths = set[Path](), {path}
+    while pending_paths:
+        paths.add(current_path := pending_paths.pop())
+        pending_paths |= read_source(current_path)[1] - paths
+    return paths
+
+
 @functools.cache
 def hash_inlined_sources(path: Path) -> str:
-    """Return a hash of `path` and of the package's files that it imports, directly or not."""
-    hashes, pending_paths = dict[Path, bytes](), {path}
-    while pending_paths:
-        current_path = pending_paths.pop()
-        hashes[current_path], imported_paths = read_source(current_path)
-        pending_paths |= imported_paths - hashes.keys()
-    return xxhash.xxh3_64_hexdigest(b"".join(hashes[key] for key in sorted(hashes)))
+    paths = sorted(find_imported_sources(path))
+    return xxhash.xxh3_64_hexdigest(b"".join(read_source(each)[0] for each in paths))
 
 
 def compile_with_lock(dispatcher: Any, signature: Any) -> Any:

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from shardembed.models.constants import record_constants
 from shardembed.models.layout import DenseLayout, ModelCode
 from shardembed.models.output_types import find_raw_labels
 from shardembed.models.runner import DenseRunner
@@ -20,5 +21,6 @@ def build_stored_layout(runner: DenseRunner) -> DenseLayout:
     sources = find_sources([*entry_modules, *local_modules], directory)
     register_sources(sources, directory)
     fingerprints = {name: source.fingerprint for name, source in sources.items()}
-    code = ModelCode(fingerprints, find_raw_labels(runner))
+    constants = record_constants(DenseRunner(runner.job)) if runner.job.model.factory else None
+    code = ModelCode(fingerprints, find_raw_labels(runner), constants)
     return msgspec.structs.replace(runner.layout, code=code)

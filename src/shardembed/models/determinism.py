@@ -54,6 +54,14 @@ def create_synthetic_input(spec: ModelSpec, sample_count: int, key: int) -> Synt
     draws = draw_values(len(limits) * sample_count, key).reshape(-1, sample_count)
     lengths = np.ceil((2 * draws - 1) * MAX_SYNTHETIC_BAG_LENGTH).clip(0, limits[:, None])
     lengths[:, 0] = 1
+    return draw_synthetic_input(spec, lengths, key, SYNTHETIC_VECTOR_SCALE)
+
+
+def draw_synthetic_input(
+    spec: ModelSpec, lengths: NDArray, key: int, vector_scale: float
+) -> SyntheticInput:
+    """`lengths` has the length of each bag: [feature_count, sample_count]."""
+    sample_count = lengths.shape[1]
     offsets = np.cumsum(np.append(0, lengths), dtype=np.int32)
     labels = np.rint(draw_values(sample_count * spec.label_count, key + 1))
     dense = draw_values(sample_count * spec.dense_feature_count, key + 2)
@@ -66,7 +74,7 @@ def create_synthetic_input(spec: ModelSpec, sample_count: int, key: int) -> Synt
         id_weights=draw_values(offsets[-1], key + 3),
     )
     value_count = index_engine_vectors(spec, batch).value_starts[-1]
-    vectors = (2 * draw_values(value_count, key + 4) - 1) * np.float32(SYNTHETIC_VECTOR_SCALE)
+    vectors = (2 * draw_values(value_count, key + 4) - 1) * np.float32(vector_scale)
     return SyntheticInput(batch, vectors)
 
 
@@ -124,7 +132,7 @@ def check_repeatability(
         for inputs in (other, single):
             runner.train_micro_batch(*inputs, 1, 1)
         difference = find_difference(expected, hash_training_result(runner, synthetic))
-        if hash_array(runner.predict_logits(*synthetic)) != logits:
+        if hash_array(runner.run_forward(*synthetic)) != logits:
             difference = difference or "the prediction"
         attributes.append(summarize_attributes(runner.module))
         if name := find_difference(attributes[0], attributes[-1]):
@@ -160,7 +168,8 @@ def check_determinism(runner: DenseRunner, values: NDArray[np.float32]) -> str:
         for tensor in runner.layout.tensors
     }
     result_hashes = hash_training_result(runner, synthetic)
-    logits = hash_array(runner.predict_logits(*synthetic))
+    # The fingerprints in existing commits have the bits of PyTorch's attention fast path.
+    logits = hash_array(runner.run_forward(*synthetic))
     functions = [
         import_function(setting, reference, job.base_directory)
         for setting, reference in (

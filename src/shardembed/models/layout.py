@@ -51,11 +51,28 @@ class SourceFingerprint(Struct, frozen=True):
         return self.content_hash == other.content_hash or self.syntax_hash == other.syntax_hash
 
 
+class ArrayConstant(Struct, frozen=True):
+    dtype: str
+    shape: tuple[int, ...]
+    content: bytes | None  # None for a large array, and for an element of a container.
+    checksum: str  # Of the values, or for floats of those that are not finite.
+    summary: tuple[float, ...] = ()  # Of the finite floats.
+
+
+class ModelConstants(Struct, frozen=True):
+    """What a new module has besides its `state_dict`, by attribute path."""
+
+    numbers: dict[str, bool | int | float]
+    arrays: dict[str, ArrayConstant]
+    probe_logits: tuple[bytes, ...]  # float32. Empty for a probe that gives no stable result.
+
+
 class ModelCode(Struct, frozen=True):
     """The code of `model.factory` and `model.loss` that gives the dense tensors their meaning."""
 
     sources: dict[str, SourceFingerprint]  # By module name.
     raw_labels: tuple[str, ...]  # The labels whose output is not a logit.
+    constants: ModelConstants | None = None  # None without a factory, and before 0.4.0.
 
 
 # Without `omit_defaults`, `code` would change the model fingerprints in existing commits.

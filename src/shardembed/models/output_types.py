@@ -1,28 +1,56 @@
-"""Which outputs of a model are logits, and which are raw values. See journal/serving-safety.md."""
+"""Which outputs of a model are logits, and which are raw values. See journal/serving-safety.md.
+
+The operations between an output and the loss decide, because they do not depend on masks or on the
+range of the labels. Where they leave both types possible, the slopes of the loss decide.
+"""
+
+import re
+from collections.abc import Iterator
+from typing import Literal
 
 import torch
 from torch import Tensor
+from torch.autograd.function import BackwardCFunction
 
+from shardembed.errors import InvalidJobError
 from shardembed.models.determinism import MAX_SYNTHETIC_SAMPLE_COUNT, create_synthetic_input
 from shardembed.models.loss import LossFunction
 from shardembed.models.runner import DenseRunner
 
 # Both lie outside [0, 1]. A loss on logits moves them outward, and a loss on raw values inward.
 NEGATIVE_OUTPUT, POSITIVE_OUTPUT = -0.25, 1.25
+# Between this magnitude and twice that, the slope of a loss on logits does not grow.
+SATURATED_OUTPUT = 15.0
 MIN_SAMPLE_COUNT = 64
+# Labels of 0 and 1 are multiplied by these, to reach branches such as `if (seconds > 30).any()`.
+LABEL_SCALES = (1.0, 0.5, 5.0, 1e3, 1e6, -1.0)
+# The names of autograd nodes.
+LOGISTIC_PATTERN = re.compile(r"(Sigmoid|LogSigmoid|BinaryCrossEntropyWithLogits)Backward")
+EXPONENTIAL_PATTERN = re.compile(r"(Exp(2|m1)?|Softplus|.*Softmax|Log.*exp2?|Tanh)Backward", re.I)
+LOGARITHM_PATTERN = re.compile(r"Log(2|10|1p|it)?Backward")
 
 LossArguments = tuple[dict[str, Tensor], dict[str, Tensor]]
+# The first of these operations on a path from an output to the loss. "other" if there is none.
+PathKind = Literal["logistic", "exponential", "logarithm", "other"]
 
 
-def find_raw_labels(runner: DenseRunner) -> tuple[str, ...]:
-    """Return the labels whose output is served without a sigmoid."""
+def find_raw_labels(runner: DenseRunner, is_strict: bool = True) -> tuple[str, ...]:
+    """Return the labels whose output is served without a sigmoid.
+
+    An output of unknown type raises InvalidJobError if `is_strict`, and is a logit otherwise.
+    """
     job, loss_function = runner.job, runner.loss_function
     if job.model.raw_outputs is not None or loss_function is None:
         return job.model.raw_outputs or ()
     calls = record_loss_arguments(runner, loss_function)
-    return tuple(
-        name for name in job.data.label_names if not is_logit_output(name, loss_function, calls)
-    )
+    results = {name: is_raw_output(name, loss_function, calls) for name in job.data.label_names}
+    if is_strict and (unknown := [name for name, is_raw in results.items() if is_raw is None]):
+        raise InvalidJobError(
+            f"model.loss does not show whether the output {unknown[0]!r} is a logit, which is "
+            "served with a sigmoid, or a raw value, such as a probability or a duration. List the "
+            "labels of the raw values in model.raw_outputs, or set it to [] if there is none."
+        )
+    return tuple(name for name, is_raw in results.items() if is_raw)
 
 
 def record_loss_arguments(runner: DenseRunner, loss_function: LossFunction) -> list[LossArguments]:
@@ -44,18 +72,86 @@ def record_loss_arguments(runner: DenseRunner, loss_function: LossFunction) -> l
     return calls
 
 
-def is_logit_output(name: str, loss_function: LossFunction, calls: list[LossArguments]) -> bool:
-    # The derivative of the loss for an outward move of the outputs, for the labels 0 and 1.
+def is_raw_output(
+    name: str, loss_function: LossFunction, calls: list[LossArguments]
+) -> bool | None:
+    """Return None if the type is unknown."""
+    kinds = set(iterate_path_kinds(name, loss_function, calls))
+    if not kinds:  # It is untrained, unless the model derives it from an additional output.
+        outputs, labels = calls[0]
+        return None if outputs.keys() - labels.keys() else False
+    if kinds == {"logistic"}:
+        return False
+    if kinds <= {"logarithm", "other"}:
+        return True
+    slopes = compute_outward_slopes(name, loss_function, calls, NEGATIVE_OUTPUT, POSITIVE_OUTPUT)
+    if slopes is None or not slopes.isfinite().all():
+        return True  # A loss on logits accepts every finite output.
+    if (slopes < 0).all():
+        return False
+    near, far = (
+        compute_outward_slopes(name, loss_function, calls, -magnitude, magnitude)
+        for magnitude in (SATURATED_OUTPUT, 2 * SATURATED_OUTPUT)
+    )
+    if near is None or far is None:
+        return None
+    return True if (far > 1.5 * near.clamp(min=0) + 1e-3).any() else None
+
+
+@torch.enable_grad()
+def iterate_path_kinds(
+    name: str, loss_function: LossFunction, calls: list[LossArguments]
+) -> Iterator[PathKind]:
+    for outputs, labels in calls:
+        for scale in LABEL_SCALES:
+            output = outputs[name].detach().requires_grad_()
+            scaled = {key: values * scale for key, values in labels.items()}
+            try:
+                loss = loss_function(outputs | {name: output.clone()}, scaled)
+            except (AssertionError, IndexError, RuntimeError, ValueError):
+                continue  # The loss does not accept such labels.
+            yield from trace_paths(loss, output)
+
+
+def trace_paths(loss: Tensor, output: Tensor) -> Iterator[PathKind]:
+    pending: list[tuple[torch.autograd.graph.Node | None, PathKind]] = [(loss.grad_fn, "other")]
+    visited = set(pending)
+    while pending:
+        node, kind = pending.pop()
+        if node is None:
+            continue
+        if getattr(node, "variable", None) is output:
+            yield kind
+        elif LOGISTIC_PATTERN.match(node.name()):
+            kind = "logistic"
+        elif EXPONENTIAL_PATTERN.match(node.name()) or isinstance(node, BackwardCFunction):
+            kind = "exponential"  # A custom function may be one.
+        elif LOGARITHM_PATTERN.match(node.name()):
+            kind = "logarithm"
+        inputs = {(child, kind) for child, _ in node.next_functions} - visited
+        visited |= inputs
+        pending += inputs
+
+
+@torch.enable_grad()
+def compute_outward_slopes(
+    name: str,
+    loss_function: LossFunction,
+    calls: list[LossArguments],
+    negative_output: float,
+    positive_output: float,
+) -> Tensor | None:
+    """Return the derivative of the loss for an outward move, for the labels 0 and 1."""
     slopes = torch.zeros(2)
     for outputs, labels in calls:
-        is_positive = labels[name] == 1
         moves = torch.zeros(2, requires_grad=True)
-        with torch.enable_grad():
-            trial = torch.where(is_positive, POSITIVE_OUTPUT + moves[1], NEGATIVE_OUTPUT - moves[0])
-            label_copies = {key: values.clone() for key, values in labels.items()}
-            try:
-                loss = loss_function(outputs | {name: trial}, label_copies).sum()
-            except (AssertionError, RuntimeError, ValueError):
-                return False  # A loss on logits accepts every finite output.
-            slopes += torch.autograd.grad(loss + 0 * moves.sum(), moves)[0]
-    return bool((slopes <= 0).all())
+        trial = torch.where(
+            labels[name] == 1, positive_output + moves[1], negative_output - moves[0]
+        )
+        label_copies = {key: values.clone() for key, values in labels.items()}
+        try:
+            loss = loss_function(outputs | {name: trial}, label_copies).sum()
+        except (AssertionError, RuntimeError, ValueError):
+            return None
+        slopes += torch.autograd.grad(loss + 0 * moves.sum(), moves)[0]
+    return slopes

@@ -12,6 +12,7 @@ from torch import Tensor
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
+from shardembed.models.attention import disable_attention_fast_path
 from shardembed.models.compiled import CompiledModel, DenseGradient, add_rounded_gradient
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_module
@@ -134,6 +135,11 @@ class DenseRunner:
         self, batch: SampleBatch, vectors: NDArray[np.float32]
     ) -> NDArray[np.float32]:
         """Return [sample_count, label_count] logits, with the module in evaluation mode."""
+        with disable_attention_fast_path():
+            return self.run_forward(batch, vectors)
+
+    def run_forward(self, batch: SampleBatch, vectors: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Do as `predict_logits`, with the caller's setting of the attention fast path."""
         if batch.sample_count == 0:
             return np.empty((0, self.spec.label_count), np.float32)
         pooled = PooledVectors(self.spec, batch, vectors, NO_VALUES, self._pooling_buffer)

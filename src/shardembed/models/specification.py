@@ -29,7 +29,7 @@ class ModelSpec:
         self.features = job.features
         self.dense_feature_names = job.data.dense_features
         self.label_names = job.data.label_names
-        self._table_names = [table.name for table in job.tables]
+        self.table_names = [table.name for table in job.tables]
         self._feature_indices: dict[str, list[int]] = {}
         for index, feature in enumerate(self.features):
             self._feature_indices.setdefault(feature.name, []).append(index)
@@ -72,7 +72,7 @@ class ModelSpec:
     def get_feature_index(self, name: str, table: str | None = None) -> int:
         """Return the index into `features`. `table` is required if `name` feeds several tables."""
         tables = {
-            self._table_names[self.features[index].table_index]: index
+            self.table_names[self.features[index].table_index]: index
             for index in self._feature_indices.get(name, ())
         }
         if table is None and len(tables) == 1:

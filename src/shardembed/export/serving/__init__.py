@@ -1,1 +1,1 @@
-"""Serving exports, which need only PyTorch and safetensors. See docs/serving.md."""
+"""Serving exports, which need neither shardembed nor the model code. See docs/serving.md."""

@@ -1,10 +1,27 @@
 """The schema of `serving.json`. See docs/serving.md."""
 
+import zlib
+from functools import cached_property
+from pathlib import Path
 from typing import Literal
 
+import msgspec
 from msgspec import Struct
 
-from shardembed.config.job import Feature
+from shardembed.config.job import (
+    DataConfig,
+    Feature,
+    FeatureConfig,
+    Job,
+    TableConfig,
+    TrainingConfig,
+)
+
+INDEX_FILE_NAME = "serving.json"
+PROGRAM_FILE_NAME = "dense.pt2"
+FORMAT = "shardembed-serving-2"
+# The defaults of the fields below are the rules of the first format.
+READABLE_FORMATS = ("shardembed-serving-1", FORMAT)
 
 TableType = Literal["float32", "float16", "int8"]
 
@@ -23,14 +40,14 @@ class ServingTable(Struct, frozen=True):
     num_embeddings: int
     embedding_dim: int
     hash: bool
-    verbatim_ids: bool
+    verbatim_ids: bool | Literal["unrecorded"]
     padding_key: int | None
     # The leading rows that the base provides unless a file replaces them.
     base_row_count: int
     files: list[TableFile]
 
 
-class ServingIndex(Struct, frozen=True):
+class ServingIndex(Struct, frozen=True, dict=True):
     format: str
     model_id: str
     base_model_id: str | None
@@ -39,12 +56,65 @@ class ServingIndex(Struct, frozen=True):
     labels: tuple[str, ...]
     raw_labels: tuple[str, ...]
     dense_features: tuple[str, ...]
-    dense_transform: str
+    dense_transform: Literal["none", "signed_log1p"]
     list_separator: str | None
-    null_texts: tuple[str, ...]
     exchange_bits: int | None
     batch_size: int
     is_batch_size_fixed: bool
     features: tuple[Feature, ...]
     tables: list[ServingTable]
     checksums: dict[str, int]  # The CRC-32 of each file.
+
+    @cached_property
+    def job(self) -> Job:
+        """A job with the settings that decoding and pooling read."""
+        features: list[dict[str, FeatureConfig]] = [{} for _ in self.tables]
+        for each in self.features:
+            features[each.table_index][each.name] = FeatureConfig(
+                pooling=each.pooling, max_length=each.max_length, weight_column=each.weight_column
+            )
+        tables = tuple(
+            TableConfig(
+                name=table.name,
+                num_embeddings=table.num_embeddings,
+                embedding_dim=table.embedding_dim,
+                feature_names=tuple(overrides),
+                features=overrides,
+                hash=table.hash,
+                verbatim_ids=table.verbatim_ids,
+                padding_idx=table.padding_key,
+            )
+            for table, overrides in zip(self.tables, features, strict=True)
+        )
+        data = DataConfig(
+            train=(),
+            label=self.labels,
+            dense_features=self.dense_features,
+            dense_transform=self.dense_transform,
+            list_separator=self.list_separator,
+        )
+        training = TrainingConfig(exchange_bits=self.exchange_bits)
+        return Job(data=data, tables=tables, training=training)
+
+
+class IndexHeader(Struct):
+    format: str
+
+
+def decode_index(content: bytes, url: str) -> ServingIndex:
+    """Raise ValueError for an invalid index of the export at `url`."""
+    try:
+        if (name := msgspec.json.decode(content, type=IndexHeader).format) not in READABLE_FORMATS:
+            raise ValueError(
+                f"{url} has the format {name}, expected {FORMAT}. Load it with the "
+                "serving_model.py that it contains"
+            )
+        return msgspec.json.decode(content, type=ServingIndex)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"{url}/{INDEX_FILE_NAME} is not a valid index: {error}") from None
+
+
+def read_verified_file(directory: Path, name: str, index: ServingIndex) -> bytes:
+    if zlib.crc32(content := (directory / name).read_bytes()) != index.checksums[name]:
+        raise ValueError(f"{directory / name} is corrupt: its checksum does not match")
+    return content

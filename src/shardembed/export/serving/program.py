@@ -1,26 +1,30 @@
 """The dense model as a `torch.export` program whose inputs are plain tensors."""
 
 import io
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.fx.experimental.symbolic_shapes import is_concrete_int
 
-from shardembed.config.job import Job
-from shardembed.errors import InvalidJobError
+from shardembed.export.serving.program_check import ProgramChecker
+from shardembed.models.attention import disable_attention_fast_path
 from shardembed.models.embedding_batch import Bags, EmbeddingBatch, PaddedSequence
 from shardembed.models.loss import extract_logits
+from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import report_model_errors
 
 EXAMPLE_SEQUENCE_LENGTH = 3
+# Each call of the program has a fixed cost. See journal/serving-export.md.
+MAX_INPUT_VALUE_COUNT = 2**20
+MIN_BATCH_SIZE, MAX_BATCH_SIZE = 64, 512
 
 
 class DenseProgram(NamedTuple):
     content: bytes
-    # True if the code turns the sample count into a Python integer, as `len(dense)` does.
+    batch_size: int
+    # True if the traced path depends on the sample count, as it does after `len(dense)`.
     is_batch_size_fixed: bool
 
 
@@ -45,10 +49,13 @@ class TensorEmbeddingBatch(EmbeddingBatch):
         columns, width = self.spec.columns, self._find_width(embedding_dim)
         features = (~columns.is_sequence & (columns.widths == width)).nonzero()[0]
         indices, samples = self._lengths.T[torch.tensor(features)].nonzero(as_tuple=True)
-        # One operation for all features, since tracing takes about 20 ms for each.
-        vector_columns = columns.padded_starts[features, None] + np.arange(width)
-        vectors = self._pooled[:, torch.tensor(vector_columns)]
-        return Bags(vectors[samples, indices], samples, torch.tensor(features)[indices])
+        pooled = self._pooled
+        if len(features) * width < self.spec.padded_width:
+            # One operation for all features, since tracing takes about 20 ms for each.
+            vector_columns = columns.padded_starts[features, None] + np.arange(width)
+            pooled = pooled.index_select(1, torch.tensor(vector_columns.ravel()))
+        vectors = pooled.reshape(-1, width).index_select(0, samples * len(features) + indices)
+        return Bags(vectors, samples, torch.tensor(features)[indices])
 
     def get_sequence(self, name: str, table: str | None = None) -> PaddedSequence:
         feature = self._find_feature(name, table, is_sequence=True)
@@ -74,8 +81,17 @@ class TensorModel(nn.Module):
         return extract_logits(outputs, self.spec.label_names, dense.shape[0])
 
 
-def export_program(job: Job, module: nn.Module) -> DenseProgram:
-    spec, size, auto = ModelSpec(job), job.training.micro_batch_size, torch.export.Dim.AUTO
+def choose_batch_size(runner: DenseRunner) -> int:
+    """A factory's model receives the micro-batches of training, since it may depend on them."""
+    if runner.job.model.factory:
+        return runner.job.training.micro_batch_size
+    width = runner.spec.padded_width + runner.spec.dense_feature_count
+    return max(MIN_BATCH_SIZE, min(MAX_INPUT_VALUE_COUNT // width, MAX_BATCH_SIZE))
+
+
+def export_program(runner: DenseRunner) -> DenseProgram:
+    """Raise InvalidJobError unless the saved program computes what `runner` does."""
+    spec, size, auto = runner.spec, choose_batch_size(runner), torch.export.Dim.AUTO
     features = [feature for feature in spec.features if feature.pooling == "none"]
     sequences = tuple(
         torch.zeros(size, feature.max_length or EXAMPLE_SEQUENCE_LENGTH, feature.embedding_dim)
@@ -87,21 +103,35 @@ def export_program(job: Job, module: nn.Module) -> DenseProgram:
         torch.ones(size, len(spec.features), dtype=torch.int64),
     )
     sequence_shapes = tuple({0: auto, 1: None if each.max_length else auto} for each in features)
-    with report_model_errors("torch.export of the model"), torch.no_grad():
+    with (
+        report_model_errors("torch.export of the model"),
+        torch.no_grad(),
+        disable_attention_fast_path(),
+    ):
         program = torch.export.export(
-            TensorModel(module, spec),
+            TensorModel(runner.module, spec),
             (*inputs, sequences),
             dynamic_shapes=(*({0: auto} for _ in inputs), sequence_shapes),
             strict=False,
         )
-    placeholders = program.graph.find_nodes(op="placeholder")[-len(inputs) - len(sequences) :]
-    shapes = [node.meta["val"].shape for node in placeholders]
-    for feature, shape in zip(features, shapes[len(inputs) :], strict=True):
-        if not feature.max_length and is_concrete_int(shape[1]):
-            raise InvalidJobError(
-                f"torch.export fixes the sequence length of feature {feature.name!r}, because the "
-                "model uses it as a Python integer. Set max_length for the feature."
-            )
-    program.example_inputs = None
+    # The example inputs stay in the file: without them, PyTorch does not check the guards.
     torch.export.save(program, buffer := io.BytesIO())
-    return DenseProgram(buffer.getvalue(), any(is_concrete_int(shape[0]) for shape in shapes))
+    checker = ProgramChecker(runner, buffer.getvalue(), size, find_guard_constants(program))
+    checker.check_full_batch()
+    is_batch_size_fixed = not checker.accepts_any_sample_count()
+    checker.check_sequence_lengths(is_batch_size_fixed)
+    return DenseProgram(buffer.getvalue(), size, is_batch_size_fixed)
+
+
+def find_guard_constants(program: torch.export.ExportedProgram) -> set[int]:
+    """Return the integers that the traced code compared a size with."""
+    values = (node.meta.get("val") for node in program.graph.find_nodes(op="placeholder"))
+    sizes: list[Any] = [
+        size for value in values if isinstance(value, Tensor) for size in value.shape
+    ]
+    environments = {size.node.shape_env for size in sizes if isinstance(size, torch.SymInt)}
+    expressions = [guard.expr for each in environments for guard in each.guards]
+    expressions += [
+        bound for each in program.range_constraints.values() for bound in (each.lower, each.upper)
+    ]
+    return {abs(int(atom)) for each in expressions for atom in each.atoms() if atom.is_Integer}

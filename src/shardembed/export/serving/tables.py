@@ -2,7 +2,6 @@
 
 import zlib
 
-import msgspec
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
@@ -11,8 +10,7 @@ from shardembed.errors import InvalidInputError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
 from shardembed.export.model import ExportedModel
-from shardembed.export.serving.index import ServingIndex, TableType
-from shardembed.export.serving.serving_model import INDEX_FILE_NAME
+from shardembed.export.serving.index import INDEX_FILE_NAME, TableType, decode_index
 
 INT8_LIMIT = 127
 
@@ -45,10 +43,9 @@ class ServedTables:
     def __init__(self, directory: ExportDirectory, dtype: TableType) -> None:
         self._directory = directory
         try:
-            index = msgspec.json.decode(directory.read_file(INDEX_FILE_NAME), type=ServingIndex)
-        except msgspec.DecodeError as error:
-            url = directory.get_url(INDEX_FILE_NAME)
-            raise InvalidExportError(f"{url} is not a valid index: {error}") from error
+            index = decode_index(directory.read_file(INDEX_FILE_NAME), directory.url)
+        except ValueError as error:
+            raise InvalidExportError(str(error)) from error
         if index.base_model_id or index.dtype != dtype:
             raise InvalidInputError(
                 f"--base {directory.url} is not a full serving export with --dtype {dtype}. Name "

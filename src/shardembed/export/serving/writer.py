@@ -3,28 +3,32 @@
 import os
 import re
 import zlib
-from pathlib import Path
 
 import msgspec
 import safetensors.numpy
 
 from shardembed.config.job import TableConfig
-from shardembed.config.null_markers import NULL_TEXTS
 from shardembed.data.ids import compute_padding_key
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.model import load_model
-from shardembed.export.serving import serving_model
-from shardembed.export.serving.index import ServingIndex, ServingTable, TableFile, TableType
+from shardembed.export.serving.index import (
+    FORMAT,
+    INDEX_FILE_NAME,
+    PROGRAM_FILE_NAME,
+    ServingIndex,
+    ServingTable,
+    TableFile,
+    TableType,
+)
 from shardembed.export.serving.program import export_program
-from shardembed.export.serving.serving_model import INDEX_FILE_NAME, PROGRAM_FILE_NAME
+from shardembed.export.serving.runtime import LOADER_FILE_NAME, build_runtime_files
 from shardembed.export.serving.tables import ServedTables, TrainedTables, select_changed_rows
 from shardembed.export.writer import translate_write_errors
 from shardembed.system.threads import map_lazily
 
 # Bounds the memory of each thread. It is part of the format: a base has the same ranges of rows.
 FILE_VALUE_COUNT = 2**22
-LOADER_FILE_NAME = "serving_model.py"
 PENDING_INDEX_NAME = f"{INDEX_FILE_NAME}.pending"
 TABLE_FILE_PATTERN = re.compile(r"table-\d+-\d+\.safetensors")
 
@@ -50,9 +54,9 @@ def write_serving_export(
             "in evaluation mode, so a serving export would not reproduce `predict`."
         )
     job, source = model.job, TrainedTables(model, dtype)
-    program = export_program(job, model.dense_module)
+    program = export_program(model.dense_runner)
     index = ServingIndex(
-        format=serving_model.FORMAT,
+        format=FORMAT,
         model_id=source.model_id,
         base_model_id=base.model_id if base else None,
         dtype=dtype,
@@ -62,9 +66,8 @@ def write_serving_export(
         dense_features=job.data.dense_features,
         dense_transform=job.data.dense_transform,
         list_separator=job.data.list_separator,
-        null_texts=NULL_TEXTS,
         exchange_bits=job.training.exchange_bits,
-        batch_size=job.training.micro_batch_size,
+        batch_size=program.batch_size,
         is_batch_size_fixed=program.is_batch_size_fixed,
         features=job.features,
         tables=[describe_table(table, base) for table in job.tables],
@@ -73,12 +76,22 @@ def write_serving_export(
     with translate_write_errors(directory.url):
         directory.create()
         directory.write_file(PROGRAM_FILE_NAME, program.content)
-        directory.write_file(LOADER_FILE_NAME, Path(serving_model.__file__).read_bytes())
+        write_runtime(directory)
         write_tables(directory, index, source, base)
         directory.write_file(PENDING_INDEX_NAME, msgspec.json.encode(index))
         directory.sync()
         directory.rename(PENDING_INDEX_NAME, INDEX_FILE_NAME)
     return index
+
+
+def write_runtime(directory: ExportDirectory) -> None:
+    for path, content in build_runtime_files().items():
+        parent = ExportDirectory("/".join([directory.url, *path.parent.parts]))
+        parent.create()
+        if parent.has_file(path.name):  # An interrupted command wrote it.
+            parent.delete(path.name)
+        parent.write_file(path.name, content)
+        parent.sync()
 
 
 def delete_partial_export(directory: ExportDirectory) -> None:
@@ -108,8 +121,8 @@ def describe_table(table: TableConfig, base: Base | None) -> ServingTable:
         num_embeddings=table.num_embeddings,
         embedding_dim=table.embedding_dim,
         hash=table.hash,
-        verbatim_ids=table.hash and bool(table.verbatim_ids),
-        padding_key=None if padding_key is None else padding_key % serving_model.KEY_COUNT,
+        verbatim_ids=table.hash and table.verbatim_ids,
+        padding_key=None if padding_key is None else padding_key % 2**64,
         base_row_count=row_count if extends_base else 0,
         files=[],
     )

@@ -1,0 +1,112 @@
+"""The tables of a serving export in a server's memory."""
+
+from pathlib import Path
+
+import numpy as np
+import safetensors.torch
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from shardembed.data.batch import SampleBatch
+from shardembed.export.serving.index import ServingIndex, ServingTable, read_verified_file
+from shardembed.jit.addresses import view_memory
+from shardembed.jit.compilation import kernel
+from shardembed.models.vectors import ReusableBuffer
+from shardembed.numerics.gradients import build_feature_arrays
+from shardembed.numerics.pooling import pool_rows
+
+# By bit pattern, since Numba has no float16 on a CPU.
+FLOAT16_VALUES = np.arange(2**16, dtype=np.uint16).view(np.float16).astype(np.float32)
+
+Tensors = dict[str, Tensor]
+
+
+@kernel
+def locate_rows(
+    features: NDArray[np.int64],
+    id_offsets: NDArray[np.int64],
+    ids: NDArray[np.int64],
+    float16_values: NDArray[np.float32],
+    rows: NDArray[np.float32],
+) -> NDArray[np.int64]:
+    """Return the address of each ID's float32 row. Rows of other types are converted into `rows`.
+
+    Each of `features` has a table's width, its bytes per value, and the addresses of its tensors.
+    """
+    addresses = np.empty(len(ids), np.int64)
+    cursor = 0
+    for feature in range(len(features)):
+        width, value_bytes, weights, scales = features[feature]
+        for index in range(id_offsets[feature], id_offsets[feature + 1]):
+            addresses[index] = address = weights + ids[index] * width * value_bytes
+            if value_bytes == 4:
+                continue
+            row = rows[cursor : cursor + width]
+            addresses[index] = rows.ctypes.data + 4 * cursor
+            cursor += width
+            if value_bytes == 2:
+                patterns = view_memory(address, width, np.uint16)
+                for column in range(width):
+                    row[column] = float16_values[patterns[column]]
+            else:
+                scale = view_memory(scales + 4 * ids[index], 1, np.float32)[0]
+                integers = view_memory(address, width, np.int8)
+                for column in range(width):
+                    row[column] = np.float32(integers[column]) * scale
+    return addresses
+
+
+class LoadedTables:
+    """A table that keeps its shape shares the memory of `base`, until `write_changed_rows`."""
+
+    def __init__(self, directory: Path, index: ServingIndex, base: "LoadedTables | None") -> None:
+        self._changed_rows: list[tuple[Tensor, Tensor | slice, Tensor]] = []
+        self.tensors = {
+            table.name: self._load_table(directory, index, table, base) for table in index.tables
+        }
+        self._features = build_feature_arrays(index.job)
+        self._is_float32 = index.dtype == "float32"
+        descriptions = [
+            (weights.shape[1], weights.element_size(), weights.data_ptr(), scales.data_ptr())
+            for tensors in self.tensors.values()
+            for weights, scales in [(tensors["weights"], tensors.get("scales", torch.empty(0)))]
+        ]
+        self._descriptions = np.array(descriptions, np.int64)[self._features.table_indices]
+
+    def write_changed_rows(self) -> None:
+        """Apply the update. This invalidates `base`."""
+        while self._changed_rows:
+            tensor, rows, values = self._changed_rows.pop()
+            tensor[rows] = values
+
+    def pool_bags(
+        self, batch: SampleBatch, vectors: NDArray[np.float32], buffer: ReusableBuffer
+    ) -> None:
+        id_offsets = batch.offsets[:: batch.sample_count].astype(np.int64)
+        value_count = 0 if self._is_float32 else int(np.diff(id_offsets) @ self._features.widths)
+        rows = buffer.get_array(value_count)
+        addresses = locate_rows(self._descriptions, id_offsets, batch.ids, FLOAT16_VALUES, rows)
+        unused = np.empty_like(addresses)
+        pool_rows(addresses, batch.offsets, batch.sample_count, self._features, vectors, unused)
+
+    def _load_table(
+        self, directory: Path, index: ServingIndex, table: ServingTable, base: "LoadedTables | None"
+    ) -> Tensors:
+        shape = (table.num_embeddings, table.embedding_dim)
+        tensors = previous = base.tensors[table.name] if base and table.base_row_count else {}
+        if table.base_row_count != table.num_embeddings:
+            tensors = {"weights": torch.empty(shape, dtype=getattr(torch, index.dtype))}
+            if index.dtype == "int8":
+                tensors["scales"] = torch.empty(table.num_embeddings, 1, dtype=torch.float32)
+            for name, values in previous.items():
+                tensors[name][: table.base_row_count] = values
+        for file in table.files:
+            stored = safetensors.torch.load(read_verified_file(directory, file.name, index))
+            rows = stored.pop("row_ids", slice(file.row_start, file.row_stop))
+            for name, values in stored.items():
+                if tensors is previous:
+                    self._changed_rows.append((tensors[name], rows, values))
+                else:
+                    tensors[name][rows] = values
+        return tensors

@@ -1,0 +1,98 @@
+"""Compares a saved `torch.export` program with the module, at the shapes that a server can see.
+
+Tracing follows one path through the model. Where that path depends on a size, the program has a
+guard and raises for other sizes, so the sizes next to each guard's constants are compared too.
+"""
+
+import io
+from collections.abc import Iterable
+
+import numpy as np
+import torch
+
+from shardembed.errors import InvalidJobError
+from shardembed.export.serving.program_inputs import run_program
+from shardembed.models.determinism import draw_synthetic_input, draw_values
+from shardembed.models.runner import DenseRunner
+from shardembed.models.vectors import ReusableBuffer
+
+SAMPLE_COUNTS = (1, 2, 3, 4)
+SEQUENCE_LENGTHS = (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 65)
+# Attention needs memory for the square of the length. Beyond it, a guard raises in the server.
+MAX_SEQUENCE_LENGTH = 2**11 + 1
+DEFAULT_BAG_LENGTH = 3
+VECTOR_SCALE = 0.5
+RELATIVE_TOLERANCE = 1e-4
+
+
+class ProgramChecker:
+    def __init__(
+        self, runner: DenseRunner, content: bytes, batch_size: int, guard_constants: Iterable[int]
+    ) -> None:
+        self._runner = runner
+        self._program = torch.export.load(io.BytesIO(content)).module()
+        self._boundaries = {value + offset for value in guard_constants for offset in (-1, 0, 1)}
+        self._batch_size = batch_size
+        limits = [feature.max_length or DEFAULT_BAG_LENGTH for feature in runner.spec.features]
+        self._max_lengths = np.minimum(limits, DEFAULT_BAG_LENGTH)
+
+    def check_full_batch(self) -> None:
+        # `check_sequence_lengths` covers empty sequences.
+        without_bags = self._max_lengths * self._runner.spec.columns.is_sequence
+        for max_lengths in (self._max_lengths, without_bags):
+            if problem := self._compare(self._batch_size, max_lengths, self._batch_size):
+                raise InvalidJobError(
+                    f"torch.export does not reproduce the model: its program {problem}."
+                )
+
+    def accepts_any_sample_count(self) -> bool:
+        counts = {*SAMPLE_COUNTS, self._batch_size - 1, *self._boundaries}
+        return not any(
+            self._compare(count, self._max_lengths, count)
+            for count in sorted(counts)
+            if 0 < count < self._batch_size
+        )
+
+    def check_sequence_lengths(self, is_batch_size_fixed: bool) -> None:
+        """Vary each feature by itself, since a request may have any combination of lengths."""
+        spec, sample_count = self._runner.spec, min(2, self._batch_size)
+        padded_count = self._batch_size if is_batch_size_fixed else sample_count
+        boundaries = {length for length in self._boundaries if 0 < length <= MAX_SEQUENCE_LENGTH}
+        indices = [
+            index
+            for index, feature in enumerate(spec.features)
+            if feature.pooling == "none" and not feature.max_length
+        ]
+        # Some models accept only sequences of one length, such as items and their categories.
+        for selected in [[index] for index in indices] + [indices] * (len(indices) > 1):
+            for length in sorted({*SEQUENCE_LENGTHS, *boundaries}):
+                max_lengths = self._max_lengths.copy()
+                max_lengths[selected] = length
+                if problem := self._compare(sample_count, max_lengths, padded_count):
+                    raise InvalidJobError(
+                        "The model's code depends on the sequence length of feature "
+                        f"{spec.features[selected[0]].name!r}: for a length of {length}, the "
+                        f"torch.export program {problem}. Set max_length for the feature."
+                    )
+
+    def _compare(self, sample_count: int, max_lengths: np.ndarray, padded_count: int) -> str | None:
+        """Return how the program differs. The first sample has bags of `max_lengths`."""
+        spec = self._runner.spec
+        draws = draw_values(len(max_lengths) * sample_count, 0).reshape(-1, sample_count)
+        lengths = (draws * (max_lengths[:, None] + 1)).astype(np.int64)
+        lengths[:, 0] = max_lengths
+        batch, vectors = draw_synthetic_input(spec, lengths, 0, VECTOR_SCALE)
+        try:
+            expected = self._runner.predict_logits(batch, vectors)
+        except InvalidJobError:  # The model does not accept this input either.
+            return None
+        try:
+            actual = run_program(
+                self._program, spec, batch, vectors, padded_count, ReusableBuffer()
+            )
+        except (AssertionError, IndexError, RuntimeError) as error:
+            return f"raises {str(error).splitlines()[:1]}"
+        tolerance = RELATIVE_TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=1)
+        if np.allclose(actual, expected, rtol=0, atol=tolerance, equal_nan=True):
+            return None
+        return f"returns logits that differ by {np.abs(actual - expected).max():.3g}"
