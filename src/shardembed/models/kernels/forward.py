@@ -77,7 +77,15 @@ def add_layer_outputs(batch: MicroBatch, layer: Record) -> None:
                     while mask:
                         pending = prefetch_rows(pending)
                         mask = add_tile_product(
-                            left, row_bytes, 4, right, block.width, outputs[0], outputs[1], mask
+                            left,
+                            row_bytes,
+                            4,
+                            right,
+                            TILE_ROW_BYTES,
+                            block.width,
+                            outputs[0],
+                            outputs[1],
+                            mask,
                         )
                         left += TILE_ROW_COUNT * row_bytes
         start = stop

@@ -97,6 +97,7 @@ def add_block_product(
                 left.row_stride,
                 left.column_stride,
                 panel,
+                TILE_ROW_BYTES,
                 length,
                 scratch + row * TILE_ROW_BYTES,
                 TILE_ROW_BYTES,

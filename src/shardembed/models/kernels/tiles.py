@@ -46,7 +46,7 @@ def emit_pointer(builder: Any, address: Any, offset: Any, value_type: Any = FLOA
 def emit_tile_pass(
     context: Any, builder: Any, arguments: Any, targets: list[Any], columns: range
 ) -> None:
-    left, row_stride, depth_stride, panel, depth = arguments[:5]
+    left, row_stride, depth_stride, panel, panel_stride, depth = arguments[:6]
     rows = range(len(targets))
     row_addresses = [builder.add(left, builder.mul(INT64(row), row_stride)) for row in rows]
     accumulators = {
@@ -55,7 +55,7 @@ def emit_tile_pass(
         for column in columns
     }
     with cgutils.for_range(builder, depth) as loop:
-        panel_row = builder.add(panel, builder.mul(loop.index, INT64(TILE_ROW_BYTES)))
+        panel_row = builder.add(panel, builder.mul(loop.index, panel_stride))
         vectors = [
             builder.load(emit_pointer(builder, panel_row, column * VECTOR_BYTES), align=1)
             for column in columns
@@ -84,6 +84,7 @@ def add_tile_product(
     row_stride: Any,
     depth_stride: Any,
     panel: Any,
+    panel_stride: Any,
     depth: Any,
     outputs: Any,
     output_stride: Any,
@@ -92,11 +93,11 @@ def add_tile_product(
     """Add the rows of `left[:, :depth] @ panel` to the rows of `outputs` that `row_mask` selects.
 
     Use at least one and at most TILE_ROW_COUNT of its lowest set bits, and return the others.
-    Strides are in bytes. The rows of `panel` are TILE_ROW_BYTES apart.
+    Strides are in bytes. `panel` has TILE_WIDTH columns.
     """
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        outputs, output_stride, mask = arguments[5:]
+        outputs, output_stride, mask = arguments[6:]
         result, end_block = cgutils.alloca_once(builder, INT64), builder.append_basic_block()
         targets = []
         for row_count in range(1, TILE_ROW_COUNT + 1):
@@ -114,7 +115,7 @@ def add_tile_product(
         builder.position_at_end(end_block)
         return builder.load(result)
 
-    return types.int64(*[types.int64] * 8), generate
+    return types.int64(*[types.int64] * 9), generate
 
 
 @intrinsic

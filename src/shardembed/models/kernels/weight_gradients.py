@@ -35,7 +35,11 @@ from shardembed.models.kernels.panels import (
 )
 from shardembed.models.kernels.prefetching import PendingRows, plan_prefetch, prefetch_rows
 from shardembed.models.kernels.tiles import (
+    HAS_AVX512,
     TILE_ROW_BYTES,
+    TILE_ROW_COUNT,
+    TILE_WIDTH,
+    add_tile_product,
     count_set_bits,
     find_nonzero_values,
     get_accumulator_lanes,
@@ -44,6 +48,8 @@ from shardembed.models.kernels.tiles import (
 from shardembed.numerics.codec import prefetch_range
 
 SUM_PREFETCH_DISTANCE = 4
+# With this many nonzero factors per output, a register tile is faster than skipping the zeros.
+MIN_DENSE_FACTOR_COUNT = 43
 
 
 class PanelRows(NamedTuple):
@@ -81,6 +87,34 @@ def add_rounded_row(width: int, row: int, shift: float, sums: int, target: int) 
 
 
 @inline_kernel
+def is_dense_tile(factors: int) -> bool:
+    """Return whether the factors of TILE_ROW_COUNT outputs have few zeros."""
+    count = 0
+    for row in range(TILE_ROW_COUNT):
+        count += count_set_bits(find_nonzero_values(factors + row * TILE_ROW_BYTES))
+    return count >= MIN_DENSE_FACTOR_COUNT * TILE_ROW_COUNT
+
+
+@inline_kernel
+def multiply_tile(factors: int, panel: int, products: int) -> None:
+    """Do as `multiply_row` for TILE_ROW_COUNT outputs and all samples, in one pass over `panel`."""
+    for offset in range(0, TILE_ROW_COUNT * PANEL_ROW_BYTES, CACHE_LINE_BYTES):
+        simd.store(products + offset, simd.get_narrow_lanes())
+    for offset in range(0, PANEL_ROW_BYTES, TILE_ROW_BYTES):
+        add_tile_product(
+            factors,
+            TILE_ROW_BYTES,
+            4,
+            panel + offset,
+            PANEL_ROW_BYTES,
+            MASK_BITS,
+            products + offset,
+            PANEL_ROW_BYTES,
+            2**TILE_ROW_COUNT - 1,
+        )
+
+
+@inline_kernel
 def add_panel_rows(
     batch: MicroBatch,
     tile_count: int,
@@ -110,6 +144,8 @@ def add_panel_rows(
         reads_sums = is_first_batch and not overwrites
         skips_zeros = tiles_per_batch == 1 and not (is_first_batch or is_final)
         gradients = batch.activations + tile * tile_bytes + layer.transposed_gradients
+        allows_tiles = HAS_AVX512 and tiles_per_batch == 1 and samples == -1 and width > TILE_WIDTH
+        tile_start = tile_stop = rows.start  # The outputs whose products `multiply_tile` wrote.
         for output in range(rows.start, rows.stop):
             factors, sums = gradients + output * TILE_ROW_BYTES, first_sums + output * stride
             pending = prefetch_rows(pending)
@@ -118,11 +154,21 @@ def add_panel_rows(
             if is_final:
                 prefetch_range(sums + SUM_PREFETCH_DISTANCE * stride, 8 * width + CACHE_LINE_BYTES)
             mask = find_nonzero_values(factors) & samples
+            if (
+                allows_tiles
+                and tile_stop <= output <= rows.stop - TILE_ROW_COUNT
+                and count_set_bits(mask) >= MIN_DENSE_FACTOR_COUNT
+                and is_dense_tile(factors)
+            ):
+                multiply_tile(factors, packed, products)
+                tile_start, tile_stop = output, output + TILE_ROW_COUNT
             if skips_zeros and not mask:
                 continue
             product = products + output * product_stride
             operands = (mask, factors, packed, product, is_first_tile)
-            if width <= LANE_COUNT:
+            if output < tile_stop:
+                product = products + (output - tile_start) * PANEL_ROW_BYTES
+            elif width <= LANE_COUNT:
                 multiply_row(simd.get_narrow_lanes(), *operands)
             else:
                 multiply_row(get_accumulator_lanes(), *operands)
