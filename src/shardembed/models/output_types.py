@@ -28,6 +28,7 @@ LABEL_SCALES = (1.0, 0.5, 5.0, 1e3, 1e6, -1.0)
 LOGISTIC_PATTERN = re.compile(r"(Sigmoid|LogSigmoid|BinaryCrossEntropyWithLogits)Backward")
 EXPONENTIAL_PATTERN = re.compile(r"(Exp(2|m1)?|Softplus|.*Softmax|Log.*exp2?|Tanh)Backward", re.I)
 LOGARITHM_PATTERN = re.compile(r"Log(2|10|1p|it)?Backward")
+LAYER_PATTERN = re.compile(r"(Addmm|Mm|Bmm)Backward")
 
 LossArguments = tuple[dict[str, Tensor], dict[str, Tensor]]
 # The first of these operations on a path from an output to the loss. "other" if there is none.
@@ -77,9 +78,8 @@ def is_raw_output(
 ) -> bool | None:
     """Return None if the type is unknown."""
     kinds = set(iterate_path_kinds(name, loss_function, calls))
-    if not kinds:  # It is untrained, unless the model derives it from an additional output.
-        outputs, labels = calls[0]
-        return None if outputs.keys() - labels.keys() else False
+    if not kinds:
+        return False if is_unused_output_a_logit(name, loss_function, calls) else None
     if kinds == {"logistic"}:
         return False
     if kinds <= {"logarithm", "other"}:
@@ -96,6 +96,30 @@ def is_raw_output(
     if near is None or far is None:
         return None
     return True if (far > 1.5 * near.clamp(min=0) + 1e-3).any() else None
+
+
+def is_unused_output_a_logit(
+    name: str, loss_function: LossFunction, calls: list[LossArguments]
+) -> bool:
+    """The model may derive it from additional outputs, as the score of two towers."""
+    outputs, labels = calls[0]
+    additional = {
+        key: value
+        for key, value in outputs.items()
+        if key not in labels and isinstance(value, Tensor) and value.requires_grad
+    }
+    kinds = {kind for key in additional for kind in iterate_path_kinds(key, loss_function, calls)}
+    if kinds and kinds.isdisjoint({"logistic", "exponential"}):
+        return False  # The loss is a regression.
+    # Search the operations after the last layer for an activation function.
+    pending, visited = [outputs[name].grad_fn], {each.grad_fn for each in additional.values()}
+    while kinds and pending:
+        if (node := pending.pop()) and node not in visited and not LAYER_PATTERN.match(node.name()):
+            if LOGISTIC_PATTERN.match(node.name()) or EXPONENTIAL_PATTERN.match(node.name()):
+                return False
+            visited.add(node)
+            pending += [child for child, _ in node.next_functions]
+    return True
 
 
 @torch.enable_grad()
