@@ -2,6 +2,7 @@
 
 import collections
 import datetime
+import itertools
 import types
 
 import pytest
@@ -15,36 +16,13 @@ from shardembed.cluster.common.messages import (
     Heartbeat,
     HeartbeatResponse,
 )
-from shardembed.cluster.common.rpc import BROADCAST_FANOUT, ControlRpcClient
+from shardembed.cluster.common.rpc import BROADCAST_FANOUT
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.probes import MAX_PROBE_TARGET_COUNT, probe_agents
 from shardembed.cluster.coordinator.responses import assign_relays
 from shardembed.config.deadline import parse_deadline
 from shardembed.errors import InvalidJobError, PeerError
-
-
-class InMemoryNetwork:
-    """Delivers RPCs by calling their handlers, and counts the calls of each host."""
-
-    def __init__(self, host_count):
-        self.handlers, self.blocked_pairs = {}, set()
-        self.calls = collections.defaultdict(list)
-        self.control_clients = {
-            address: self._create_control_rpc(address) for address in map(str, range(host_count))
-        }
-
-    def _create_control_rpc(self, source):
-        def register_method(name, handler):
-            self.handlers[source, name] = handler
-
-        def call(target, name, header, payload, timeout):
-            self.calls[source].append(name)
-            if (source, target) in self.blocked_pairs:
-                raise PeerError("timeout")
-            return self.handlers[target, name](header, memoryview(payload))
-
-        endpoint = types.SimpleNamespace(register_method=register_method, call=call)
-        return ControlRpcClient(endpoint, endpoint)
+from tests.support.control_network import InMemoryNetwork
 
 
 def create_heartbeat(address, **fields):
@@ -52,37 +30,50 @@ def create_heartbeat(address, **fields):
     return Heartbeat(member=member, worker_count=1, **fields)
 
 
-def test_command_reaches_1000_hosts_with_a_bounded_fanout():
+@pytest.mark.parametrize("broken_pairs", [set(), {("500", "0"), ("1", "17"), ("17", "273")}])
+def test_command_reaches_1000_hosts_once_with_a_bounded_fanout(broken_pairs):
     network, received = InMemoryNetwork(1000), []
+    network.blocked_pairs |= broken_pairs
     for address, control_rpc in network.control_clients.items():
         control_rpc.register_command_handler(
-            lambda *message, address=address: received.append((address, *message)), 1
+            lambda *message, address=address: received.append((address, *message)), 60
         )
     addresses = tuple(network.control_clients)
     network.control_clients["500"].broadcast_command(
-        CommandHeader("id", addresses), Export("out"), 1
+        CommandHeader("id", addresses), Export("out"), 60
     )
     assert sorted(received) == sorted((address, "id", Export("out")) for address in addresses)
-    assert max(map(len, network.calls.values())) <= 2 * BROADCAST_FANOUT
+    assert max(map(len, network.destinations.values())) <= 2 * BROADCAST_FANOUT
+    assert network.dropped_pairs == broken_pairs
+
+
+def probe_network(network, suspected_addresses, known_pairs=()):
+    ids_by_address = {address: address for address in network.control_clients}
+    control_rpc = network.control_clients["0"]
+    return probe_agents(control_rpc, ids_by_address, suspected_addresses, 60, known_pairs)
 
 
 def test_probes_of_1000_hosts_are_bounded_and_include_reported_pairs():
-    network = InMemoryNetwork(1000)
+    network = InMemoryNetwork(1000, is_silent=False)
     registry = AgentRegistry(types.SimpleNamespace(get_time=lambda: 0.0))
     for address in network.control_clients:
         registry.record_heartbeat(create_heartbeat(address), 0)
-    network.blocked_pairs |= {("700", "30"), ("0", "999")}
+    network.blocked_pairs |= {("700", "30"), *((a, "999") for a in network.control_clients)}
     failure = Failure(kind="peer", message="timeout", peer_address="700")
     registry.record_heartbeat(create_heartbeat("30", failure=failure), 0)
-    ids_by_address = {address: address for address in network.control_clients}
-    result = probe_agents(
-        network.control_clients["0"], ids_by_address, registry.suspected_addresses, 1
-    )
+    result = probe_network(network, registry.suspected_addresses, {("700", "30")})
     assert ("700", "30") in result.broken_pairs
     assert result.failed_ids == {"999"}
-    assert all(
-        calls.count("cluster.ping") <= MAX_PROBE_TARGET_COUNT for calls in network.calls.values()
-    )
+    assert all(count <= MAX_PROBE_TARGET_COUNT for count in network.ping_counts.values())
+
+
+@pytest.mark.parametrize(("host_count", "suspected"), [(100, {}), (260, {"1": {"2"}})])
+def test_one_probe_finds_all_broken_links(host_count, suspected):
+    network = InMemoryNetwork(host_count, is_silent=False)
+    links = {frozenset(pair) for pair in [("1", "2"), ("3", "53"), ("99", "7")]}
+    network.blocked_pairs |= {pair for link in links for pair in itertools.permutations(link)}
+    result = probe_network(network, suspected)
+    assert (set(map(frozenset, result.broken_pairs)), result.failed_ids) == (links, set())
 
 
 def test_backoff_doubles_and_is_bounded():

@@ -3,8 +3,11 @@
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+from shardembed.transport.event_loop import run_blocking
+from shardembed.transport.handshake import Handshake
 from shardembed.transport.mesh import Mesh
 from shardembed.transport.server import Server
+from shardembed.transport.streams import Stream
 
 JOB_ID = "job"
 TOKEN = "test-token"
@@ -34,3 +37,7 @@ def connect_meshes(host_count, routes=("host",), **options):
         with ThreadPoolExecutor(len(meshes)) as executor:
             list(executor.map(lambda mesh: mesh.connect(TIMEOUT_SECONDS), meshes))
         yield meshes
+
+
+def request_connection(connection, hello):
+    run_blocking(Handshake(Stream(connection), TOKEN, TIMEOUT_SECONDS).request_connection(hello))

@@ -11,11 +11,11 @@ from shardembed.engine.kernels.frames import HEADER_BYTES, hash_header, hash_wor
 from shardembed.engine.kernels.state import ENGINE, FRAME
 from shardembed.system.arena import Arena, Scope
 from shardembed.transport.frames import compute_stream_id
-from shardembed.transport.handshake import Handshake, Hello
+from shardembed.transport.handshake import Hello
 from shardembed.transport.mesh import Mesh
 from shardembed.transport.sockets import parse_address
 from tests.support.engines import ForkedPool
-from tests.support.mesh import JOB_ID, TIMEOUT_SECONDS, TOKEN, start_servers
+from tests.support.mesh import JOB_ID, TIMEOUT_SECONDS, request_connection, start_servers
 
 RECEIVER_INDEX = 2
 
@@ -56,7 +56,7 @@ def connect_to_host(graph, arena, server, generation="1"):
     ):
         peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         hello = Hello(JOB_ID, generation, 0, 1, 2)
-        Handshake(peer, TOKEN, TIMEOUT_SECONDS).request_connection(hello)
+        request_connection(peer, hello)
         mesh.connect(TIMEOUT_SECONDS)
         with contextlib.closing(Engine([graph], pool, mesh, scope)) as engine:
             yield engine, peer

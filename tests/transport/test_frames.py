@@ -6,6 +6,7 @@ import pytest
 from xxhash import xxh3_64_intdigest
 
 from shardembed.transport import frames as frames_module
+from shardembed.transport.event_loop import run_blocking
 from shardembed.transport.frames import (
     MessageReader,
     ProtocolError,
@@ -13,6 +14,7 @@ from shardembed.transport.frames import (
     encode_header,
     send_messages,
 )
+from shardembed.transport.streams import Stream
 from tests.support.mesh import (
     JOB_ID,
 )
@@ -26,6 +28,9 @@ class FragmentingSocket:
     def __init__(self, data, generator):
         self._data = memoryview(data)
         self._generator = generator
+
+    def getblocking(self):
+        return True
 
     def recv_into(self, buffer, byte_count, flags):
         limit = self._generator.choice([1, 7, 56, 57, 1000, 10**6])
@@ -50,16 +55,17 @@ def draw_stream(generator):
         stream.extend(prefix)
         return len(prefix)
 
-    send_messages(types.SimpleNamespace(sendmsg=send_prefix), STREAM_ID, payloads)
+    connection = types.SimpleNamespace(sendmsg=send_prefix)
+    run_blocking(send_messages(Stream(connection), STREAM_ID, payloads))
     return dict(enumerate(payloads)), stream
 
 
 def parse_stream(stream, generator):
     """Return the delivered messages and the error that ended the stream."""
-    reader, delivered = MessageReader(FragmentingSocket(stream, generator), STREAM_ID), {}
+    reader, delivered = MessageReader(Stream(FragmentingSocket(stream, generator)), STREAM_ID), {}
     with pytest.raises(ConnectionError) as raised:
         for index in itertools.count():
-            delivered[index] = bytes(reader.read_message(index))
+            delivered[index] = bytes(run_blocking(reader.read_message(index)))
     return delivered, raised.value
 
 

@@ -8,13 +8,18 @@ import numpy as np
 import pytest
 
 from shardembed.errors import AbortedError, InvalidInputError, InvalidJobError, PeerError
+from shardembed.transport import rpc as rpc_module
 from shardembed.transport import server as server_module
+from shardembed.transport.event_loop import start_coroutine
 from shardembed.transport.frames import MAX_MESSAGE_BYTES, compute_stream_id, encode_header
-from shardembed.transport.handshake import MAGIC, NONCE_BYTES, Handshake, Hello
+from shardembed.transport.handlers import MAX_THREAD_COUNT
+from shardembed.transport.handshake import MAGIC, NONCE_BYTES, Hello
 from shardembed.transport.rpc import RpcClient
+from shardembed.transport.send_counters import read_send_counters
 from shardembed.transport.server import Server
 from shardembed.transport.sockets import parse_address
-from tests.support.mesh import JOB_ID, TIMEOUT_SECONDS, TOKEN, start_servers
+from tests.support.clusters import wait_until
+from tests.support.mesh import JOB_ID, TIMEOUT_SECONDS, TOKEN, request_connection, start_servers
 
 
 class ShortfallError(InvalidJobError):
@@ -27,10 +32,10 @@ def echo_request(header, payload):
     return header, payload
 
 
-@pytest.fixture
-def server():
+@pytest.fixture(params=[False, True], ids=["control", "bulk"])
+def server(request):
     with start_servers(1) as (server,):
-        server.register_method("echo", echo_request)
+        server.register_method("echo", echo_request, is_bulk=request.param)
         yield server
 
 
@@ -52,14 +57,42 @@ def read_until_closed(connection):
     return data
 
 
-def test_concurrent_calls_return_their_own_replies(server, client):
+def call_in_event_loop(client, *arguments, **options):
+    return start_coroutine(client.call_async(*arguments, **options)).result()
+
+
+@pytest.mark.parametrize("call", [RpcClient.call, call_in_event_loop])
+def test_concurrent_calls_return_their_own_replies(server, client, call, monkeypatch):
+    monkeypatch.setattr(rpc_module, "MAX_IDLE_CONNECTIONS_PER_ADDRESS", 8)
+
     def check_call(index):
         payload = np.random.default_rng(index).random((index % 5 * 50_000, 2))
-        header, reply = client.call(server.address, "echo", b"%d" % index, payload)
+        header, reply = call(client, server.address, "echo", b"%d" % index, payload)
         assert (header, bytes(reply)) == (b"%d" % index, payload.tobytes())
+        return 2 * payload.nbytes
 
     with ThreadPoolExecutor(8) as executor:
-        list(executor.map(check_call, range(40)))
+        payload_bytes = sum(executor.map(check_call, range(40)))
+    connections = [channel.stream.connection for channel in client._idle_channels[server.address]]
+    connections += server._tasks
+
+    def count_sent_bytes():
+        return sum(read_send_counters(each).acknowledged_bytes for each in connections)
+
+    wait_until(lambda: count_sent_bytes() > payload_bytes, "the last acknowledgements")
+    assert count_sent_bytes() < payload_bytes * 1.01
+
+
+def test_threads_do_not_grow_with_connections_and_a_hung_method_delays_no_other(server, client):
+    may_reply, thread_count = threading.Event(), threading.active_count()
+    server.register_method("wait", lambda header, payload: (may_reply.wait(), (header, b""))[1])
+    headers = [b"%d" % index for index in range(300)]
+    calls = [start_coroutine(client.call_async(server.address, "wait", each)) for each in headers]
+    wait_until(lambda: len(server._tasks) == len(calls), "all connections")
+    assert client.call(server.address, "echo", b"alive")[0] == b"alive"
+    assert threading.active_count() <= thread_count + MAX_THREAD_COUNT + 1
+    may_reply.set()
+    assert [call.result()[0] for call in calls] == headers
 
 
 @pytest.mark.parametrize(
@@ -83,21 +116,23 @@ def test_other_failures_of_a_handler_are_peer_errors(server, client):
         client.call(server.address, "missing", b"")
 
 
-def test_late_reply_does_not_answer_the_next_call(server, client):
+@pytest.mark.parametrize("call", [RpcClient.call, call_in_event_loop])
+def test_late_reply_does_not_answer_the_next_call(server, client, call):
     may_reply = threading.Event()
     server.register_method("wait", lambda header, payload: (may_reply.wait(), (b"late", b""))[1])
     with pytest.raises(PeerError, match="no progress"):
-        client.call(server.address, "wait", b"", timeout=0.2)
+        call(client, server.address, "wait", b"", timeout=0.2)
     may_reply.set()
     assert client.call(server.address, "echo", b"next")[0] == b"next"
 
 
-def test_close_aborts_calls(server, client):
+@pytest.mark.parametrize("call", [RpcClient.call, call_in_event_loop])
+def test_close_aborts_calls(server, client, call):
     may_reply = threading.Event()
     server.register_method("close", lambda *_: (client.close(), may_reply.wait(), (b"", b""))[2])
     for method in ("close", "echo"):
         with pytest.raises(AbortedError):
-            client.call(server.address, method, b"")
+            call(client, server.address, method, b"")
     may_reply.set()
 
 
@@ -147,7 +182,7 @@ def test_recorded_handshake_has_no_token_and_is_valid_only_once(server):
             super().sendall(data)
 
     with RecordingSocket(fileno=open_connection(server).detach()) as connection:
-        Handshake(connection, TOKEN, TIMEOUT_SECONDS).request_connection(Hello(JOB_ID))
+        request_connection(connection, Hello(JOB_ID))
     assert TOKEN.encode() not in recording
     with open_connection(server) as connection:
         connection.sendall(recording)
@@ -164,7 +199,7 @@ def test_server_continues_after_malformed_input(server, client):
             if index % 3 == 1:
                 data = MAGIC + data
             elif index % 3 == 2:
-                Handshake(connection, TOKEN, TIMEOUT_SECONDS).request_connection(Hello(JOB_ID))
+                request_connection(connection, Hello(JOB_ID))
                 data = generator.choice([data, oversized_header])
             with contextlib.suppress(OSError):
                 connection.sendall(data)

@@ -1,6 +1,5 @@
 """The encoding of remote calls. A request or reply is an envelope and a bulk payload."""
 
-import socket
 from collections.abc import Iterator
 
 import msgspec
@@ -13,6 +12,7 @@ from shardembed.transport.frames import (
     compute_stream_id,
     send_messages,
 )
+from shardembed.transport.streams import Stream
 
 
 class RemoteError(msgspec.Struct):
@@ -58,22 +58,22 @@ def decode_error(remote: RemoteError) -> ShardembedError:
 
 
 class CallChannel:
-    """Sends and receives on an authenticated, blocking connection. Errors are OSErrors.
+    """Sends and receives on an authenticated stream. Errors are OSErrors."""
 
-    Each frame takes one system call, so that a bulk transfer rarely acquires the GIL.
-    """
-
-    def __init__(self, connection: socket.socket, job_id: str) -> None:
-        self.connection = connection
+    def __init__(self, stream: Stream, job_id: str) -> None:
+        self.stream = stream
         self._stream_id = compute_stream_id(job_id, "")
-        self._reader = MessageReader(connection, self._stream_id)
+        self._reader = MessageReader(stream, self._stream_id)
 
-    def send(self, envelope: Envelope, payload: Buffer) -> None:
-        send_messages(self.connection, self._stream_id, [msgspec.msgpack.encode(envelope), payload])
+    async def send(self, envelope: Envelope, payload: Buffer) -> None:
+        messages = [msgspec.msgpack.encode(envelope), payload]
+        await send_messages(self.stream, self._stream_id, messages)
 
-    def receive(self) -> tuple[Envelope, memoryview]:
-        envelope, payload = self._reader.read_message(0), self._reader.read_message(1)
+    async def receive_envelope(self) -> Envelope:
         try:
-            return msgspec.msgpack.decode(envelope, type=Envelope), payload
+            return msgspec.msgpack.decode(await self._reader.read_message(0), type=Envelope)
         except (ValueError, msgspec.DecodeError) as error:
             raise ProtocolError(f"the envelope of a call is invalid: {error}") from error
+
+    async def receive_payload(self) -> memoryview:
+        return await self._reader.read_message(1)

@@ -7,9 +7,11 @@ import time
 from collections.abc import Collection, Sequence
 
 from shardembed.errors import AbortedError, PeerError
+from shardembed.transport.event_loop import run_blocking
 from shardembed.transport.handshake import Handshake, HandshakeResponse, Hello, RefusedError
 from shardembed.transport.server import Server
-from shardembed.transport.sockets import configure_socket, resolve_address
+from shardembed.transport.sockets import resolve_address
+from shardembed.transport.streams import Stream
 
 DIAL_THREAD_COUNT = 32
 # A lost SYN is sent again by a new attempt, instead of after the kernel's exponential backoff.
@@ -138,12 +140,12 @@ class Connector:
         family, socket_address = resolve_address(self._addresses[peer])
         connection = socket.socket(family)
         try:
-            configure_socket(connection)
-            connection.settimeout(TCP_CONNECT_TIMEOUT_SECONDS)
-            connection.connect(socket_address)
+            stream = Stream(connection)
+            stream.set_timeout(TCP_CONNECT_TIMEOUT_SECONDS)
+            run_blocking(stream.connect(socket_address))
             # No shorter timeout applies: a slow peer may already have accepted this connection.
             timeout = deadline - time.monotonic()
-            Handshake(connection, server.token, timeout).request_connection(hello)
+            run_blocking(Handshake(stream, server.token, timeout).request_connection(hello))
         except OSError:
             connection.close()
             raise

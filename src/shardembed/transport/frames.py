@@ -9,6 +9,7 @@ from xxhash import xxh3_64_intdigest
 
 from shardembed.errors import ShardembedError
 from shardembed.system.buffers import acquire_buffer
+from shardembed.transport.streams import Stream
 
 # Any C-contiguous object with the buffer protocol. collections.abc.Buffer needs Python 3.12.
 Buffer: TypeAlias = Any
@@ -55,7 +56,7 @@ def iterate_frames(stream_id: int, index: int, message: memoryview) -> Iterator[
         yield [encode_header(*fields, xxh3_64_intdigest(payload)), payload]
 
 
-def send_messages(connection: socket.socket, stream_id: int, messages: Sequence[Buffer]) -> None:
+async def send_messages(stream: Stream, stream_id: int, messages: Sequence[Buffer]) -> None:
     """Make one system call for each frame of the last message. The others join its first frame."""
     views = [memoryview(message) for message in messages]
     views = [view.cast("B") if view.nbytes else memoryview(b"") for view in views]
@@ -66,38 +67,37 @@ def send_messages(connection: socket.socket, stream_id: int, messages: Sequence[
         for frame in iterate_frames(stream_id, index, view):
             buffers += frame
             while buffers and index == len(views) - 1:
-                sent_bytes = connection.sendmsg(buffers, (), socket.MSG_NOSIGNAL)
-                buffers = skip_sent_bytes(buffers, sent_bytes)
+                buffers = skip_sent_bytes(buffers, await stream.send_buffers(buffers))
 
 
 class MessageReader:
-    """Reassembles and verifies the messages of one blocking connection."""
+    """Reassembles and verifies the messages of one connection."""
 
-    def __init__(self, connection: socket.socket, stream_id: int) -> None:
-        self._connection = connection
+    def __init__(self, stream: Stream, stream_id: int) -> None:
+        self._stream = stream
         self._stream_id = stream_id
         self._staging = memoryview(bytearray(STAGING_BYTES))
         self._staged = self._staging[:0]  # Received, but not yet read.
 
-    def read_message(self, index: int) -> memoryview:
+    async def read_message(self, index: int) -> memoryview:
         """Return the next message, which must have `index`."""
         message, offset = None, 0
         while message is None or offset < len(message):
-            stop, message_bytes, checksum = self._read_header(index, offset)
+            stop, message_bytes, checksum = await self._read_header(index, offset)
             if message is None:
                 message = allocate_message(message_bytes)
             if len(message) != message_bytes:
                 raise ProtocolError(f"message {index} has {len(message)} and {message_bytes} bytes")
-            self._read_into(message[offset:stop])
+            await self._read_into(message[offset:stop])
             if xxh3_64_intdigest(message[offset:stop]) != checksum:
                 raise ProtocolError(f"the checksum of a frame of message {index} is wrong")
             offset = stop
         return message
 
-    def _read_header(self, expected_index: int, expected_offset: int) -> tuple[int, int, int]:
+    async def _read_header(self, expected_index: int, expected_offset: int) -> tuple[int, int, int]:
         """Return the next frame's end in its message, the message's length, and the checksum."""
         header = memoryview(bytearray(HEADER_BYTES))
-        self._read_into(header)
+        await self._read_into(header)
         header_checksum, checksum = CHECKSUMS.unpack_from(header, HEADER_FIELDS.size)
         if xxh3_64_intdigest(header[: HEADER_FIELDS.size]) & 0xFFFFFFFF != header_checksum:
             raise ProtocolError("the checksum of a frame header is wrong")
@@ -118,21 +118,16 @@ class MessageReader:
             )
         return stop, message_bytes, checksum
 
-    def _read_into(self, target: memoryview) -> None:
+    async def _read_into(self, target: memoryview) -> None:
         while target:
             if count := min(len(target), len(self._staged)):
                 target[:count] = self._staged[:count]
                 self._staged = self._staged[count:]
             elif len(target) >= STAGING_BYTES:
-                count = self._receive_into(target, socket.MSG_WAITALL)
+                count = await self._stream.receive_into(target, socket.MSG_WAITALL)
             else:
-                self._staged = self._staging[: self._receive_into(self._staging, 0)]
+                self._staged = self._staging[: await self._stream.receive_into(self._staging)]
             target = target[count:]
-
-    def _receive_into(self, target: memoryview, flags: int) -> int:
-        if not (byte_count := self._connection.recv_into(target, 0, flags)):
-            raise ConnectionResetError("the peer closed the connection")
-        return byte_count
 
 
 def allocate_message(byte_count: int) -> memoryview:

@@ -7,15 +7,15 @@ server: signed HandshakeResponse
 
 import hmac
 import secrets
-import socket
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Literal, TypeVar
 
 import msgspec
 
 from shardembed.transport.frames import ProtocolError
+from shardembed.transport.streams import Stream
 
 MAGIC = b"shardembed/4\n"
 NONCE_BYTES = 32
@@ -45,36 +45,40 @@ class HandshakeResponse(msgspec.Struct, frozen=True):
 
 
 class Handshake:
-    """One side of the handshake on `connection`. All receive calls share one deadline."""
+    """One side of the handshake on `stream`. All receive calls share one deadline."""
 
-    def __init__(self, connection: socket.socket, token: str | None, timeout: float) -> None:
-        self._connection = connection
+    def __init__(self, stream: Stream, token: str | None, timeout: float) -> None:
+        self._stream = stream
         self._key = (token or "").encode()
         self._deadline = time.monotonic() + timeout
         self._nonces = b""
 
-    def request_connection(self, hello: Hello) -> None:
+    async def request_connection(self, hello: Hello) -> None:
         """Run the client's side. Raise RefusedError, or another OSError if a retry may succeed."""
         client_nonce = secrets.token_bytes(NONCE_BYTES)
-        self._nonces = self._receive_nonce() + client_nonce
-        self._connection.sendall(MAGIC + client_nonce + self._encode_record(b"client", hello))
-        response = self._receive_record(b"server", HandshakeResponse)
+        self._nonces = await self._receive_nonce() + client_nonce
+        self._stream.connection.sendall(
+            MAGIC + client_nonce + self._encode_record(b"client", hello)
+        )
+        response = await self._receive_record(b"server", HandshakeResponse)
         if response.status != "accepted":
             raise (ConnectionError if response.status == "retry" else RefusedError)(response.reason)
 
-    def answer_request(self, validate_hello: Callable[[Hello], HandshakeResponse]) -> Hello | None:
+    async def answer_request(
+        self, validate_hello: Callable[[Hello], Awaitable[HandshakeResponse]]
+    ) -> Hello | None:
         """Run the server's side. Return the authenticated Hello if `validate_hello` accepts it."""
         server_nonce = secrets.token_bytes(NONCE_BYTES)
-        self._connection.sendall(MAGIC + server_nonce)
-        self._nonces = server_nonce + self._receive_nonce()
+        self._stream.connection.sendall(MAGIC + server_nonce)
+        self._nonces = server_nonce + await self._receive_nonce()
         try:
-            hello = self._receive_record(b"client", Hello)
+            hello = await self._receive_record(b"client", Hello)
         except RefusedError:
             # A real signature would let an unauthenticated client test guessed tokens offline.
-            self._connection.sendall(bytes(RECORD_PREFIX.size))
+            self._stream.connection.sendall(bytes(RECORD_PREFIX.size))
             raise
-        response = validate_hello(hello)
-        self._connection.sendall(self._encode_record(b"server", response))
+        response = await validate_hello(hello)
+        self._stream.connection.sendall(self._encode_record(b"server", response))
         return hello if response.status == "accepted" else None
 
     def _compute_signature(self, role: bytes, record: bytes) -> bytes:
@@ -84,9 +88,9 @@ class Handshake:
         record = msgspec.msgpack.encode(value)
         return RECORD_PREFIX.pack(len(record), self._compute_signature(role, record)) + record
 
-    def _receive_record(self, role: bytes, record_type: type[Record]) -> Record:
-        length, signature = RECORD_PREFIX.unpack(self._receive_bytes(RECORD_PREFIX.size))
-        record = self._receive_bytes(length)
+    async def _receive_record(self, role: bytes, record_type: type[Record]) -> Record:
+        length, signature = RECORD_PREFIX.unpack(await self._receive_bytes(RECORD_PREFIX.size))
+        record = await self._receive_bytes(length)
         if not hmac.compare_digest(signature, self._compute_signature(role, record)):
             raise RefusedError("authentication failed: the two hosts have different tokens")
         try:
@@ -94,18 +98,16 @@ class Handshake:
         except (ValueError, msgspec.DecodeError) as error:
             raise RefusedError(f"the handshake record is invalid: {error}") from error
 
-    def _receive_nonce(self) -> bytes:
-        if self._receive_bytes(len(MAGIC)) != MAGIC:
+    async def _receive_nonce(self) -> bytes:
+        if await self._receive_bytes(len(MAGIC)) != MAGIC:
             raise RefusedError("the peer is not a shardembed agent with the same protocol version")
-        return self._receive_bytes(NONCE_BYTES)
+        return await self._receive_bytes(NONCE_BYTES)
 
-    def _receive_bytes(self, byte_count: int) -> bytes:
-        data = b""
-        while len(data) < byte_count:
+    async def _receive_bytes(self, byte_count: int) -> bytes:
+        data, offset = bytearray(byte_count), 0
+        while offset < byte_count:
             if (remaining_seconds := self._deadline - time.monotonic()) <= 0:
                 raise TimeoutError("the handshake timed out")
-            self._connection.settimeout(remaining_seconds)
-            if not (chunk := self._connection.recv(byte_count - len(data))):
-                raise ConnectionResetError("the peer closed the connection during the handshake")
-            data += chunk
-        return data
+            self._stream.set_timeout(remaining_seconds)
+            offset += await self._stream.receive_into(memoryview(data)[offset:])
+        return bytes(data)

@@ -3,6 +3,7 @@
 A bulk method also has a payload in each direction, which is neither encoded nor copied.
 """
 
+import inspect
 from collections.abc import Callable
 from typing import Any
 
@@ -10,7 +11,7 @@ import msgspec
 
 from shardembed.errors import PeerError
 from shardembed.transport.frames import Buffer
-from shardembed.transport.rpc import RpcClient
+from shardembed.transport.rpc import Caller
 from shardembed.transport.server import Server
 
 
@@ -26,11 +27,11 @@ def register_bulk_method(
         reply, reply_payload = handler(decode_request(decoder, name, header), payload)
         return msgspec.msgpack.encode(reply), reply_payload
 
-    server.register_method(name, handle_request)
+    server.register_method(name, handle_request, is_bulk=True)
 
 
 def call_bulk_method(
-    client: RpcClient,
+    client: Caller,
     address: str,
     name: str,
     request: object,
@@ -44,18 +45,23 @@ def call_bulk_method(
 
 
 def register_method(
-    server: Server, name: str, request_type: Any, handler: Callable[[Any], object]
+    server: Server, name: str, request_type: Any, handler: Callable[[Any], Any]
 ) -> None:
+    """A coroutine function runs in the event loop, and another `handler` in a thread."""
     decoder = msgspec.msgpack.Decoder(request_type)
 
     def handle_request(_: bytes, payload: memoryview) -> tuple[bytes, bytes]:
         return b"", msgspec.msgpack.encode(handler(decode_request(decoder, name, payload)))
 
-    server.register_method(name, handle_request)
+    async def await_request(_: bytes, payload: memoryview) -> tuple[bytes, bytes]:
+        return b"", msgspec.msgpack.encode(await handler(decode_request(decoder, name, payload)))
+
+    is_async = inspect.iscoroutinefunction(handler)
+    server.register_method(name, await_request if is_async else handle_request)
 
 
 def call_method(
-    client: RpcClient, address: str, name: str, request: object, reply_type: Any, timeout: float
+    client: Caller, address: str, name: str, request: object, reply_type: Any, timeout: float
 ) -> Any:
     _, reply = client.call(address, name, b"", msgspec.msgpack.encode(request), timeout=timeout)
     return msgspec.msgpack.decode(reply, type=reply_type)

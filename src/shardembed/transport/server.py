@@ -1,17 +1,18 @@
 """The listening port of an agent, for remote calls and for the connections of its meshes."""
 
+import asyncio
+import contextlib
 import ipaddress
 import logging
 import socket
 import threading
-import time
-from collections.abc import Callable
 from typing import Protocol
 
-from shardembed.errors import InvalidJobError, PeerError, ShardembedError
+from shardembed.errors import InvalidJobError
 from shardembed.system.linux import raise_open_file_limit
-from shardembed.transport.calls import CallChannel, Envelope, encode_error
-from shardembed.transport.frames import Buffer
+from shardembed.transport.calls import CallChannel, Envelope
+from shardembed.transport.event_loop import get_event_loop, run_blocking, start_coroutine
+from shardembed.transport.handlers import Handler, MethodTable
 from shardembed.transport.handshake import (
     HANDSHAKE_TIMEOUT_SECONDS,
     Handshake,
@@ -24,15 +25,16 @@ from shardembed.transport.sockets import (
     interrupt_socket,
     resolve_address,
 )
+from shardembed.transport.streams import Stream
 from shardembed.transport.tuning import limit_send_buffer
 
 LISTEN_BACKLOG = 4096
-MAX_HANDSHAKE_COUNT = 1024
+MAX_HANDSHAKE_COUNT = 4096
 # How long a peer's connection waits for the local mesh of its generation before it must retry.
 GENERATION_WAIT_SECONDS = 1.0
 ACCEPT_RETRY_SECONDS = 0.05
-
-Handler = Callable[[bytes, memoryview], tuple[bytes, Buffer]]
+# A bulk call whose peer moves no byte for this long loses its thread and its connection.
+BULK_TIMEOUT_SECONDS = 120.0
 
 logger = logging.getLogger(__name__)
 
@@ -64,7 +66,7 @@ def create_listener(address: str, token: str | None) -> socket.socket:
 
 
 class Server:
-    """Each connection has a thread until its handshake ends; an RPC connection keeps it."""
+    """The event loop serves all connections. A thread takes one only during a bulk call."""
 
     def __init__(self, address: str, job_id: str, token: str | None) -> None:
         raise_open_file_limit()
@@ -72,122 +74,121 @@ class Server:
         self.token = token
         self._listener = create_listener(address, token)
         configure_socket(self._listener)
+        self._listener.setblocking(False)
         self.address = format_address(*self._listener.getsockname()[:2])
-        self._condition = threading.Condition()
-        self._handlers: dict[str, Handler] = {}
+        self.methods = MethodTable(self.address)
+        self._lock = threading.Lock()
         self._meshes: dict[str, MeshListener] = {}
-        self._connections: set[socket.socket] = set()
+        # Only the event loop accesses the following.
+        self._mesh_added = asyncio.Event()
+        self._tasks: dict[socket.socket, asyncio.Task[None]] = {}
         # The connections that are not yet authenticated, oldest first.
         self._unauthenticated_connections: dict[socket.socket, None] = {}
         self._is_closed = False
-        self._thread = threading.Thread(target=self._accept_connections, name="accept", daemon=True)
-        self._thread.start()
+        get_event_loop().call_soon_threadsafe(self._start_accepting)
 
-    def register_method(self, name: str, handler: Handler) -> None:
-        """`handler(header, payload)` runs in concurrent threads and may keep `payload`."""
-        self._handlers[name] = handler
+    def register_method(self, name: str, handler: Handler, is_bulk: bool = False) -> None:
+        self.methods.register_method(name, handler, is_bulk)
 
     def register_mesh(self, generation: str, mesh: MeshListener) -> None:
-        with self._condition:
+        with self._lock:
             if self._meshes.setdefault(generation, mesh) is not mesh:
                 raise ValueError(f"generation {generation!r} already has a mesh")
-            self._condition.notify_all()
+        get_event_loop().call_soon_threadsafe(self._wake_handshakes)
 
     def unregister_mesh(self, generation: str, mesh: MeshListener) -> None:
-        with self._condition:
+        with self._lock:
             if self._meshes.get(generation) is mesh:
                 del self._meshes[generation]
 
     def close(self) -> None:
         """Close the port and all RPC connections. Running handlers are not awaited."""
-        with self._condition:
+        start_coroutine(self._close_sockets()).result()
+
+    async def _close_sockets(self) -> None:
+        if not self._is_closed:
             self._is_closed = True
-            self._condition.notify_all()
-            for connection in (self._listener, *self._connections):
+            get_event_loop().remove_reader(self._listener.fileno())
+            interrupt_socket(self._listener)  # A forked process may share it.
+            self._listener.close()
+            for connection in self._tasks:
                 interrupt_socket(connection)
-        self._thread.join()
-        self._listener.close()
+
+    def _wake_handshakes(self) -> None:
+        self._mesh_added.set()
+        self._mesh_added = asyncio.Event()
+
+    def _start_accepting(self) -> None:
+        if not self._is_closed:
+            get_event_loop().add_reader(self._listener.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
-        while not self._is_closed:
-            connection = None
+        for _ in range(LISTEN_BACKLOG):
             try:
                 connection = self._listener.accept()[0]
-                self._track_connection(connection)
-                threading.Thread(
-                    target=self._serve_connection, args=(connection,), name="rpc", daemon=True
-                ).start()
-            except (OSError, RuntimeError) as error:  # No descriptor or thread is available.
-                if connection:
-                    self._close_connection(connection)
-                if not self._is_closed:
-                    logger.warning("cannot accept a connection on %s: %s", self.address, error)
-                    time.sleep(ACCEPT_RETRY_SECONDS)
-
-    def _track_connection(self, connection: socket.socket) -> None:
-        with self._condition:
-            if self._is_closed:
-                raise ConnectionAbortedError
-            self._connections.add(connection)
+            except BlockingIOError:
+                return
+            except OSError as error:  # No descriptor is available.
+                logger.warning("cannot accept a connection on %s: %s", self.address, error)
+                get_event_loop().remove_reader(self._listener.fileno())
+                get_event_loop().call_later(ACCEPT_RETRY_SECONDS, self._start_accepting)
+                return
+            self._tasks[connection] = asyncio.create_task(self._serve_connection(connection))
             self._unauthenticated_connections[connection] = None
             if len(self._unauthenticated_connections) > MAX_HANDSHAKE_COUNT:
                 oldest_connection = next(iter(self._unauthenticated_connections))
                 del self._unauthenticated_connections[oldest_connection]
                 interrupt_socket(oldest_connection)
 
-    def _close_connection(self, connection: socket.socket) -> None:
-        with self._condition:
-            self._connections.discard(connection)
-            self._unauthenticated_connections.pop(connection, None)
-            connection.close()
-
-    def _serve_connection(self, connection: socket.socket) -> None:
+    async def _serve_connection(self, connection: socket.socket) -> None:
+        stream = Stream(connection)
         try:
-            handshake = Handshake(connection, self.token, HANDSHAKE_TIMEOUT_SECONDS)
-            hello = handshake.answer_request(lambda hello: self._validate_hello(connection, hello))
-            if hello is None:
-                return
-            if hello.generation is None:
-                connection.settimeout(None)
-                limit_send_buffer(connection)
-                channel = CallChannel(connection, self.job_id)
-                while True:
-                    channel.send(*self._run_handler(*channel.receive()))
-            with self._condition:
-                if mesh := self._meshes.get(hello.generation):
-                    mesh.add_connection(
-                        hello.source_index, socket.socket(fileno=connection.detach())
-                    )
+            stream.set_mode(is_blocking=False, timeout=None)
+            handshake = Handshake(stream, self.token, HANDSHAKE_TIMEOUT_SECONDS)
+            hello = await handshake.answer_request(
+                lambda hello: self._validate_hello(connection, hello)
+            )
+            if hello and hello.generation is None:
+                await self._serve_calls(CallChannel(stream, self.job_id))
+            elif hello and hello.generation and (mesh := self._meshes.get(hello.generation)):
+                stream.unregister()
+                mesh.add_connection(hello.source_index, socket.socket(fileno=connection.detach()))
         except OSError as error:
             logger.debug("a connection to %s ended: %s", self.address, error)
         finally:
-            self._close_connection(connection)
-
-    def _validate_hello(self, connection: socket.socket, hello: Hello) -> HandshakeResponse:
-        with self._condition:
+            del self._tasks[connection]
             self._unauthenticated_connections.pop(connection, None)
-            if hello.job_id != self.job_id:
-                return HandshakeResponse(
-                    "refused", f"the peer runs job {self.job_id}, not {hello.job_id}"
-                )
-            if hello.generation is None:
-                return HandshakeResponse("accepted")
-            self._condition.wait_for(
-                lambda: self._is_closed or hello.generation in self._meshes, GENERATION_WAIT_SECONDS
-            )
-            if mesh := self._meshes.get(hello.generation):
-                return mesh.validate_hello(hello)
-        return HandshakeResponse("retry", f"the peer is not in generation {hello.generation}")
+            stream.unregister()
+            connection.close()
 
-    def _run_handler(self, request: Envelope, payload: memoryview) -> tuple[Envelope, Buffer]:
-        try:
-            if (handler := self._handlers.get(request.method)) is None:
-                raise PeerError(f"{self.address} has no method {request.method}")
-            header, reply_payload = handler(request.header, payload)
-            return Envelope(header=header), reply_payload
-        except ShardembedError as error:
-            return Envelope(error=encode_error(error)), b""
-        except Exception as error:
-            logger.exception("the handler of %s failed", request.method)
-            failure = PeerError(f"the handler of {request.method} on {self.address}: {error!r}")
-            return Envelope(error=encode_error(failure)), b""
+    async def _serve_calls(self, channel: CallChannel) -> None:
+        stream = channel.stream
+        stream.set_timeout(None)
+        limit_send_buffer(stream.connection)
+        while True:
+            request = await channel.receive_envelope()
+            if pool := self.methods.get_bulk_pool(request.method):
+                stream.set_mode(is_blocking=True, timeout=BULK_TIMEOUT_SECONDS)
+                await pool.run_function(run_blocking, self._answer_call(channel, request, True))
+                stream.set_mode(is_blocking=False, timeout=None)
+            else:
+                await self._answer_call(channel, request, False)
+
+    async def _answer_call(self, channel: CallChannel, request: Envelope, may_block: bool) -> None:
+        payload = await channel.receive_payload()
+        await channel.send(*await self.methods.run_handler(request, payload, may_block))
+
+    async def _validate_hello(self, connection: socket.socket, hello: Hello) -> HandshakeResponse:
+        self._unauthenticated_connections.pop(connection, None)
+        if hello.job_id != self.job_id:
+            return HandshakeResponse(
+                "refused", f"the peer runs job {self.job_id}, not {hello.job_id}"
+            )
+        if hello.generation is None:
+            return HandshakeResponse("accepted")
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(GENERATION_WAIT_SECONDS):
+                while (mesh := self._meshes.get(hello.generation)) is None:
+                    await self._mesh_added.wait()
+            return mesh.validate_hello(hello)
+        return HandshakeResponse("retry", f"the peer is not in generation {hello.generation}")

@@ -1,34 +1,46 @@
-"""Typed calls between agents."""
+"""Typed calls between agents. No call takes a thread, and all but pings avoid broken links."""
 
-from collections.abc import Callable, Sequence
+import asyncio
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future
 from typing import Any
 
 import msgspec
 
 from shardembed.cluster.common.messages import Command, CommandHeader
 from shardembed.errors import PeerError
-from shardembed.system.threads import map_in_threads
 from shardembed.transport import methods
-from shardembed.transport.rpc import RpcClient
+from shardembed.transport.event_loop import start_coroutine
+from shardembed.transport.handlers import ThreadPool
+from shardembed.transport.routing import Router
+from shardembed.transport.rpc import Caller, RpcClient
 from shardembed.transport.server import Server
 
 # A command reaches 1,000 hosts in three hops, and no host sends it more than this many times.
 BROADCAST_FANOUT = 16
+# A call without a reply after this time is also sent through another host.
+DETOUR_DELAY_SECONDS = 1.0
 MAX_CONCURRENT_CALLS = 128
 METHOD_PREFIX = "cluster."
 
 
 def call_control_method(
-    client: RpcClient, address: str, name: str, request: object, reply_type: Any, timeout: float
+    client: Caller, address: str, name: str, request: object, reply_type: Any, timeout: float
 ) -> Any:
     return methods.call_method(client, address, METHOD_PREFIX + name, request, reply_type, timeout)
+
+
+def count_hops(host_count: int) -> int:
+    """Return the height of the tree in which `host_count` hosts forward a command."""
+    return 1 + count_hops(-(-(host_count - 1) // BROADCAST_FANOUT)) if host_count else 0
 
 
 class ControlRpcClient:
     def __init__(self, server: Server, client: RpcClient) -> None:
         self._server = server
         self._client = client
-        self.register_method("ping", type(None), lambda _: None)
+        self.router = Router(server.methods, client, DETOUR_DELAY_SECONDS)
+        self.register_method("ping", type(None), self._handle_ping)
         self.register_method("probe", tuple[list[str], float], self._handle_probe)
 
     def register_method(self, name: str, request_type: Any, handler: Callable[[Any], Any]) -> None:
@@ -37,44 +49,88 @@ class ControlRpcClient:
     def call(
         self, address: str, name: str, request: object, reply_type: Any, timeout: float
     ) -> Any:
+        return call_control_method(self.router, address, name, request, reply_type, timeout)
+
+    def call_directly(
+        self, address: str, name: str, request: object, reply_type: Any, timeout: float
+    ) -> Any:
         return call_control_method(self._client, address, name, request, reply_type, timeout)
+
+    async def call_async(
+        self, address: str, name: str, request: object, reply_type: Any, timeout: float
+    ) -> Any:
+        content = msgspec.msgpack.encode(request)
+        _, reply = await self.router.call_async(
+            address, METHOD_PREFIX + name, b"", content, timeout
+        )
+        return msgspec.msgpack.decode(reply, type=reply_type)
+
+    def start_calls(
+        self, name: str, requests: Mapping[str, object], reply_type: Any, timeout: float
+    ) -> Future[dict[str, Any]]:
+        """Call all addresses of `requests` at once. Each has its reply, or its PeerError."""
+
+        async def call_address(address: str) -> Any:
+            try:
+                return await self.call_async(address, name, requests[address], reply_type, timeout)
+            except PeerError as error:
+                return error
+
+        async def gather_replies() -> dict[str, Any]:
+            replies = await asyncio.gather(*map(call_address, requests))
+            return dict(zip(requests, replies, strict=True))
+
+        return start_coroutine(gather_replies())
 
     def register_command_handler(
         self, handler: Callable[[str, Command], None], timeout: float
     ) -> None:
-        def handle_command(request: tuple[CommandHeader, msgspec.Raw]) -> None:
-            header, encoded_command = request
+        pool = ThreadPool("command")
+
+        def run_handler(header: CommandHeader, encoded_command: msgspec.Raw) -> None:
             handler(header.generation_id, msgspec.msgpack.decode(encoded_command, type=Command))
-            self._forward_command(header, encoded_command, timeout)
+
+        async def handle_command(request: tuple[CommandHeader, msgspec.Raw]) -> None:
+            await asyncio.gather(
+                self._forward_command(*request, timeout), pool.run_function(run_handler, *request)
+            )
 
         self.register_method("command", tuple[CommandHeader, msgspec.Raw], handle_command)
 
     def broadcast_command(self, header: CommandHeader, command: Command, timeout: float) -> None:
-        """Return when every address of `header` has queued `command`."""
-        self._forward_command(header, msgspec.Raw(msgspec.msgpack.encode(command)), timeout)
+        """Return when every address of `header` has queued `command`. `timeout` is per hop."""
+        encoded_command = msgspec.Raw(msgspec.msgpack.encode(command))
+        start_coroutine(self._forward_command(header, encoded_command, timeout)).result()
 
     def find_unreachable(self, addresses: Sequence[str], timeout: float) -> list[str]:
-        def is_reachable(address: str) -> bool:
-            try:
-                self.call(address, "ping", None, None, timeout)
-            except PeerError:
-                return False
-            return True
+        return start_coroutine(self._handle_probe((addresses, timeout))).result()
 
-        results = map_in_threads(is_reachable, addresses, MAX_CONCURRENT_CALLS)
+    async def is_reachable(self, address: str, timeout: float) -> bool:
+        """Return whether a new, direct connection to `address` works."""
+        method, content = METHOD_PREFIX + "ping", msgspec.msgpack.encode(None)
+        try:
+            await self._client.call_async(address, method, b"", content, timeout, is_pooled=False)
+        except PeerError:
+            return False
+        return True
+
+    async def _handle_ping(self, request: None) -> None:
+        pass
+
+    async def _handle_probe(self, request: tuple[Sequence[str], float]) -> list[str]:
+        addresses, timeout = request
+        results = await asyncio.gather(*(self.is_reachable(each, timeout) for each in addresses))
         return [address for address, result in zip(addresses, results, strict=True) if not result]
 
-    def _handle_probe(self, request: tuple[list[str], float]) -> list[str]:
-        return self.find_unreachable(*request)
+    async def _forward_command(
+        self, header: CommandHeader, command: msgspec.Raw, timeout: float
+    ) -> None:
+        async def send_to_subtree(index: int) -> None:
+            root, *others = subtree = header.addresses[index::BROADCAST_FANOUT]
+            request = (msgspec.structs.replace(header, addresses=tuple(others)), command)
+            await self.call_async(
+                root, "command", request, None, timeout * count_hops(len(subtree))
+            )
 
-    def _forward_command(self, header: CommandHeader, command: msgspec.Raw, timeout: float) -> None:
-        def send_to_subtree(index: int) -> None:
-            root, *others = header.addresses[index::BROADCAST_FANOUT]
-            request = (CommandHeader(header.generation_id, tuple(others)), command)
-            self.call(root, "command", request, None, timeout)
-
-        map_in_threads(
-            send_to_subtree,
-            range(min(len(header.addresses), BROADCAST_FANOUT)),
-            MAX_CONCURRENT_CALLS,
-        )
+        subtree_count = min(len(header.addresses), BROADCAST_FANOUT)
+        await asyncio.gather(*map(send_to_subtree, range(subtree_count)))

@@ -1,16 +1,23 @@
-"""Two-way connectivity probes between the candidates for a generation."""
+"""Connectivity probes between the candidates for a generation. See journal/control-plane.md."""
 
 import random
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping, Sequence
 
-from shardembed.cluster.common.rpc import MAX_CONCURRENT_CALLS, ControlRpcClient
+from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.cluster.coordinator.observation import ProbeResult
 from shardembed.errors import PeerError
-from shardembed.system.threads import map_in_threads
 
-# In a larger cluster each host probes a sample, and every pair that has failed before.
+# Up to this many agents, each probes all others. Up to the next, each pair is probed once.
 MAX_PROBE_TARGET_COUNT = 32
+MAX_ALL_PAIRS_AGENT_COUNT = 256
+# In a larger cluster each host first probes a sample, and the pairs that have failed before.
 LARGE_CLUSTER_SAMPLE_COUNT = 4
+
+
+def list_successors(addresses: Sequence[str], index: int) -> list[str]:
+    """Return the following half of the ring, so that each pair is in one host's list at least."""
+    count = len(addresses)
+    return [addresses[(index + distance) % count] for distance in range(1, count // 2 + 1)]
 
 
 def probe_agents(
@@ -18,28 +25,38 @@ def probe_agents(
     ids_by_address: Mapping[str, str],
     suspected_addresses: Mapping[str, frozenset[str]],
     timeout: float,
+    known_pairs: Collection[tuple[str, str]] = (),
 ) -> ProbeResult:
-    """Ask each agent which of the others it cannot connect to."""
+    """Ask each agent which of the others it cannot connect to.
+
+    A broken link is rarely the only one, so one that is not among the `known_pairs` of addresses
+    makes even a large cluster probe all pairs.
+    """
     addresses = list(ids_by_address)
+    failed: set[str] = set()
 
-    def probe_from(address: str) -> list[str] | None:
-        targets = addresses
-        if len(addresses) > MAX_PROBE_TARGET_COUNT:
-            suspected = [a for a in suspected_addresses.get(address, ()) if a in ids_by_address]
-            targets = suspected[:MAX_PROBE_TARGET_COUNT]
-            targets += random.sample(addresses, LARGE_CLUSTER_SAMPLE_COUNT)
-        request = (sorted(set(targets) - {address}), timeout)
-        try:
-            return control_rpc.call(address, "probe", request, list[str], 1.5 * timeout)
-        except PeerError:
-            return None
+    def find_broken_pairs(targets: Mapping[str, Sequence[str]]) -> set[tuple[str, str]]:
+        requests = {key: (sorted(set(targets[key]) - {key}), timeout) for key in targets}
+        replies = control_rpc.start_calls("probe", requests, list[str], 1.5 * timeout).result()
+        failed.update(key for key, reply in replies.items() if isinstance(reply, PeerError))
+        return {(key, target) for key in replies.keys() - failed for target in replies[key]}
 
-    results = dict(
-        zip(addresses, map_in_threads(probe_from, addresses, MAX_CONCURRENT_CALLS), strict=True)
-    )
-    pairs = [(source, target) for source in addresses for target in results[source] or ()]
+    def choose_targets(index: int, address: str) -> list[str]:
+        if len(addresses) <= MAX_PROBE_TARGET_COUNT:
+            return addresses
+        suspected = [a for a in suspected_addresses.get(address, ()) if a in ids_by_address]
+        if len(addresses) <= MAX_ALL_PAIRS_AGENT_COUNT:
+            return suspected + list_successors(addresses, index)
+        sample = random.sample(addresses, LARGE_CLUSTER_SAMPLE_COUNT)
+        return suspected[:MAX_PROBE_TARGET_COUNT] + sample
+
+    pairs = find_broken_pairs({a: choose_targets(i, a) for i, a in enumerate(addresses)})
+    has_new_pair = any(pair not in known_pairs and pair[1] not in failed for pair in pairs)
+    if has_new_pair and len(addresses) > MAX_ALL_PAIRS_AGENT_COUNT:
+        alive = [address for address in addresses if address not in failed]
+        pairs |= find_broken_pairs({a: list_successors(alive, i) for i, a in enumerate(alive)})
     return ProbeResult(
         frozenset(ids_by_address.values()),
-        frozenset(ids_by_address[a] for a in addresses if results[a] is None),
+        frozenset(ids_by_address[address] for address in failed),
         frozenset((ids_by_address[source], ids_by_address[target]) for source, target in pairs),
     )
