@@ -116,12 +116,16 @@ def test_gate_withholds_a_worse_model_until_it_is_exported(harness):
 def test_finished_job_replaces_neither_a_newer_model_nor_a_rollback(harness):
     harness.write_job(4)
     digest = harness.start_train(1).get_summary()["model_digest"]
-    harness.start_command(
+    newer_digest = harness.start_command(
         "reference", harness.job_path, "--set=seed=2", "--output", harness.output_directory
-    ).wait_for_exit()
+    ).get_summary()["model_digest"]
     assert "published after this job" in harness.start_train(1).wait_for_exit().stderr
     restore_previous_export(harness.output_directory)
     assert read_published_digest(harness) == digest
+    restore_previous_export(harness.output_directory, newer_digest)
+    harness.start_command(
+        "export", harness.state_directory, "--output", harness.output_directory
+    ).wait_for_exit()
     restore_previous_export(harness.output_directory)
     assert "it was rolled back" in harness.start_train(2).wait_for_exit().stderr
     assert read_published_digest(harness) != digest

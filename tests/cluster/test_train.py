@@ -162,9 +162,14 @@ def test_second_ctrl_c_exits_without_a_commit(harness):
 
 
 def test_deadline_exports_a_partial_model(harness):
+    """A job cannot start after its deadline, so the first run commits a step without one."""
+    harness.write_job(200)
+    harness.add_step_delay()
+    command = harness.start_train(2)
+    harness.wait_for_event("step_committed")
+    command.kill()
     deadline = datetime.datetime.now(datetime.UTC).isoformat()
     harness.write_job(200, training={"deadline": deadline, "stop_at_deadline": True})
-    harness.add_step_delay()
     summary = harness.start_train(2).get_summary()
     assert summary["stop_reason"] == "deadline"
     assert summary["committed_step"] < 200

@@ -104,7 +104,8 @@ def restore_files(directory, entries):
 def test_failure_at_every_fault_point(
     tmp_path, monkeypatch, fault_handlers, has_old_export, error_type
 ):
-    job, directory = create_job(tmp_path, tables=TABLES), tmp_path / "model"
+    job = create_job(tmp_path, tables=TABLES, export={"keep_count": 2})
+    directory = tmp_path / "model"
     monkeypatch.setattr(writer, "WRITER_THREAD_COUNT", 1)
     monkeypatch.setattr(os, "fsync", lambda descriptor: None)
     directory.mkdir()

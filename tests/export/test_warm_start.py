@@ -99,7 +99,10 @@ def test_new_grown_and_removed_tables_are_reported(tmp_path):
     old_job = create_job(tmp_path / "old", tables=[ITEM, USER])
     old = write_sharded_export(tmp_path / "model", old_job)
     tables = [ITEM | {"num_embeddings": 150}, {**USER, "name": "city", "embedding_dim": 5}]
-    job = create_job(tmp_path / "new", tables=tables, training={"max_steps": 0})
+    # The gate could not judge the model: the export has no metrics, and its column `user` is gone.
+    job = create_job(
+        tmp_path / "new", tables=tables, training={"max_steps": 0}, eval_sample_count=0
+    )
     warm_start, _ = open_warm_start(job, tmp_path / "model")
     actions = get_actions(warm_start)
     first_weight, *other_tensors = (tensor.name for tensor in old.dense_layout.tensors)

@@ -18,8 +18,15 @@ from shardembed.checkpoint.redundancy.stripes import get_piece_size, is_readable
 from shardembed.checkpoint.restore import RowLoader, read_index
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.errors import RecoverableError, ShardembedError
+from shardembed.export.provenance import decode_provenance
 from shardembed.export.rows import build_array_source
-from shardembed.export.writer import check_output, create_attempt_id, publish_export, write_part
+from shardembed.export.writer import (
+    check_output,
+    create_attempt_id,
+    delete_failed_attempts,
+    publish_export,
+    write_part,
+)
 from shardembed.numerics.digest import format_digest
 from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
@@ -187,6 +194,7 @@ def export_commit(commit: StoredCommit, output_url: str) -> Summary:
     """Write the commit as an export, which is published only if its digest is the commit's."""
     check_output(output_url)
     head, manifest, attempt_id = commit.head, commit.manifest, create_attempt_id()
+    delete_failed_attempts(output_url, manifest.job)
     parts = []
     for index, shards in enumerate(iterate_restored_shards(commit)):
         sources = [build_array_source(local.shard, local.weights, local.state) for local in shards]
@@ -206,5 +214,6 @@ def export_commit(commit: StoredCommit, output_url: str) -> Summary:
         parts,
         summary,
         manifest.progress,
+        decode_provenance(manifest.cluster_state),
     )
     return summary

@@ -1,8 +1,28 @@
-"""The formats of `training.deadline`."""
+"""The formats of `training.deadline`, and the time that it fixes."""
 
 import datetime
+import time
 
+from msgspec import Struct
+
+from shardembed.config.job import TrainingConfig
 from shardembed.errors import InvalidJobError
+
+
+class Deadline(Struct, frozen=True):
+    """Stored in commits, so that a restart does not move a time of day to the next day."""
+
+    text: str
+    time: float  # Unix seconds.
+
+
+def check_deadline(training: TrainingConfig, deadline_time: float | None) -> None:
+    """Raise InvalidJobError if a job that starts now would have to stop at once."""
+    if training.stop_at_deadline and deadline_time is not None and deadline_time <= time.time():
+        raise InvalidJobError(
+            f"training.deadline = {training.deadline!r} has passed, so the job would export a "
+            "model that it has hardly trained. Set a later deadline, or stop_at_deadline = false."
+        )
 
 
 def parse_deadline(text: str | None, now: datetime.datetime) -> float | None:

@@ -13,7 +13,8 @@ from shardembed.config.job import Job, NonNegativeInt, PositiveInt
 from shardembed.config.progress import TrainingProgress, migrate_progress
 from shardembed.config.stored_job import migrate_job
 from shardembed.config.tables import TableLayout
-from shardembed.errors import InvalidInputError, ShardembedError
+from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidInputError, ShardembedError
+from shardembed.export.provenance import Provenance
 from shardembed.models.layout import DenseLayout
 
 INDEX_FILE_NAME = "model.json"
@@ -24,6 +25,12 @@ VALUE_BYTES = 4
 
 class ExportError(ShardembedError):
     """An export could not be written."""
+
+
+class OutputFullError(ExportError):
+    """The output has no space for the export."""
+
+    exit_status = RESUMABLE_EXIT_STATUS
 
 
 class InvalidExportError(ExportError, InvalidInputError):
@@ -89,6 +96,12 @@ class ExportIndex(FormatHeader, frozen=True):
     dense_layout: DenseLayout
     dense_file: FileInfo
     parts: tuple[PartInfo, ...]
+    provenance: Provenance | None = None  # None for an import, and before release 0.4.0.
+
+    @property
+    def model_digest(self) -> str:
+        """An import has no digest, and is identified by its `export_id`."""
+        return self.summary.get("model_digest") or self.export_id
 
     def get_files(self) -> list[FileInfo]:
         return [self.dense_file, *get_part_files(self.parts)]

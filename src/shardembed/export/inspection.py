@@ -4,8 +4,8 @@ import os
 from typing import Any
 
 from shardembed.export.directory import ExportDirectory
+from shardembed.export.file_names import get_export_id
 from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError, PartInfo
-from shardembed.export.publication import get_export_id
 from shardembed.export.reader import TableReader, create_table_readers, verify_part
 from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.outages import is_outage

@@ -5,7 +5,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Iterator
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
@@ -126,13 +126,18 @@ class ExportedModel:
         predictions = compute_predictions(logits, self.label_names, self.raw_labels)
         return predictions[:, 0] if len(self.label_names) == 1 else predictions
 
-    def predict_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
-        """Return [sample_count, label_count], in micro-batches of the size used in training."""
+    def predict_logits(
+        self, batch: SampleBatch, includes_loss: bool = False
+    ) -> NDArray[np.float32]:
+        """Return [sample_count, label_count], in micro-batches of the size used in training.
+
+        `includes_loss` adds a column with the values of `model.loss`, if the job has one.
+        """
+        includes_loss &= self.job.model.loss is not None
+        predict = partial(self._predict_micro_batches, includes_loss=includes_loss)
         with self._lock:
             is_interleaved = self._dense_model.interleaves_predictions
-        if is_interleaved:
-            return predict_interleaved(self.job, batch, self._predict_micro_batches)
-        return self._predict_micro_batches(batch)
+        return predict_interleaved(self.job, batch, predict) if is_interleaved else predict(batch)
 
     def _decode_request(self, request: Any) -> Iterator[SampleBatch]:
         batches = self._decoder.decode_request(request)
@@ -145,16 +150,21 @@ class ExportedModel:
                 self.unseen_id_count = self._decoder.unseen_id_count
             yield batch
 
-    def _predict_micro_batches(self, batch: SampleBatch) -> NDArray[np.float32]:
-        logits = np.empty((batch.sample_count, len(self.label_names)), np.float32)
+    def _predict_micro_batches(
+        self, batch: SampleBatch, includes_loss: bool
+    ) -> NDArray[np.float32]:
+        from shardembed.models.objective import predict_with_loss
+
+        logits = np.empty((batch.sample_count, len(self.label_names) + includes_loss), np.float32)
         size = self.job.training.micro_batch_size
         with self._lock, isolate_torch_state():
             runner = self._dense_model.runner
+            predict = partial(predict_with_loss, runner) if includes_loss else runner.predict_logits
             for start in range(0, batch.sample_count, size):
                 part = slice_batch(batch, start, start + size)
                 vectors = self._tables.pool_bags(self._features, part.offsets, part.ids)
                 value_count = index_engine_vectors(runner.spec, part).value_starts[-1]
-                logits[start : start + size] = runner.predict_logits(part, vectors[:value_count])
+                logits[start : start + size] = predict(part, vectors[:value_count])
         return logits
 
     @cached_property

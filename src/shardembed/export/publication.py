@@ -13,17 +13,24 @@ If the pending index was written before the deleter's step 2, then either the re
 deleter's step 3 sees it. Otherwise the publisher sees the tombstone, or the files are gone.
 
 Before step 1, the publisher saves the index that it replaces as A's previous index. `model.json`
-references that export too, so it survives until the next publication. A rollback publishes it
-again, by the same steps.
+also references the exports that these links keep. A rollback publishes one by the same steps.
 """
 
-import re
 import secrets
+from collections.abc import Collection
 from typing import NamedTuple
 
-import msgspec
-
 from shardembed.export.directory import ExportDirectory
+from shardembed.export.file_names import get_export_id, get_file_name
+from shardembed.export.history import (
+    WITHDRAWN_SUFFIX,
+    EncodedIndex,
+    ModelIdentity,
+    get_previous_index_name,
+    identify_index,
+    iterate_history,
+    read_encoded_index,
+)
 from shardembed.export.index import (
     INDEX_FILE_NAME,
     ExportError,
@@ -32,26 +39,11 @@ from shardembed.export.index import (
     encode_index,
 )
 
-# Only files that match this pattern are ever deleted.
-FILE_NAME_PATTERN = re.compile(
-    r"export-([0-9a-f]{16})-[\w.-]+\.(?:safetensors|previous|pending|tombstone)"
-)
 
-
-class EncodedIndex(NamedTuple):
-    content: bytes
-    export_id: str
-    # Equal for two exports of the same weights, settings and model code.
-    model_identity: tuple[object, ...]
-
-
-def get_file_name(export_id: str, suffix: str) -> str:
-    return f"export-{export_id}-{suffix}"
-
-
-def get_export_id(file_name: str) -> str | None:
-    match = FILE_NAME_PATTERN.fullmatch(file_name)
-    return match[1] if match else None
+class Retention(NamedTuple):
+    export_ids: set[str]
+    # Withdrawn exports whose previous index leads to a kept export.
+    link_ids: set[str]
 
 
 def list_attempt_files(directory: ExportDirectory, export_ids: set[str], *kinds: str) -> list[str]:
@@ -62,78 +54,80 @@ def list_attempt_files(directory: ExportDirectory, export_ids: set[str], *kinds:
     ]
 
 
-def get_previous_index_name(export_id: str) -> str:
-    return get_file_name(export_id, "index.previous")
-
-
-def identify_index(content: bytes) -> EncodedIndex:
-    """Read only a few keys, so that an export of a later release is retained as well."""
-    document = msgspec.json.decode(content)
-    digest = document["summary"].get("model_digest") or document["export_id"]
-    identity = (digest, document["job"]["model"], document["dense_layout"])
-    return EncodedIndex(content, document["export_id"], identity)
-
-
-def read_encoded_index(directory: ExportDirectory, name: str) -> EncodedIndex | None:
-    """Return None if the file is absent or is not an index. A failed read raises OSError."""
-    try:
-        content = directory.read_file(name)
-    except FileNotFoundError:
-        return None
-    try:
-        return identify_index(content)
-    except (msgspec.DecodeError, UnicodeDecodeError, AttributeError, KeyError, TypeError):
-        return None
-
-
-def read_retained_indexes(
-    directory: ExportDirectory,
-) -> tuple[EncodedIndex | None, EncodedIndex | None]:
-    """Return the published index and the one that it replaced."""
-    if (current := read_encoded_index(directory, INDEX_FILE_NAME)) is None:
-        return None, None
-    return current, read_encoded_index(directory, get_previous_index_name(current.export_id))
-
-
 def write_pending_file(directory: ExportDirectory, export_id: str, content: bytes) -> str:
     name = get_file_name(export_id, f"{secrets.token_hex(8)}.pending")
     directory.write_file(name, content)
     return name
 
 
+def write_index_copy(directory: ExportDirectory, export_id: str, name: str, content: bytes) -> None:
+    directory.rename(write_pending_file(directory, export_id, content), name)
+
+
 def replace_index(
-    directory: ExportDirectory,
-    index: EncodedIndex,
-    previous: EncodedIndex | None,
-    required_files: list[FileInfo],
+    directory: ExportDirectory, index: EncodedIndex, required_files: list[FileInfo]
 ) -> None:
-    if previous is not None:
-        pending_name = write_pending_file(directory, index.export_id, previous.content)
-        directory.rename(pending_name, get_previous_index_name(index.export_id))
     pending_name = write_pending_file(directory, index.export_id, index.content)
     directory.sync()
     if list_attempt_files(directory, {index.export_id}, "tombstone"):
         raise ExportError(f"another export to {directory.url} superseded export {index.export_id}")
     directory.check_file_sizes(required_files)
     directory.rename(pending_name, INDEX_FILE_NAME)
+    delete_markers(directory, index.identity)
+
+
+def delete_markers(directory: ExportDirectory, identity: ModelIdentity) -> None:
+    for name in filter(directory.has_file, identity.get_marker_names()):
+        directory.delete(name)
 
 
 def publish_index(directory: ExportDirectory, index: ExportIndex) -> None:
     encoded = identify_index(encode_index(index))
-    current, previous = read_retained_indexes(directory)
-    # A repeated export of one model, as after a failover, must not evict the model before it.
-    if current is not None and current.model_identity != encoded.model_identity:
-        previous = current
-    replace_index(directory, encoded, previous, index.get_files())
+    if previous := read_encoded_index(directory, INDEX_FILE_NAME):
+        # After an interrupted rollback, or two of release 0.3.0, the published model has a marker.
+        delete_markers(directory, previous.identity)
+        # A repeated export of one model, as after a failover, must not evict an earlier model.
+        if previous.identity == encoded.identity:
+            previous = read_encoded_index(directory, get_previous_index_name(previous.export_id))
+    if previous:
+        name = get_previous_index_name(index.export_id)
+        write_index_copy(directory, index.export_id, name, previous.content)
+    replace_index(directory, encoded, index.get_files())
 
 
-def delete_other_attempts(directory: ExportDirectory, published_id: str) -> None:
-    """Delete the files of unfinished attempts, and of exports older than the previous one."""
-    export_ids = {name for name in map(get_export_id, directory.list_files()) if name}
-    export_ids.discard(published_id)
-    if previous := read_encoded_index(directory, get_previous_index_name(published_id)):
-        export_ids.discard(previous.export_id)
-    if not export_ids:
+def find_retention(
+    directory: ExportDirectory, file_names: Collection[str], keep_count: int
+) -> Retention | None:
+    """Return None if `model.json` does not tell which files are in use."""
+    retention = Retention(set(), set())
+    for index in iterate_history(directory):
+        if retention.export_ids and index.identity.is_withdrawn(file_names):
+            retention.link_ids.add(index.export_id)
+            continue
+        retention.export_ids.add(index.export_id)
+        if len(retention.export_ids) == keep_count:
+            break
+    had_index = any(name == INDEX_FILE_NAME or name.endswith(".previous") for name in file_names)
+    return None if had_index and not retention.export_ids else retention
+
+
+def delete_unused_exports(
+    directory: ExportDirectory, keep_count: int, keeps_withdrawn: bool
+) -> None:
+    """Delete unfinished attempts, and all but the latest `keep_count` exports of the history."""
+
+    def find_unused_ids(export_ids: set[str] | None) -> tuple[set[str], set[str]]:
+        """Return the unused ones among `export_ids` or all, and the `link_ids`."""
+        names = directory.list_files()
+        if (retention := find_retention(directory, names, keep_count)) is None:
+            return set(), set()
+        if export_ids is None:
+            export_ids = set(filter(None, map(get_export_id, names)))
+        withdrawn_names = (name for name in names if name.endswith(WITHDRAWN_SUFFIX))
+        withdrawn_ids = set(map(get_export_id, withdrawn_names)) if keeps_withdrawn else set()
+        return export_ids - retention.export_ids - withdrawn_ids, retention.link_ids
+
+    if not (export_ids := find_unused_ids(None)[0]):
         return
     own_tombstones = [
         get_file_name(export_id, f"{secrets.token_hex(8)}.tombstone") for export_id in export_ids
@@ -142,12 +136,11 @@ def delete_other_attempts(directory: ExportDirectory, published_id: str) -> None
         directory.write_file(name, b"")
     for name in list_attempt_files(directory, export_ids, "pending"):
         directory.delete(name)
-    current, previous = read_retained_indexes(directory)
-    if current is None:
-        raise ExportError(f"{directory.get_url(INDEX_FILE_NAME)} was deleted or overwritten")
-    export_ids -= {index.export_id for index in (current, previous) if index}
+    export_ids, link_ids = find_unused_ids(export_ids)
     directory.sync()  # The index that was just read may be another process's unsynced rename.
-    for name in list_attempt_files(directory, export_ids, "safetensors", "previous"):
+    for name in list_attempt_files(directory, export_ids, "withdrawn", "safetensors"):
+        directory.delete(name)
+    for name in list_attempt_files(directory, export_ids - link_ids, "previous"):
         directory.delete(name)
     for name in {*own_tombstones, *list_attempt_files(directory, export_ids, "tombstone")}:
         directory.delete(name)

@@ -1,45 +1,255 @@
-"""Decides whether a model is too much worse than its warm start to be published."""
+"""Decides from evaluations whether a model may be published. See docs/evaluation.md.
 
-from msgspec import Struct
+Each `find_*` function returns the reason to withhold the model, or None.
+"""
+
+import math
+from statistics import NormalDist
 
 from shardembed.config.job import Job
-from shardembed.errors import InvalidJobError
+from shardembed.export.baseline import Baseline, RecordedEvaluation
+from shardembed.export.loss_statistics import (
+    MeanLoss,
+    compute_auc_error,
+    compute_minority_rate,
+    get_effective_fraction,
+    get_label_loss,
+    get_loss_value,
+    get_normalized_loss,
+    get_objective,
+)
 from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
-from shardembed.telemetry.summary import Summary
+
+# The probability that sampling error alone fails one check, for all labels together.
+FALSE_ALARM_RATE = 0.002
+# Of a loss. A few extreme losses raise the standard error as much as the mean.
+MAX_ALLOWANCE_FRACTION = 0.2
+# A smaller loss of AUC is not a shift of the data, however weak the model is.
+MIN_AUC_SHIFT = 0.05
+# For an export without metrics, an AUC that only wrong labels explain.
+INVERTED_AUC = 0.4
+# A class with this many expected samples is not absent by chance.
+MIN_EXPECTED_CLASS_COUNT = 10
+# For a regression of an export before release 0.4.0, which has no `r_squared`.
+MAX_SQUARED_ERROR_RATIO = 4
 
 
-class Baseline(Struct, frozen=True):
-    """The evaluation of a warm start at step 0."""
-
-    result: EvaluationResult
-    listing_fingerprint: str
-
-    def check_listing(self, job: Job, listing_fingerprint: str) -> None:
-        is_checked = job.export.max_log_loss_increase != "off"
-        if is_checked and listing_fingerprint != self.listing_fingerprint:
-            raise InvalidJobError(
-                "data.eval differs from the data on which the warm start was evaluated at step 0, "
-                "so the quality gate cannot compare the models. Restore it, or set "
-                'export.max_log_loss_increase = "off".'
-            )
-
-
-def get_loss(metrics: LabelMetrics) -> float | None:
-    return metrics.log_loss if metrics.rmse is None else metrics.rmse
-
-
-def describe_regression(job: Job, summary: Summary) -> str | None:
-    """Return why the model of `summary` must not be published, or None."""
-    limit = job.export.max_log_loss_increase
-    if limit == "off" or not summary.warm_start_metrics or not summary.eval_metrics:
+def describe_inactive_gate(job: Job, has_baseline: bool) -> str | None:
+    """Return why any model of the job would be published, or None."""
+    if job.export.max_log_loss_increase == "off":
+        reason = 'export.max_log_loss_increase is "off"'
+    elif job.warm_start is None:
+        reason = "the job has no warm_start to compare with"
+    elif not has_baseline:
+        reason = "the job started without data.eval or data.eval_fraction"
+    else:
         return None
-    for name, metrics in summary.eval_metrics.items():
-        loss, baseline = get_loss(metrics), get_loss(summary.warm_start_metrics[name])
-        if loss is not None and baseline is not None and loss > baseline * (1 + limit):
+    return f"No quality gate is active, because {reason}."
+
+
+def get_critical_value(job: Job) -> float:
+    """Return the number of standard errors that sampling may explain."""
+    return NormalDist().inv_cdf(1 - FALSE_ALARM_RATE / len(job.data.label_names))
+
+
+def exceeds_limit(
+    job: Job, value: float, baseline: float, standard_error: float, is_squared: bool = False
+) -> bool:
+    """With `is_squared`, the limit applies to the square roots of the values."""
+    limit = job.export.max_log_loss_increase
+    assert limit != "off"
+    fraction = (1 + limit) ** (1 + is_squared) - 1
+    max_allowance = MAX_ALLOWANCE_FRACTION * abs(baseline)
+    allowance = min(get_critical_value(job) * standard_error, max_allowance)
+    return value - baseline > fraction * abs(baseline) + allowance
+
+
+def find_increase(
+    job: Job, subject: str, loss: MeanLoss, baseline: MeanLoss, is_squared: bool = False
+) -> str | None:
+    standard_error = loss.compute_standard_error(baseline)
+    if not exceeds_limit(job, loss.value, baseline.value, standard_error, is_squared):
+        return None
+    old, new = (math.sqrt(each.value) if is_squared else each.value for each in (baseline, loss))
+    return (
+        f"{subject} rose from {old:.5g} at the warm start to {new:.5g}, by more than the fraction "
+        f"export.max_log_loss_increase = {job.export.max_log_loss_increase:g} and the sampling "
+        "error"
+    )
+
+
+def is_comparable(job: Job, metrics: LabelMetrics, baseline: LabelMetrics) -> bool:
+    """A label that `model.loss` masks or reweights can be worse than a constant in a good model."""
+    is_trained = job.model.loss is None or (get_normalized_loss(baseline) or 0) <= 1
+    return is_trained and (metrics.rmse is None) == (baseline.rmse is None)
+
+
+def find_label_regression(
+    job: Job, result: EvaluationResult, baseline: EvaluationResult, has_objective: bool
+) -> str | None:
+    """With `has_objective`, a label whose AUC has not fallen may trade loss with the others."""
+    for name, metrics in result.labels.items():
+        old = baseline.labels.get(name)
+        if old is None or not is_comparable(job, metrics, old):
+            continue
+        if has_objective and metrics.auc and old.auc and metrics.auc >= old.auc:
+            continue
+        loss, old_loss = get_label_loss(result, name), get_label_loss(baseline, name)
+        is_raw = metrics.rmse is not None
+        subject = f"the {'RMSE' if is_raw else 'log loss'} of label {name!r}"
+        if loss and old_loss and (reason := find_increase(job, subject, loss, old_loss, is_raw)):
+            return reason
+    return None
+
+
+def find_regression(job: Job, result: EvaluationResult, baseline: Baseline) -> str | None:
+    has_custom_loss, served = job.model.loss is not None, baseline.served_result
+    reference = served if baseline.has_same_objective else baseline.result
+    objective, old_objective = (
+        get_objective(each, has_custom_loss) for each in (result, reference)
+    )
+    if old_objective and not objective:
+        return "model.loss is NaN or infinite on the evaluation data, unlike at the warm start"
+    has_objective = bool(objective and old_objective and baseline.has_same_objective)
+    if not (has_custom_loss and has_objective):
+        allows_tradeoff = has_objective and len(result.labels) > 1
+        if reason := find_label_regression(job, result, served, allows_tradeoff):
+            return reason
+    subject = "the mean of model.loss" if has_custom_loss else "the sum of the labels' log losses"
+    if objective and old_objective:
+        return find_increase(job, subject, objective, old_objective)
+    return None
+
+
+def compute_relative_error(
+    result: EvaluationResult, name: str, recorded: RecordedEvaluation
+) -> float:
+    """Return the relative standard error of the difference from a loss on other samples."""
+    if not (loss := get_label_loss(result, name)) or not loss.value:
+        return 0.0
+    ratio = result.sample_count / recorded.sample_count
+    return loss.compute_standard_error() / loss.value * math.sqrt(1 + ratio)
+
+
+def find_label_shift(
+    job: Job, result: EvaluationResult, name: str, recorded: RecordedEvaluation, limit: float
+) -> str | None:
+    metrics, old, critical_value = (
+        result.labels[name],
+        recorded.labels[name],
+        get_critical_value(job),
+    )
+    fraction = get_effective_fraction(result)
+    if (rate := compute_minority_rate(old)) and metrics.auc is None:
+        expected_count = rate * fraction * min(result.sample_count, recorded.sample_count)
+        return "no AUC, unlike" if expected_count > MIN_EXPECTED_CLASS_COUNT else None
+    if metrics.auc is not None and old.auc is not None:
+        standard_error = math.hypot(
+            compute_auc_error(metrics, fraction * result.sample_count),
+            compute_auc_error(old, fraction * recorded.sample_count),
+        )
+        max_loss = max(limit * abs(old.auc - 0.5), MIN_AUC_SHIFT)
+        if old.auc - metrics.auc > max_loss + critical_value * standard_error:
+            return f"an AUC of {metrics.auc:.4f}, against {old.auc:.4f}"
+    allowance = critical_value * compute_relative_error(result, name, recorded)
+    loss, old_loss = get_normalized_loss(metrics), get_normalized_loss(old)
+    if loss is not None and old_loss is not None:
+        if loss - old_loss > max(old_loss, 1) * (limit / 2 + allowance):
+            return f"{loss:.4g} times the loss of a constant, against {old_loss:.4g}"
+    elif old.r_squared is not None and metrics.rmse is not None:
+        return "constant values, unlike" if (old_loss or 0) < 1 else None
+    elif metrics.rmse and old.rmse:
+        max_ratio = MAX_SQUARED_ERROR_RATIO * (1 + allowance)
+        if (metrics.rmse / old.rmse) ** 2 > max_ratio:
+            return f"an RMSE of {metrics.rmse:.5g}, against {old.rmse:.5g}"
+    return None
+
+
+def find_data_shift(job: Job, baseline: Baseline) -> str | None:
+    """A corrupt log includes its holdout, on which the model that it trained is the better one."""
+    limit, result, recorded = job.export.max_data_shift, baseline.served_result, baseline.recorded
+    if limit == "off":
+        return None
+    for name, metrics in result.labels.items():
+        finding = None
+        if recorded and name in recorded.labels:
+            finding = find_label_shift(job, result, name, recorded, limit)
+        elif recorded is None and job.model.loss is None and metrics.auc is not None:
+            error = compute_auc_error(metrics, get_effective_fraction(result) * result.sample_count)
+            if metrics.auc + get_critical_value(job) * error < INVERTED_AUC:
+                return (
+                    f"the warm start has an AUC of {metrics.auc:.4f} for label {name!r} on this "
+                    "job's evaluation data, so the labels may be inverted (export.max_data_shift)"
+                )
+        if finding:
             return (
-                f"The model was not published: the {'log loss' if metrics.rmse is None else 'RMSE'}"
-                f" of label {name!r} rose from {baseline:.5g} at the warm start to {loss:.5g}, by "
-                f"more than the fraction export.max_log_loss_increase = {limit:g}. The commit is "
-                "kept, and `shardembed export` publishes it without this check."
+                f"on this job's evaluation data, label {name!r} of the warm start has {finding} on "
+                f"the data of its own job, so the input may be corrupt (export.max_data_shift = "
+                f"{limit:g})"
             )
+    return None
+
+
+def find_shortfall(
+    job: Job, result: EvaluationResult, recorded: RecordedEvaluation, is_same_data: bool
+) -> str | None:
+    """Compare a model with the metrics in an export, which may be from other data."""
+    compared_count = 0
+    for name, old in recorded.labels.items():
+        metrics = result.labels[name]
+        values = get_normalized_loss(metrics), get_normalized_loss(old)
+        value, old_value = values if None not in values else map(get_loss_value, (metrics, old))
+        if value is None or old_value is None or not is_comparable(job, metrics, old):
+            continue
+        compared_count += 1
+        error = 0 if is_same_data else old_value * compute_relative_error(result, name, recorded)
+        if exceeds_limit(job, value, old_value, error, metrics.rmse is not None):
+            return (
+                f"the {'normalized ' * (None not in values)}loss of label {name!r} is {value:.5g}, "
+                f"against {old_value:.5g} in the export's own evaluation"
+            )
+    return None if compared_count else "the export has no comparable metrics"
+
+
+def find_missing_evidence(job: Job, result: EvaluationResult) -> str | None:
+    if all(get_loss_value(metrics) is None for metrics in result.labels.values()):
+        return "no evaluation sample has a positive weight"
+    is_classifier = job.model.loss is None and not job.model.raw_outputs
+    if is_classifier and all(metrics.auc is None for metrics in result.labels.values()):
+        return "no label of the evaluation data has both classes"
+    return None
+
+
+def find_unscored_shortfall(
+    job: Job, result: EvaluationResult, baseline: Baseline, evaluation_hash: str | None
+) -> str | None:
+    """Without the export's scores, step 0 must vouch for the data, and the record for the model."""
+    if (recorded := baseline.recorded) is None:
+        return "the export has no metrics on held-out data"
+    is_same_data = evaluation_hash is not None and evaluation_hash == recorded.evaluation_hash
+    if not is_same_data and find_data_shift(job, baseline):
+        return "step 0 is too far below the export's own metrics to show that the input is intact"
+    return find_shortfall(job, result, recorded, is_same_data)
+
+
+def find_gate_failure(
+    job: Job,
+    result: EvaluationResult | None,
+    baseline: Baseline | None,
+    evaluation_hash: str | None,
+) -> str | None:
+    """`result` is the model's last evaluation, and `evaluation_hash` identifies its data."""
+    if job.export.max_log_loss_increase == "off" or baseline is None or result is None:
+        return None
+    if problem := find_missing_evidence(job, result):
+        return f"the quality gate cannot judge it, because {problem}"
+    if reason := find_regression(job, result, baseline):
+        return reason
+    if not baseline.scoring_error:
+        return find_data_shift(job, baseline)
+    if problem := find_unscored_shortfall(job, result, baseline, evaluation_hash):
+        return (
+            f"the quality gate cannot judge it. The job changes the warm start's scores, the "
+            f"export itself cannot be scored ({baseline.scoring_error}), and {problem}"
+        )
     return None

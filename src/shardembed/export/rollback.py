@@ -1,62 +1,103 @@
-"""Restoring the export that the published one replaced."""
+"""Publishing a kept export again, and withdrawing those after it."""
 
-import datetime
 import os
+from typing import Any, Literal, NamedTuple
 
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import InvalidExportError, compute_checksum, decode_index
-from shardembed.export.inspection import verify_weights
-from shardembed.export.publication import (
+from shardembed.export.file_names import get_export_id, get_file_name
+from shardembed.export.history import (
+    WITHDRAWN_SUFFIX,
+    EncodedIndex,
     get_previous_index_name,
-    read_retained_indexes,
-    replace_index,
+    iterate_history,
+    read_withdrawn_indexes,
 )
+from shardembed.export.index import ExportIndex, InvalidExportError, decode_index
+from shardembed.export.inspection import verify_weights
+from shardembed.export.publication import replace_index, write_index_copy
 from shardembed.export.writer import translate_write_errors
-from shardembed.outages import is_outage
+
+ExportState = Literal["published", "kept", "withdrawn"]
 
 
-def get_marker_name(model_digest: object) -> str:
-    """Return the name of the empty file that records a rollback of this model."""
-    return f"model-{compute_checksum(str(model_digest).encode())}.rolled-back"
+class StoredExport(NamedTuple):
+    encoded: EncodedIndex
+    state: ExportState
+
+    def decode_index(self, directory: ExportDirectory) -> ExportIndex:
+        name = f"the index of export {self.encoded.export_id} in {directory.url}"
+        return decode_index(self.encoded.content, name)
 
 
-def describe_replacement(url: str, model_digest: str | None, commit_time: float) -> str | None:
-    """Return why a job must leave the published export in place, or None if it may publish.
-
-    `commit_time` is the Unix time of the job's last commit.
-    """
-    directory = ExportDirectory(url)
+def list_stored_exports(directory: ExportDirectory) -> list[StoredExport]:
+    """Return the history from the published export on, then the withdrawn exports outside it."""
     try:
-        index = directory.read_index()
-    except InvalidExportError as error:
-        if is_outage(error):
-            raise
-        return None
-    if index.summary.get("model_digest") == model_digest:
-        return None
-    if directory.has_file(get_marker_name(model_digest)):
-        reason = f"it was rolled back in {directory.url}"
-    elif datetime.datetime.fromisoformat(index.created_at).timestamp() > commit_time:
-        reason = f"{directory.url} has a model that was published after this job had finished"
-    else:
-        return None
-    return f"The model was not published, because {reason}. `shardembed export` publishes it."
-
-
-def restore_previous_export(url: str | os.PathLike[str]) -> None:
-    """Swap the published export and the previous one. No file of either is deleted."""
-    directory = ExportDirectory(url)
-    try:
-        current, previous = read_retained_indexes(directory)
+        history = list(iterate_history(directory))
+        if not history:
+            directory.read_index()  # Reports an absent or invalid index.
+        names = directory.list_files()
+        withdrawn = read_withdrawn_indexes(directory, names)
     except OSError as error:
         raise InvalidExportError(f"cannot read {directory.url}: {error}") from error
-    if current is None or previous is None:
-        directory.read_index()  # Reports an absent or invalid index.
-        raise InvalidExportError(f"{directory.url} has no previous export to restore")
-    previous_url = directory.get_url(get_previous_index_name(current.export_id))
-    index = decode_index(previous.content, previous_url)
+    stored_ids = {get_export_id(name) for name in names if name.endswith(".safetensors")}
+    exports = {history[0].export_id: StoredExport(history[0], "published")}
+    for index in (*history, *withdrawn):
+        is_kept = index in history and not index.identity.is_withdrawn(names)
+        if index.export_id in stored_ids:
+            state: ExportState = "kept" if is_kept else "withdrawn"
+            exports.setdefault(index.export_id, StoredExport(index, state))
+    return list(exports.values())
+
+
+def describe_history(url: str | os.PathLike[str]) -> list[dict[str, Any]]:
+    """Return a JSON-serializable description of each stored export."""
+    directory = ExportDirectory(url)
+    return [
+        {
+            "export_id": index.export_id,
+            "created_at": index.created_at,
+            "step": index.progress.step,
+            "model_digest": index.summary.get("model_digest"),
+            "state": export.state,
+        }
+        for export in list_stored_exports(directory)
+        for index in [export.decode_index(directory)]
+    ]
+
+
+def select_export(exports: list[StoredExport], target: str | None, url: str) -> StoredExport:
+    for export in exports:
+        keys = (export.encoded.export_id, export.encoded.identity.digest)
+        if (export.state == "kept") if target is None else (target in keys):
+            return export
+    problem = "no previous export to restore" if target is None else f"no export {target!r}"
+    stored = ", ".join(f"{export.encoded.export_id} ({export.state})" for export in exports)
+    raise InvalidExportError(f"{url} has {problem}. --to accepts {stored}.")
+
+
+def withdraw_export(directory: ExportDirectory, index: EncodedIndex, restored_digest: str) -> None:
+    name = get_file_name(index.export_id, WITHDRAWN_SUFFIX)
+    write_index_copy(directory, index.export_id, name, index.content)
+    weights_marker, definition_marker = index.identity.get_marker_names()
+    marker = definition_marker if index.identity.digest == restored_digest else weights_marker
+    if not directory.has_file(marker):
+        directory.write_file(marker, b"")
+
+
+def restore_previous_export(url: str | os.PathLike[str], target: str | None = None) -> None:
+    """Publish the latest kept export, or the one whose ID or digest is `target`.
+
+    The exports of the history that are newer are withdrawn. No weights are deleted.
+    """
+    directory = ExportDirectory(url)
+    exports = list_stored_exports(directory)
+    selected = select_export(exports, target, directory.url)
+    index = selected.decode_index(directory)
     verify_weights(directory, index)
     with translate_write_errors(directory.url):
-        if not directory.has_file(marker_name := get_marker_name(current.model_identity[0])):
-            directory.write_file(marker_name, b"")
-        replace_index(directory, previous, current, [part.weight_file for part in index.parts])
+        earlier = iterate_history(directory, get_previous_index_name(index.export_id))
+        remaining_ids = {index.export_id, *(each.export_id for each in earlier)}
+        for export in exports[: exports.index(selected)]:
+            if export.encoded.export_id not in remaining_ids:
+                withdraw_export(directory, export.encoded, selected.encoded.identity.digest)
+        replace_index(directory, selected.encoded, [part.weight_file for part in index.parts])

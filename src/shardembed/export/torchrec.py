@@ -21,7 +21,13 @@ from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.rounding import round_chunk
 from shardembed.export.rows import RowChunk, Rows, RowSource, build_array_source, get_table_region
 from shardembed.export.warm_start import WarmStartEntry
-from shardembed.export.writer import check_output, create_attempt_id, publish_export, write_part
+from shardembed.export.writer import (
+    check_output,
+    create_attempt_id,
+    delete_failed_attempts,
+    publish_export,
+    write_part,
+)
 from shardembed.models.code_description import build_stored_layout
 from shardembed.models.runner import DenseRunner
 from shardembed.numerics.rows import initialize_rows
@@ -208,6 +214,7 @@ def import_checkpoint(
         for tensor in runner.layout.tensors
     ]
     check_output(output_url)
+    delete_failed_attempts(output_url, job)
     attempt_id = create_attempt_id()
     state = np.zeros((len(values), layouts[-1].get_state_width(values.shape[1])), np.float32)
     dense_source = build_array_source(get_table_region(len(job.tables), layouts[-1]), values, state)

@@ -13,7 +13,7 @@ from shardembed.config.job import Job, TableConfig
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import InvalidExportError
+from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.input_mapping import InputMapping, find_input_mapping
 from shardembed.export.input_order import check_input_order
 from shardembed.export.reader import TableReader, create_table_readers
@@ -22,6 +22,8 @@ from shardembed.export.rows import Region, RowChunk
 from shardembed.models.layout import DenseLayout, DenseTensor
 from shardembed.numerics.rows import permute_rows
 from shardembed.system.threads import map_lazily
+
+MAX_SUMMARY_LINE_COUNT = 200
 
 Action = Literal["loaded", "grown", "resized", "initialized", "unused"]
 
@@ -40,6 +42,15 @@ class WarmStartReport(Struct, frozen=True):
 
     def format_lines(self) -> list[str]:
         return format_entries(f"Warm start from {self.path}", self.entries)
+
+    def format_summary(self) -> tuple[str, ...]:
+        """Return the first lines only, because every commit and the metadata store hold them."""
+        lines = self.format_lines()
+        if (omitted_count := len(lines) - MAX_SUMMARY_LINE_COUNT) > 0:
+            lines[-omitted_count:] = [
+                f"  {omitted_count:,} more, which `shardembed validate` lists"
+            ]
+        return tuple(lines)
 
 
 def format_entries(title: str, entries: Sequence[WarmStartEntry]) -> list[str]:
@@ -96,20 +107,34 @@ def compare_dense_tensor(tensor: DenseTensor, stored: DenseTensor | None) -> War
     return WarmStartEntry("dense tensor", tensor.name, "initialized", detail)
 
 
+def read_warm_start_index(job: Job) -> ExportIndex:
+    assert job.warm_start is not None
+    directory = ExportDirectory(job.warm_start.path)
+    try:
+        index = directory.read_index()
+        directory.check_file_sizes(index.get_files())
+    except (InvalidExportError, OSError) as error:
+        raise InvalidJobError(f"warm_start.path: {error}") from error
+    return index
+
+
 class WarmStart:
     """The export in `job.warm_start`, matched to the job's tables and dense tensors."""
 
-    def __init__(self, job: Job, layouts: Sequence[TableLayout], dense_layout: DenseLayout) -> None:
+    def __init__(
+        self,
+        job: Job,
+        layouts: Sequence[TableLayout],
+        dense_layout: DenseLayout,
+        index: ExportIndex | None = None,
+    ) -> None:
+        """`index` is the result of `read_warm_start_index`, if the caller has it."""
         assert job.warm_start is not None
         self._layouts = layouts
         self._dense_layout = dense_layout
         self._dense_mode = job.warm_start.dense_tensors
         self._directory = ExportDirectory(job.warm_start.path)
-        try:
-            self._index = self._directory.read_index()
-            self._directory.check_file_sizes(self._index.get_files())
-        except (InvalidExportError, OSError) as error:
-            raise InvalidJobError(f"warm_start.path: {error}") from error
+        self._index = index or read_warm_start_index(job)
         readers = create_table_readers(self._directory, self._index.tables, self._index.parts)
         self._readers = {reader.layout.name: reader for reader in readers}
         self._stored_tensors = {tensor.name: tensor for tensor in self._index.dense_layout.tensors}

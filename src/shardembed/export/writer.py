@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import errno
 import secrets
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -16,6 +17,7 @@ from shardembed.config.redaction import encode_redacted_json
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
+from shardembed.export.file_names import get_export_id, get_file_name
 from shardembed.export.index import (
     FORMAT_NAME,
     FORMAT_VERSION,
@@ -24,18 +26,15 @@ from shardembed.export.index import (
     ExportIndex,
     FileInfo,
     InvalidExportError,
+    OutputFullError,
     PartInfo,
     compute_checksum,
     find_inconsistency,
     get_part_files,
 )
 from shardembed.export.parts import RowRange, divide_sources, write_row_ranges
-from shardembed.export.publication import (
-    delete_other_attempts,
-    get_export_id,
-    get_file_name,
-    publish_index,
-)
+from shardembed.export.provenance import Provenance
+from shardembed.export.publication import delete_unused_exports, publish_index
 from shardembed.export.reader import create_table_readers, verify_part
 from shardembed.export.rows import RowSource
 from shardembed.models.layout import DenseLayout
@@ -54,7 +53,9 @@ def translate_write_errors(output_url: str) -> Iterator[None]:
     try:
         yield
     except (OSError, InvalidExportError) as error:
-        raise ExportError(f"cannot write the export to {output_url}: {error}") from error
+        is_full = getattr(error, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
+        error_type = OutputFullError if is_full else ExportError
+        raise error_type(f"cannot write the export to {output_url}: {error}") from error
 
 
 def check_writable(url: str, setting: str) -> None:
@@ -84,6 +85,26 @@ def check_output(output_url: str) -> None:
             ) from error
 
 
+def delete_failed_attempts(output_url: str, job: Job) -> None:
+    """Free the space of unpublished parts. Call it before the first `write_part` of an attempt."""
+    with translate_write_errors(output_url):
+        directory = ExportDirectory(output_url)
+        delete_unused_exports(directory, job.export.keep_count, keeps_withdrawn=True)
+
+
+@contextlib.contextmanager
+def delete_on_write_error(directory: ExportDirectory, prefixes: list[str]) -> Iterator[None]:
+    """`prefixes` selects the files to delete. It may grow until the context ends."""
+    try:
+        yield
+    except (OSError, InvalidExportError):
+        with contextlib.suppress(OSError):  # The next attempt deletes what remains.
+            for name in directory.list_files():
+                if name.startswith(tuple(prefixes)):
+                    directory.delete(name)
+        raise
+
+
 def write_part(
     output_url: str,
     job: Job,
@@ -101,6 +122,7 @@ def write_part(
     """
     export_id = compute_checksum(attempt_id.encode())
     has_failed = threading.Event()
+    prefixes: list[str] = []
 
     def report_progress(byte_count: int) -> None:
         if has_failed.is_set():
@@ -112,15 +134,17 @@ def write_part(
         report_progress(0)
         # The random suffix keeps a repeated call from overwriting files that may be published.
         suffix = f"{host_index:04d}-{part_index:04d}-{secrets.token_hex(4)}"
-        part = write_row_ranges(
-            directory, get_file_name(export_id, suffix), row_ranges, report_progress
-        )
+        prefixes.append(prefix := get_file_name(export_id, suffix))
+        part = write_row_ranges(directory, prefix, row_ranges, report_progress)
         for _ in verify_part(directory, layouts, part):
             report_progress(0)
         return part
 
-    with translate_write_errors(output_url), ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
-        directory = ExportDirectory(output_url)
+    with (
+        translate_write_errors(output_url),
+        delete_on_write_error(directory := ExportDirectory(output_url), prefixes),
+        ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor,
+    ):
         directory.create()
         futures = [
             executor.submit(write_verified_part, part_index, row_ranges)
@@ -143,8 +167,9 @@ def publish_export(
     parts: Sequence[PartInfo],
     summary: Summary,
     progress: TrainingProgress,
+    provenance: Provenance | None = None,
 ) -> None:
-    """Make the `parts` of all hosts the directory's export, and delete any earlier export."""
+    """Make the `parts` of all hosts the directory's export, and apply `export.keep_count`."""
     if reason := find_inconsistency(layouts, parts):
         raise ExportError(f"cannot publish the export to {output_url}: {reason}")
     export_id, *other_ids = {get_export_id(part.weight_file.name) for part in parts}
@@ -170,9 +195,10 @@ def publish_export(
             dense_layout=dense_layout,
             dense_file=write_dense_file(directory, export_id, layouts, dense_layout, parts),
             parts=tuple(parts),
+            provenance=provenance,
         )
         publish_index(directory, index)
-        delete_other_attempts(directory, export_id)
+        delete_unused_exports(directory, job.export.keep_count, keeps_withdrawn=False)
 
 
 def write_export(
@@ -183,10 +209,12 @@ def write_export(
     sources: Sequence[RowSource],
     summary: Summary,
     progress: TrainingProgress,
+    provenance: Provenance | None = None,
 ) -> None:
     """Write and publish an export from one process."""
+    delete_failed_attempts(output_url, job)
     parts = write_part(output_url, job, layouts, create_attempt_id(), 0, sources)
-    publish_export(output_url, job, layouts, dense_layout, parts, summary, progress)
+    publish_export(output_url, job, layouts, dense_layout, parts, summary, progress, provenance)
 
 
 def write_dense_file(

@@ -1,6 +1,6 @@
 """The result of an evaluation. Does not import NumPy."""
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 
 class LabelMetrics(Struct, frozen=True, omit_defaults=True):
@@ -17,6 +17,8 @@ class LabelMetrics(Struct, frozen=True, omit_defaults=True):
     normalized_entropy: float | None = None
     # The mean AUC within the groups of `evaluation.group_column`, weighted by their samples.
     grouped_auc: float | None = None
+    # For a raw output, 1 minus the squared error divided by that of always predicting the mean.
+    r_squared: float | None = None
 
 
 METRIC_TITLES = {
@@ -27,7 +29,18 @@ METRIC_TITLES = {
     "mae": "MAE",
     "normalized_entropy": "Normalized entropy",
     "grouped_auc": "Grouped AUC",
+    "r_squared": "R squared",
 }
+
+
+class LossSums(Struct, frozen=True):
+    """Weighted sums over each partition of the samples. Their spread gives the sampling error."""
+
+    weights: tuple[float, ...]
+    labels: dict[str, tuple[float, ...]]  # Cross-entropy, or the squared error of a raw output.
+    # Of `model.loss`. Empty without it, or if it was not finite for some sample.
+    custom: tuple[float, ...]
+    squared_weight: float  # Over all samples.
 
 
 class EvaluationResult(Struct, frozen=True):
@@ -35,6 +48,7 @@ class EvaluationResult(Struct, frozen=True):
     labels: dict[str, LabelMetrics]
     # The IDs outside their tables, which were scored as null.
     unseen_id_count: int = 0
+    losses: LossSums | UnsetType = UNSET  # Only in the evaluations of a job.
 
     @property
     def auc(self) -> float | None:

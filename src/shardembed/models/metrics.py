@@ -11,17 +11,24 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from shardembed.data.batch import SampleBatch
 from shardembed.errors import NumericError, PeerError
-from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
+from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics, LossSums
 from shardembed.models.exact_sums import ExactSums
 
 # AUC treats the logits in one bin as ties. A bin is 6e-5 wide at logit 0, and 2e-4 at logit 4.
 BIN_COUNT = 2**17
 BIN_LOGIT_SCALE = 4.0
+# Sample `i` is in partition `i % PARTITION_COUNT`. A prime is unlikely to be a period of the input.
+PARTITION_COUNT = 61
+# The weight, the squared weight, `model.loss`, and the weight of the samples that lack that loss.
+SHARED_COLUMN_COUNT = 4
+# Of the mean squared label. A smaller variance is rounding error.
+MIN_RELATIVE_VARIANCE = 1e-12
 
 
 class EncodedMetrics(Struct, array_like=True):
@@ -30,6 +37,7 @@ class EncodedMetrics(Struct, array_like=True):
     histograms: bytes
     totals: bytes
     groups: bytes
+    partitions: bytes
 
 
 class LabelTotals(NamedTuple):
@@ -40,6 +48,8 @@ class LabelTotals(NamedTuple):
     prediction: float
     absolute_error: float
     out_of_range_weight: float  # Of the labels outside [0, 1], for which AUC is undefined.
+    label: float
+    squared_label: float
 
 
 class MetricAccumulator:
@@ -55,14 +65,16 @@ class MetricAccumulator:
         self._totals = ExactSums(len(LabelTotals._fields) * len(label_names))
         # Per label: the groups' weights times their AUCs, and their weights.
         self._groups = ExactSums(2 * len(label_names))
+        # Per partition: the shared columns, and the loss of each label.
+        self._partitions = ExactSums(PARTITION_COUNT * (SHARED_COLUMN_COUNT + len(label_names)))
 
     def add(
         self,
         logits: NDArray[np.float32],
         labels: NDArray[np.float32],
         sample_weights: NDArray[np.float32],
-    ) -> None:
-        """Add samples. `logits` and `labels` have the shape [sample_count, label_count]."""
+    ) -> NDArray[np.float64]:
+        """Add samples, and return their losses. All matrices are [sample_count, label_count]."""
         shape = (len(sample_weights), len(self.label_names))
         scores = logits.astype(np.float64).reshape(shape)
         if not np.isfinite(scores).all():
@@ -73,7 +85,10 @@ class MetricAccumulator:
         predictions = np.where(self._is_raw, scores, np.exp(scores - softplus))
         errors = np.abs(predictions - targets)
         losses = np.where(self._is_raw, errors**2, softplus - targets * scores)
-        terms = np.stack([np.ones(shape), losses, predictions, errors, np.abs(targets - 0.5) > 0.5])
+        is_out_of_range = np.abs(targets - 0.5) > 0.5
+        terms = np.stack(
+            [np.ones(shape), losses, predictions, errors, is_out_of_range, targets, targets**2]
+        )
         weights = sample_weights[:, None]
         total_indices = np.arange(len(terms) * shape[1]).reshape(len(terms), 1, -1)
         self._totals.add_values(total_indices, terms * weights)
@@ -84,6 +99,23 @@ class MetricAccumulator:
             np.stack([indices, indices + 1]), np.stack([1 - targets, targets]) * weights
         )
         self.sample_count += shape[0]
+        return losses
+
+    def add_outputs(
+        self, outputs: NDArray[np.float32], batch: SampleBatch, positions: NDArray[np.int64]
+    ) -> None:
+        """Like `add` for the result of `predict_with_loss`, but also collect the `LossSums`.
+
+        `positions` has the index of each sample in the evaluation data.
+        """
+        label_count, weights = len(self.label_names), batch.sample_weights
+        losses = self.add(outputs[:, :label_count], batch.labels, weights)
+        custom = outputs[:, -1] if outputs.shape[1] > label_count else np.full(len(weights), np.nan)
+        is_finite = np.isfinite(custom)
+        shared = [np.ones(len(weights)), weights, np.where(is_finite, custom, 0), ~is_finite]
+        terms = np.column_stack([*shared, losses]).astype(np.float64) * weights[:, None]
+        indices = positions[:, None] % PARTITION_COUNT * terms.shape[1] + np.arange(terms.shape[1])
+        self._partitions.add_values(indices, terms)
 
     def add_groups(
         self, label_index: int, aucs: NDArray[np.float64], weights: NDArray[np.float64]
@@ -99,6 +131,7 @@ class MetricAccumulator:
             self._histograms.encode_state(),
             self._totals.encode_state(),
             self._groups.encode_state(),
+            self._partitions.encode_state(),
         )
         return zlib.compress(msgspec.msgpack.encode(encoded), 1)
 
@@ -108,6 +141,7 @@ class MetricAccumulator:
             self._histograms.merge_state(state.histograms)
             self._totals.merge_state(state.totals)
             self._groups.merge_state(state.groups)
+            self._partitions.merge_state(state.partitions)
         except (zlib.error, msgspec.DecodeError, ValueError, IndexError) as error:
             raise PeerError(f"another process sent invalid metrics: {error}") from error
         self.sample_count += state.sample_count
@@ -124,6 +158,17 @@ class MetricAccumulator:
             self.sample_count,
             dict(zip(self.label_names, metrics, strict=True)),
             self.unseen_id_count,
+            self._get_loss_sums(),
+        )
+
+    def _get_loss_sums(self) -> LossSums | UnsetType:
+        columns = self._partitions.get_sums().reshape(PARTITION_COUNT, -1).T.tolist()
+        weights, squared_weights, custom, missing_weights, *losses = map(tuple, columns)
+        if not any(weights):
+            return UNSET
+        labels = dict(zip(self.label_names, losses, strict=True))
+        return LossSums(
+            weights, labels, () if any(missing_weights) else custom, sum(squared_weights)
         )
 
 
@@ -141,7 +186,10 @@ def compute_label_metrics(
     metrics = LabelMetrics(auc, loss, calibration, grouped_auc=grouped_auc)
     if is_raw and loss is not None:
         mean_absolute_error = totals.absolute_error / totals.weight
-        return replace(metrics, log_loss=None, rmse=loss**0.5, mae=mean_absolute_error)
+        metrics = replace(metrics, log_loss=None, rmse=loss**0.5, mae=mean_absolute_error)
+        deviation_sum = totals.squared_label - totals.label**2 / totals.weight
+        is_constant = deviation_sum <= MIN_RELATIVE_VARIANCE * totals.squared_label
+        return replace(metrics, r_squared=None if is_constant else 1 - totals.loss / deviation_sum)
     if auc is None:
         return metrics
     entropy = -sum(each * math.log(each / totals.weight) for each in (negative_sum, label_sum))

@@ -1,11 +1,13 @@
 """Checks of a job on one machine, before a cluster is reserved."""
 
+import datetime
 import os
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
 
+from shardembed.config.deadline import check_deadline, parse_deadline
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.data.batch import SampleBatch, slice_batch
@@ -13,8 +15,10 @@ from shardembed.data.extents import InputReader, build_extents
 from shardembed.data.groups import check_group_column
 from shardembed.data.invalid_rows import SkippedRows, SkippedSample, read_valid_batches
 from shardembed.data.listing import Listing, list_dataset
+from shardembed.data.overlap import check_held_out
 from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
+from shardembed.export.quality_gate import describe_inactive_gate
 from shardembed.export.rows import get_table_region
 from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import check_output, check_writable
@@ -83,6 +87,7 @@ def run_checks(
     With `is_full`, every input row and every warm-start row is read.
     """
     os.environ.update(get_worker_environment(job))  # PyTorch reads these variables on import.
+    check_deadline(job.training, parse_deadline(job.training.deadline, datetime.datetime.now()))
     listing = list_dataset(job, "train")
     description, samples, skipped = check_data(job, listing, is_full, SkippedRows())
     schedule = StepSchedule(job, listing, "train")
@@ -92,6 +97,7 @@ def run_checks(
     if (eval_listing := list_dataset(job, "eval")).files:
         description, _, skipped = check_data(job, eval_listing, is_full, skipped)
         check_group_column(job, eval_listing)
+        check_held_out(job, listing, eval_listing)
         yield Check("evaluation data", description)
     if skipped.row_count:
         lines = [f"{skipped.row_count:,} will be skipped", *skipped.messages]
@@ -99,6 +105,8 @@ def run_checks(
     if output_url is not None:
         check_output(output_url)
         yield Check("output", f"{output_url} is writable")
+        notice = describe_inactive_gate(job, eval_listing.sample_count > 0)
+        yield Check("quality gate", notice or "active", is_warning=notice is not None)
     if job.commit.url is not None:
         check_writable(job.commit.url, "commit.url")
         yield Check("commit.url", f"{job.commit.url} is writable")

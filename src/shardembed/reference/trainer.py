@@ -4,6 +4,8 @@ It shares the kernels and the dense model with the cluster, but no plan, exchang
 Micro-batches run in order. Threads only pool their inputs, and work on separate tables.
 """
 
+import functools
+import logging
 import math
 import os
 import threading
@@ -24,14 +26,20 @@ from shardembed.data.groups import GroupReader, check_group_column
 from shardembed.data.interleaving import compute_interleaved_order, predict_interleaved
 from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
 from shardembed.data.listing import list_dataset
+from shardembed.data.overlap import check_held_out
 from shardembed.data.reader import iterate_batches, iterate_loader
 from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.schedule import StepSchedule
 from shardembed.errors import QualityGateError
+from shardembed.export.baseline import build_baseline
+from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
+from shardembed.export.index import ExportIndex
+from shardembed.export.lineage import find_earlier_result, list_lineage
 from shardembed.export.model import isolate_torch_state
-from shardembed.export.quality_gate import describe_regression
+from shardembed.export.provenance import Provenance, build_provenance
 from shardembed.export.rows import RowChunk, build_sparse_source, get_table_region
-from shardembed.export.warm_start import WarmStart
+from shardembed.export.verdict import Candidate, judge_candidate
+from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import check_output, write_export
 from shardembed.models.environment import apply_arithmetic_environment
 from shardembed.models.grouped_auc import GroupedScores
@@ -55,6 +63,8 @@ from shardembed.system.linux import get_core_count
 from shardembed.telemetry.summary import Summary
 
 MAX_THREAD_COUNT = 4
+
+logger = logging.getLogger(__name__)
 
 # Samples and their vectors.
 MicroBatch = tuple[SampleBatch, NDArray[np.float32]]
@@ -88,7 +98,7 @@ class ReferenceTrainer:
         description = describe_model(self.runner)
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self._interleaves_predictions = description.interleaves_predictions
-        self._dense_layout = dense_layout
+        self.dense_layout = dense_layout
         self.layouts = build_table_layouts(job, dense_layout.row_count)
         self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
         self.dense_values = self.runner.get_initial_values()
@@ -100,8 +110,10 @@ class ReferenceTrainer:
         self._dense_sums = np.zeros(self.dense_values.shape)
         self._vector_buffer, self._sum_buffer = ReusableBuffer(), SumBuffer()
         self._executor = ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count()))
+        self.warm_start_index: ExportIndex | None = None
         if job.warm_start is not None:
-            self._load_warm_start(WarmStart(job, self.layouts, dense_layout))
+            self.warm_start_index = index = read_warm_start_index(job)
+            self._load_warm_start(WarmStart(job, self.layouts, dense_layout, index))
         self.runner.bind_values(self.dense_values)
 
     def run_step(self, batch: SampleBatch) -> None:
@@ -129,24 +141,36 @@ class ReferenceTrainer:
     def evaluate(
         self, batches: Iterable[SampleBatch], groups: GroupedScores | None = None
     ) -> EvaluationResult:
-        metrics = MetricAccumulator(self.job.data.label_names, self._dense_layout.raw_labels)
+        from shardembed.models.objective import predict_with_loss
+
+        predict = functools.partial(predict_with_loss, self.runner)
+        metrics = MetricAccumulator(self.job.data.label_names, self.dense_layout.raw_labels)
         for batch in batches:
-            scores = (self.predict_logits(batch), batch.labels, batch.sample_weights)
+            outputs = self._predict_batch(predict, batch)
+            positions = metrics.sample_count + np.arange(batch.sample_count)
+            metrics.add_outputs(outputs, batch, positions)
             if groups:
-                groups.add_scores(metrics.sample_count + np.arange(batch.sample_count), *scores)
-            metrics.add(*scores)
+                logits = outputs[:, : len(metrics.label_names)]
+                groups.add_scores(positions, logits, batch.labels, batch.sample_weights)
         if groups:
             groups.flush_scores(metrics)
         return metrics.get_result()
 
     def predict_logits(self, batch: SampleBatch) -> NDArray[np.float32]:
-        if self._interleaves_predictions:
-            return predict_interleaved(self.job, batch, self._predict_micro_batches)
-        return self._predict_micro_batches(batch)
+        return self._predict_batch(self.runner.predict_logits, batch)
 
-    def _predict_micro_batches(self, batch: SampleBatch) -> NDArray[np.float32]:
-        micro_batches = self._iterate_micro_batches(batch, self._find_rows(batch))
-        return np.concatenate([self.runner.predict_logits(*inputs) for inputs in micro_batches])
+    def _predict_batch(
+        self, predict: Callable[..., NDArray[np.float32]], batch: SampleBatch
+    ) -> NDArray[np.float32]:
+        """Concatenate the results of `predict` for each `MicroBatch`, in the order of `batch`."""
+
+        def predict_micro_batches(batch: SampleBatch) -> NDArray[np.float32]:
+            micro_batches = self._iterate_micro_batches(batch, self._find_rows(batch))
+            return np.concatenate([predict(*inputs) for inputs in micro_batches])
+
+        if self._interleaves_predictions:
+            return predict_interleaved(self.job, batch, predict_micro_batches)
+        return predict_micro_batches(batch)
 
     def get_chunks(self) -> list[RowChunk]:
         """Return the allocated rows of each table, the dense table last."""
@@ -163,11 +187,12 @@ class ReferenceTrainer:
         )
         return format_digest(total % 2**64)
 
-    def export_model(self, output: str, summary: Summary) -> None:
+    def export_model(
+        self, output: str, summary: Summary, provenance: Provenance | None = None
+    ) -> None:
         sources = list(map(build_sparse_source, self.layouts, self.get_chunks()))
-        write_export(
-            output, self.job, self.layouts, self._dense_layout, sources, summary, self.progress
-        )
+        layouts = (self.layouts, self.dense_layout)
+        write_export(output, self.job, *layouts, sources, summary, self.progress, provenance)
 
     def _load_warm_start(self, warm_start: WarmStart) -> None:
         for index, layout in enumerate(self.layouts):
@@ -306,19 +331,38 @@ def run_reference(
 ) -> dict[str, Any]:
     """Train, evaluate and export `job`, and return its summary. `on_step` follows each step."""
     launch_time = time.monotonic()
-    train_listing, eval_listing = list_dataset(job, "train"), list_dataset(job, "eval")
+    output = None if output is None else os.fspath(output)
+    train_listing = list_dataset(job, "train", hashes_content=True)
+    eval_listing = list_dataset(job, "eval", train_listing, hashes_content=True)
+    check_held_out(job, train_listing, eval_listing)
     groups = None
     if job.evaluation.group_column and eval_listing.sample_count:
         check_group_column(job, eval_listing)
         groups = GroupedScores(GroupReader(job, eval_listing), len(job.data.label_names))
     if output is not None:
-        check_output(os.fspath(output))
+        check_output(output)
     apply_arithmetic_environment(job)
     with isolate_torch_state():
-        trainer = ReferenceTrainer(job, StepSchedule(job, train_listing, "train").step_count)
-        baseline = None
-        if job.warm_start and eval_listing.sample_count:
-            baseline = trainer.evaluate(iterate_batches(job, eval_listing, "eval"), groups)
+        step_count = StepSchedule(job, train_listing, "train").step_count
+        trainer = ReferenceTrainer(job, step_count)
+        layout, index, baseline = trainer.dense_layout, trainer.warm_start_index, None
+        provenance = build_provenance(job, layout, (train_listing, eval_listing), time.time())
+        if index and (earlier := find_earlier_result(job, provenance, index, output)):
+            logger.warning(earlier.message)
+            return add_wall_seconds(earlier.summary, launch_time)
+        if index:
+            provenance = provenance.add_ancestors(list_lineage(index))
+        if index and eval_listing.sample_count:
+            baseline = build_baseline(
+                job,
+                layout,
+                index,
+                trainer.evaluate(iterate_batches(job, eval_listing, "eval"), groups),
+                eval_listing.fingerprint,
+                lambda: merge_shares(
+                    index, [run_share(ScoringShare(job, eval_listing, index.export_id))]
+                ),
+            )
         step_times = [time.monotonic()]
         skipped, queue = SkippedRows(), SkippedSampleQueue(job)
         for batch in iterate_batches(job, train_listing, "train", skipped_samples=queue):
@@ -346,7 +390,8 @@ def run_reference(
         stop_reason="completed" if is_complete else "max_steps",
         train_loss=progress.train_loss,
     )
-    summary = summary.add_skipped_rows(skipped).add_evaluation(evaluation, baseline)
+    summary = summary.add_skipped_rows(skipped)
+    summary = summary.add_evaluation(evaluation, baseline.served_result if baseline else None)
     if progress.step:
         median, tail = np.percentile(np.diff(step_times), [50, 99]).tolist()
         summary = replace(
@@ -355,10 +400,16 @@ def run_reference(
             step_seconds_p99=tail,
             committed_samples_per_second=progress.sample_count / (step_times[-1] - step_times[0]),
         )
-    regression = describe_regression(job, summary)
-    if output is not None and not regression:
-        trainer.export_model(os.fspath(output), summary)
-    document = replace(summary, wall_seconds=time.monotonic() - launch_time).build_document()
-    if regression:
-        raise QualityGateError(regression, document)
-    return document
+    candidate = Candidate(job, layout, provenance, summary, evaluation, baseline, step_count)
+    verdict = judge_candidate(candidate, output)
+    if output is not None and verdict.is_publishable:
+        trainer.export_model(output, summary, provenance)
+    if verdict.exit_status:
+        raise QualityGateError(verdict.message, add_wall_seconds(summary, launch_time))
+    if verdict.message:
+        logger.warning(verdict.message)
+    return add_wall_seconds(summary, launch_time)
+
+
+def add_wall_seconds(summary: Summary, launch_time: float) -> dict[str, Any]:
+    return replace(summary, wall_seconds=time.monotonic() - launch_time).build_document()

@@ -2,6 +2,7 @@
 
 import secrets
 
+import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
@@ -19,6 +20,10 @@ from shardembed.telemetry.status import Phase
 from shardembed.telemetry.summary import Summary
 
 RESUME_ADVICE = "To continue, run `shardembed resume` and start the agents again."
+# etcd refuses requests above 1.5 MiB by default, and every heartbeat's reply carries the outcome.
+MAX_OUTCOME_BYTES = 256 << 10
+MAX_TEXT_LENGTH = 4000
+MAX_SHORTENED_ITEM_COUNT = 10
 
 
 class Outcome(Struct, frozen=True, kw_only=True):
@@ -41,6 +46,20 @@ class Outcome(Struct, frozen=True, kw_only=True):
         if self.exit_status in (JobStoppedError.exit_status, RecoverableError.exit_status):
             return "stopped"
         return "failed" if self.exit_status else "finished"
+
+    def limit_size(self) -> "Outcome":
+        """Shorten all that grows with the job, if the outcome exceeds `MAX_OUTCOME_BYTES`."""
+        if len(encoded := msgspec.json.encode(self)) <= MAX_OUTCOME_BYTES:
+            return self
+        document = msgspec.json.decode(encoded)
+        document["message"] = self.message[:MAX_TEXT_LENGTH]
+        for key, value in (document["summary"] or {}).items():
+            if isinstance(value, list):
+                lines = value[:MAX_SHORTENED_ITEM_COUNT]
+                document["summary"][key] = [line[:MAX_TEXT_LENGTH] for line in lines]
+            elif isinstance(value, dict):
+                document["summary"][key] = dict(list(value.items())[:MAX_SHORTENED_ITEM_COUNT])
+        return msgspec.convert(document, Outcome)
 
     def get_summary(self, wall_seconds: float) -> Summary:
         """Return the summary, or raise the error that ended the run."""

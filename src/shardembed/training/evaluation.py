@@ -30,7 +30,7 @@ class EvaluationGraph:
         vectors: GrowingBuffer,
         locations: RowLocationTable | None,
     ) -> None:
-        self._label_count = len(job.data.label_names)
+        self._output_count = len(job.data.label_names) + (job.model.loss is not None)
         size = job.training.micro_batch_size
         builder = RequestBuilder(graph.routing, size, vectors, graph.worker_count, 0, 0)
         self._index = index = IndexNodes(
@@ -53,7 +53,10 @@ class EvaluationGraph:
     def iterate_logits(
         self, engine: Engine, step_count: int
     ) -> Iterator[tuple[SampleBatch, NDArray[np.float32]]]:
-        """Yield this host's samples of each step with their logits, which last until the next."""
+        """Yield this host's samples of each step, and their results of `predict_with_loss`.
+
+        Both last until the next step.
+        """
         for _ in range(step_count):
             request = engine.take_request(LOGIT_QUEUE)
             batch = engine.get_result(self._index.batch, request.iteration)
@@ -62,12 +65,14 @@ class EvaluationGraph:
 
     def _allocate_logits(self, task: Task) -> NDArray[np.float32]:
         sample_count = task.get_result(self._index.batch).sample_count
-        return task.scope.create_array(np.float32, sample_count, self._label_count)
+        return task.scope.create_array(np.float32, sample_count, self._output_count)
 
     def _predict_micro_batch(
         self, task: Task, index: int, batch: SampleBatch, vectors: NDArray[np.float32]
     ) -> None:
+        from shardembed.models.objective import predict_with_loss  # The agent does not load torch.
+
         runner = task.context.runner
         start = index * runner.job.training.micro_batch_size
-        logits = runner.predict_logits(batch, vectors)
+        logits = predict_with_loss(runner, batch, vectors)
         task.get_result(self._logits)[start : start + batch.sample_count] = logits

@@ -44,12 +44,15 @@ class Evaluator:
             self._groups = GroupedScores(reader, len(label_names), *host, self._gather_values)
         own_metrics, metrics = (MetricAccumulator(label_names, self._raw_labels) for _ in range(2))
         results = self._graph.iterate_logits(self._engine, schedule.step_count)
-        for step, (batch, logits) in enumerate(results):
+        for step, (batch, outputs) in enumerate(results):
             reach_fault_point("evaluation.scored", step=step, host_index=loader.host_index)
-            scores = (logits, batch.labels, batch.sample_weights)
-            own_metrics.add(*scores)
-            if self._groups and batch.sample_count:
-                self._groups.add_scores(list_positions(loader, step), *scores)
+            if not batch.sample_count:
+                continue
+            positions = list_positions(loader, step)
+            own_metrics.add_outputs(outputs, batch, positions)
+            if self._groups:
+                logits = outputs[:, : len(label_names)]
+                self._groups.add_scores(positions, logits, batch.labels, batch.sample_weights)
         if self._groups:
             self._groups.flush_scores(own_metrics)
         own_metrics.sample_count -= loader.skipped_samples.row_count

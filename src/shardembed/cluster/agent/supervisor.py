@@ -27,7 +27,7 @@ from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.errors import RESUMABLE_EXIT_STATUS, JobStoppedError, PeerError, RecoverableError
 from shardembed.export.inspection import has_model
-from shardembed.export.rollback import describe_replacement
+from shardembed.export.lineage import describe_replacement
 from shardembed.metadata.store import MetadataUnavailableError
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import ProgressEvent

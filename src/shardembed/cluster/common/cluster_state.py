@@ -5,9 +5,11 @@ from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import Manifest, decode_record
 from shardembed.cluster.common.identity import JobIdentity
+from shardembed.config.deadline import Deadline
 from shardembed.config.identity import describe_arithmetic
 from shardembed.data.invalid_rows import SkippedRows
-from shardembed.export.quality_gate import Baseline
+from shardembed.export.baseline import Baseline
+from shardembed.export.provenance import Provenance
 from shardembed.planner.cluster import KernelTimes, LinkDescription
 from shardembed.planner.correction import Correction
 from shardembed.planner.statistics import Statistics
@@ -28,6 +30,8 @@ class ClusterState(Struct, frozen=True):
     skipped_rows: SkippedRows = SkippedRows()
     baseline: Baseline | None = None
     correction: Correction = Correction()
+    provenance: Provenance | None = None
+    deadline: Deadline | None = None
 
 
 def decode_cluster_state(manifest: Manifest) -> ClusterState:

@@ -17,7 +17,7 @@ from shardembed.errors import (
     ShardembedError,
     WorkerError,
 )
-from shardembed.export.index import ExportError
+from shardembed.export.index import ExportError, OutputFullError
 from shardembed.outages import is_outage
 from shardembed.telemetry.outcome import build_error_outcome, describe_error
 
@@ -41,6 +41,8 @@ def classify_error(error: Exception, addresses: Sequence[str]) -> Failure:
     """Any error that a new generation cannot be expected to avoid is fatal."""
     if not isinstance(error, ShardembedError):
         logger.error("Unexpected error in a generation", exc_info=error)
+    if isinstance(error, OutputFullError):  # Each attempt has already freed what it could.
+        return Failure(kind="fatal", message=describe_error(error), exit_status=error.exit_status)
     peer_index = error.host_index if isinstance(error, PeerError) else None
     peer_address = None if peer_index is None else addresses[peer_index]
     disk_address = error.address if isinstance(error, CommitWriteError) else None

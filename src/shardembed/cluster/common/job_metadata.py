@@ -255,7 +255,7 @@ class JobMetadata:
         # A stop request outlives the run, unless the job has finished.
         deletes = ("stop",) if outcome.has_finished_training else ()
         return self._try_transaction(
-            "outcome", state, ("coordinator",), {"outcome": outcome}, deletes
+            "outcome", state, ("coordinator",), {"outcome": outcome.limit_size()}, deletes
         )
 
     def _read_settled_state(self, aborted: threading.Event) -> JobState:

@@ -173,6 +173,12 @@ class EvaluationPart(Struct, frozen=True):
     skipped_samples: list[SkippedSample]
 
 
+class ScoreWarmStart(Struct, frozen=True, tag=True):
+    """Score a share of the evaluation data with the export itself."""
+
+    export_id: str
+
+
 class ReturnRows(Struct, frozen=True, tag=True):
     """Reload relocated rows into their shards from the last commit. The result is the digest."""
 
@@ -194,6 +200,7 @@ Command = (
     | Restore
     | Train
     | Evaluate
+    | ScoreWarmStart
     | ReturnRows
     | Export
     | ReportTotals

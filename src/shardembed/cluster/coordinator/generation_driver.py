@@ -22,12 +22,10 @@ from shardembed.cluster.common.messages import (
     CommitPart,
     Evaluate,
     EvaluationPart,
-    Export,
     Heartbeat,
     ReportTotals,
     Restore,
     RestoreResult,
-    ReturnRows,
     Train,
     TrainResult,
     get_commit_key,
@@ -35,18 +33,14 @@ from shardembed.cluster.common.messages import (
 from shardembed.cluster.common.resume import check_commit
 from shardembed.cluster.common.rpc import MAX_CONCURRENT_CALLS
 from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.model_publisher import ModelPublisher
 from shardembed.cluster.coordinator.plan_search import release_heap_memory
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.result_collector import ResultCollector
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
-from shardembed.errors import InvalidJobError, PeerError, QualityGateError
-from shardembed.export.index import PartInfo
-from shardembed.export.quality_gate import Baseline, describe_regression
-from shardembed.export.rollback import describe_replacement
-from shardembed.export.writer import publish_export
+from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
-from shardembed.storage.slots import has_relocation
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import map_in_threads
 from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
@@ -91,6 +85,7 @@ class GenerationDriver:
         self._cancellation = Cancellation()
         self.result_collector = ResultCollector(len(request.members), self._cancellation)
         self.deadline_reached = threading.Event()
+        self._publisher = ModelPublisher(host, self._run_command)
         self._state = GenerationState()
         self._fence: RunFence | None = None
         if (token := host.settings.run_token) and (
@@ -113,6 +108,10 @@ class GenerationDriver:
             cluster_state = decode_cluster_state(manifest)
             check_commit(manifest, cluster_state, self._host.job, prepared)
             self._update_state(committed_disk_ids=frozenset(cluster_state.disk_ids))
+        publisher = self._publisher
+        if outcome := publisher.begin_generation(self._state.head, cluster_state):
+            return outcome
+        self._update_state(deadline=publisher.deadline)
         skipped_rows = cluster_state.skipped_rows if cluster_state else SkippedRows()
         self._update_state(skipped_rows=skipped_rows)
         skipped_rows.check_limit(self._host.job)
@@ -147,8 +146,10 @@ class GenerationDriver:
         results: list[RestoreResult] = self._run_command(restore, RestoreResult)
         if manifest:
             commits.check_digests([result.digest for result in results])
-        progress = manifest.progress if manifest else build_initial_progress(results)
-        baseline = cluster_state.baseline if cluster_state else self._evaluate_warm_start(progress)
+        progress = manifest.progress if manifest else publisher.build_initial_progress(results)
+        baseline = cluster_state.baseline if cluster_state else publisher.score_warm_start(progress)
+        if self.request.is_restart or manifest is None:
+            publisher.log_expected_refusal(baseline)
         self._update_state(baseline=baseline)
         if self._state.head and progress.step == prepared.step_count:
             self._update_state(finish_time=self._state.head.time)
@@ -174,6 +175,8 @@ class GenerationDriver:
             correction=placement.hardware.correction,
             warm_start_id=(cluster_state or results[0]).warm_start_id,
             baseline=baseline,
+            provenance=publisher.provenance,
+            deadline=publisher.deadline,
         )
         self._update_state(warm_start_report=cluster_state.warm_start_report)
         progress = self._commit_snapshots(commits, cluster_state)
@@ -329,54 +332,29 @@ class GenerationDriver:
                 self._host.events.append(RowSkippedEvent(reason=sample.message))
         return skipped_rows
 
-    def _evaluate_warm_start(self, progress: TrainingProgress) -> Baseline | None:
-        listing = self._host.get_prepared_job().eval_listing
-        if not self._host.job.warm_start or not listing.sample_count:
-            return None
-        parts = self._run_command(Evaluate(progress), EvaluationPart)
-        return Baseline(parts[0].result, listing.fingerprint)
-
     def _finish_job(
         self, commits: CommitCoordinator, progress: TrainingProgress, stop_reason: StopReason
     ) -> Outcome:
-        host, prepared = self._host, self._host.get_prepared_job()
         evaluation = None
-        if prepared.eval_listing.sample_count:
+        if self._host.get_prepared_job().eval_listing.sample_count:
             self._enter_phase("evaluating")
             results = self._run_command(Evaluate(progress), EvaluationPart)
             self._update_state(skipped_rows=self._add_skipped_samples(results))
             evaluation = results[0].result
         summary = self._state.build_summary(stop_reason, evaluation)
-        output, refusal = host.settings.output, describe_regression(host.job, summary)
-        exit_status = QualityGateError.exit_status if refusal else 0
-        if output and not refusal:
-            self._enter_phase("exporting")
-            refusal = describe_replacement(output, summary.model_digest, self._state.finish_time)
-        if output and not refusal:
-            if commits.manifest and has_relocation(commits.manifest.plan):
-                commits.check_digests(self._run_command(ReturnRows(commits.manifest.segments), int))
-            host_parts = self._run_command(Export(output), list[PartInfo])
-            parts = [part for parts in host_parts for part in parts]
-            self._metadata.check_generation(self._get_generation(), self._cancellation.canceled)
-            if self._fence:
-                self._fence.check_token()
-            publish_export(
-                output, host.job, prepared.layouts, prepared.dense_layout, parts, summary, progress
-            )
+        outcome = self._publisher.publish_model(
+            commits,
+            self._state,
+            summary,
+            evaluation,
+            lambda: self._enter_phase("exporting"),
+            self._check_generation,
+        )
         self._enter_phase("finished")
-        fingerprint = prepared.completed_fingerprint if stop_reason != "deadline" else ""
-        return Outcome(
-            exit_status=exit_status,
-            message=refusal or "",
-            summary=summary,
-            completed_fingerprint=fingerprint,
-        )
+        return outcome
 
-
-def build_initial_progress(results: Sequence[RestoreResult]) -> TrainingProgress:
-    warm_start_ids = {result.warm_start_id for result in results}
-    if len(warm_start_ids) > 1:
-        raise InvalidJobError(
-            f"warm_start.path has {len(warm_start_ids)} different exports on the hosts of this job."
-        )
-    return TrainingProgress(adam_step_offsets=results[0].adam_step_offsets)
+    def _check_generation(self) -> None:
+        """Raise an error if another generation or run has replaced this one."""
+        self._metadata.check_generation(self._get_generation(), self._cancellation.canceled)
+        if self._fence:
+            self._fence.check_token()

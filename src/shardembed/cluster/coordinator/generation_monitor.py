@@ -148,8 +148,8 @@ class GenerationMonitor:
         return max(now - self._activity_time, now - self._commit_activity_time - interval_seconds)
 
     def _is_deadline_due(self, heartbeats: list[Heartbeat]) -> bool:
-        host = self._host
-        if host.deadline_time is None or not host.job.training.stop_at_deadline:
+        host, deadline = self._host, self.state.deadline
+        if deadline is None or not host.job.training.stop_at_deadline:
             return False
         prepared = host.get_prepared_job()
         model_bytes = sum(
@@ -160,7 +160,7 @@ class GenerationMonitor:
             prepared.eval_listing.sample_count,
             max((beat.samples_per_second for beat in heartbeats), default=0.0),
         )
-        return time.time() + finish_seconds >= host.deadline_time
+        return time.time() + finish_seconds >= deadline.time
 
 
 def add_host_name(failure: Failure, name: str) -> Failure:

@@ -9,9 +9,10 @@ from msgspec import Struct
 from shardembed.checkpoint.format.records import CommitHead, Manifest
 from shardembed.cluster.common.job_metadata import GenerationRecord
 from shardembed.cluster.common.summary import build_summary
+from shardembed.config.deadline import Deadline
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
-from shardembed.export.quality_gate import Baseline
+from shardembed.export.baseline import Baseline
 from shardembed.models.metrics import EvaluationResult
 from shardembed.planner.cost.estimate import Estimate
 from shardembed.telemetry.status import Phase
@@ -41,6 +42,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     store_call_time: float | None = None
     skipped_rows: SkippedRows | None = None  # None until the manifest has been read.
     baseline: Baseline | None = None
+    deadline: Deadline | None = None  # Also None until the manifest has been read.
     # If this generation runs no step, the Unix time of the job's last commit.
     finish_time: float = math.inf
     warm_start_report: tuple[str, ...] = ()
@@ -71,5 +73,5 @@ class GenerationState(Struct, frozen=True, kw_only=True):
             warm_start_report=list(self.warm_start_report) or msgspec.UNSET,
         )
         summary = summary.add_skipped_rows(self.skipped_rows)
-        baseline = self.baseline.result if self.baseline else None
+        baseline = self.baseline.served_result if self.baseline else None
         return summary.add_evaluation(evaluation, baseline).add_host_totals(self.totals)

@@ -1,0 +1,171 @@
+"""Scores a job's evaluation data with its warm start, under that export's own settings and code.
+
+A child process does it, because the job's model code may have the same module names.
+"""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Sequence
+
+import msgspec
+import numpy as np
+import psutil
+from msgspec import Struct
+from msgspec.structs import replace
+
+from shardembed.config.job import FORMAT_KEYS, Job
+from shardembed.data.files import InputUnavailableError
+from shardembed.data.invalid_rows import SkippedSampleQueue
+from shardembed.data.listing import Listing
+from shardembed.data.reader import iterate_batches
+from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.index import ExportIndex
+from shardembed.export.model import ExportedModel, open_export
+from shardembed.models.environment import get_worker_environment
+from shardembed.models.metrics import EvaluationResult, MetricAccumulator
+from shardembed.models.sources import verify_sources
+from shardembed.outages import is_outage
+from shardembed.system.linux import exit_with_parent
+
+# The keys of [data] that select and weight the samples. The others are part of the model.
+SAMPLE_KEYS = ("train", "eval", "eval_fraction", "sample_weight", "max_invalid_rows", *FORMAT_KEYS)
+# An export at a URL is copied to one host. At 100 MB/s this takes 6 minutes.
+MAX_DOWNLOAD_BYTES = 32 << 30
+POLL_SECONDS = 0.25
+MAX_ERROR_LENGTH = 300
+
+
+class ScoringShare(Struct, frozen=True):
+    job: Job
+    listing: Listing
+    export_id: str
+    host_index: int = 0
+    host_count: int = 1
+
+
+class ShareResult(Struct, frozen=True):
+    encoded_metrics: bytes = b""  # Empty for a host without samples.
+    error: str = ""
+    is_transient: bool = False
+
+
+def select_code_directory(job: Job, index: ExportIndex) -> str:
+    """Return the directory of the export's job, or that of `job`, if it has the export's code."""
+    if (code := index.dense_layout.code) is None:
+        if index.job.model.factory:
+            raise InvalidJobError("it has no hashes of its model code")
+        return index.job.base_directory
+    for directory in (index.job.base_directory, job.base_directory):
+        with contextlib.suppress(InvalidJobError):
+            verify_sources(replace(index.job, base_directory=directory), code.sources)
+            return directory
+    raise InvalidJobError(f"its model code is no longer in {index.job.base_directory}")
+
+
+def check_download_size(index: ExportIndex) -> None:
+    byte_count = sum(part.weight_file.byte_count for part in index.parts)
+    limit = min(MAX_DOWNLOAD_BYTES, shutil.disk_usage(tempfile.gettempdir()).free // 2)
+    if byte_count > limit:
+        raise InvalidJobError(f"its {byte_count:,} bytes exceed the download limit of {limit:,}")
+
+
+def score_share(share: ScoringShare) -> bytes:
+    job, listing = share.job, share.listing
+    assert job.warm_start
+    source = ExportDirectory(job.warm_start.path)
+    index = source.read_index()
+    host_count = share.host_count if source.is_local else 1
+    batch_size = index.job.training.batch_size
+    share_size = -(-listing.sample_count // (batch_size * host_count)) * batch_size
+    if (position := share.host_index * share_size) >= listing.sample_count:
+        return b""
+    if not source.is_local:
+        check_download_size(index)
+    os.environ.update(get_worker_environment(index.job))  # PyTorch reads these variables on import.
+    data = replace(index.job.data, **{key: getattr(job.data, key) for key in SAMPLE_KEYS})
+    reading_job = replace(index.job, data=data, base_directory=job.base_directory)
+    listing = replace(
+        listing,
+        # The content checksums cover the columns of `job`.
+        files=tuple(replace(file, content_checksum=None) for file in listing.files),
+        row_start=listing.row_start + position,
+        row_stop=min(listing.row_start + position + share_size, listing.row_stop),
+    )
+    # The warm start has verified the checksums of the tables that it loaded.
+    with open_export(source.url, select_code_directory(job, index), False) as (directory, index):
+        if index.export_id != share.export_id:
+            raise RecoverableError(f"{source.url} was replaced while the job started")
+        model, skipped = ExportedModel(directory, index), SkippedSampleQueue(reading_job)
+        metrics = MetricAccumulator(model.label_names, model.raw_labels)
+        for batch in iterate_batches(reading_job, listing, "eval", skipped_samples=skipped):
+            positions = position + metrics.sample_count + np.arange(batch.sample_count)
+            metrics.add_outputs(model.predict_logits(batch, includes_loss=True), batch, positions)
+    metrics.sample_count -= skipped.row_count
+    return metrics.encode()
+
+
+def run_share(share: ScoringShare, on_poll: Callable[[bool], None] = lambda _: None) -> ShareResult:
+    """`on_poll` receives whether the child process has been active. It may raise to cancel."""
+    command = [sys.executable, "-P", "-m", __name__, str(os.getpid())]
+    with tempfile.TemporaryFile() as request:
+        request.write(msgspec.msgpack.encode(share))
+        request.seek(0)
+        process = subprocess.Popen(command, stdin=request, stdout=subprocess.PIPE, process_group=0)
+    with process:
+        try:
+            output = read_output(process, on_poll)
+        finally:
+            process.kill()
+    if process.returncode in (-signal.SIGINT, -signal.SIGTERM):
+        raise RecoverableError("a signal ended the scoring of the warm start")
+    if process.returncode:
+        return ShareResult(error=f"the scoring process exited with status {process.returncode}")
+    result = msgspec.msgpack.decode(output, type=ShareResult)
+    if result.is_transient:
+        raise InputUnavailableError(result.error)
+    return result
+
+
+def read_output(process: subprocess.Popen[bytes], on_poll: Callable[[bool], None]) -> bytes:
+    monitored, cpu_seconds = psutil.Process(process.pid), 0.0
+    while True:
+        try:
+            return process.communicate(timeout=POLL_SECONDS)[0]
+        except subprocess.TimeoutExpired:
+            previous_seconds, cpu_seconds = cpu_seconds, sum(monitored.cpu_times()[:2])
+            on_poll(cpu_seconds > previous_seconds)
+
+
+def merge_shares(index: ExportIndex, results: Sequence[ShareResult]) -> EvaluationResult | str:
+    """Return the export's metrics, or why it cannot be scored."""
+    metrics = MetricAccumulator(index.job.data.label_names, index.dense_layout.raw_labels)
+    for result in results:
+        if result.error:
+            return result.error
+        if result.encoded_metrics:
+            metrics.merge(result.encoded_metrics)
+    return metrics.get_result()
+
+
+def main() -> None:
+    exit_with_parent(int(sys.argv[1]))
+    with os.fdopen(os.dup(1), "wb") as output:
+        os.dup2(2, 1)  # Model code may print.
+        share = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=ScoringShare)
+        try:
+            result = ShareResult(score_share(share))
+        except (ShardembedError, OSError) as error:
+            is_transient = isinstance(error, RecoverableError) or is_outage(error)
+            message = str(error)[:MAX_ERROR_LENGTH].rstrip(".")
+            result = ShareResult(error=message, is_transient=is_transient)
+        output.write(msgspec.msgpack.encode(result))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,102 @@
+"""Retries of a job whose result is already its warm start, and descendants of withdrawn models."""
+
+import shutil
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from shardembed.config.loader import load_job
+from shardembed.errors import InvalidJobError, QualityGateError
+from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.reference.trainer import run_reference
+from tests.support.nights import Nights
+
+
+@pytest.fixture
+def nights(tmp_path):
+    nights = Nights(tmp_path)
+    nights.run_night()
+    return nights
+
+
+def test_retry_changes_nothing_even_after_a_later_night(nights, caplog):
+    path = nights.write_job()
+    digest = nights.run_job(path)["model_digest"]
+    history = describe_history(nights.output_directory)
+    shutil.copy(nights.directory / "night-1-train.parquet", nights.directory / "copy.parquet")
+    for overrides in (
+        [],
+        ["data.train=copy.parquet", "commit.interval_steps=3", "plan.packing=true"],
+    ):
+        assert nights.run_job(path, *overrides)["model_digest"] == digest
+        assert describe_history(nights.output_directory) == history
+    assert "Nothing was trained" in caplog.text
+    later_digest = nights.run_night()["model_digest"]
+    nights.run_job(path)
+    assert nights.read_published_digest() == later_digest
+
+
+def test_retry_with_another_output_is_refused(nights):
+    nights.run_job(path := nights.write_job())
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        run_reference(load_job(path), nights.directory / "staging")
+
+
+def test_new_rows_under_the_same_name_and_footer_are_trained(nights):
+    path, data_path = nights.write_job(), nights.directory / "night-1-train.parquet"
+    table, digests, footers = pq.read_table(data_path), set(), set()
+    for order in (np.arange(len(table)), np.arange(len(table))[::-1]):
+        pq.write_table(table.take(order), data_path, compression="none", use_dictionary=False)
+        footers.add(data_path.read_bytes()[-1000:])
+        digests.add(nights.run_job(path)["model_digest"])
+    assert (len(footers), len(digests)) == (1, 2)
+
+
+def test_later_stage_may_train_on_the_same_files(nights):
+    digest = nights.run_job(path := nights.write_job())["model_digest"]
+    assert nights.run_job(path, "training.epochs=2")["model_digest"] != digest
+
+
+def test_retry_does_not_publish_a_withdrawn_model(nights, caplog):
+    expected = nights.read_published_digest()
+    nights.run_job(path := nights.write_job())
+    restore_previous_export(nights.output_directory)
+    nights.run_job(path)
+    assert nights.read_published_digest() == expected and "it was rolled back" in caplog.text
+
+
+@pytest.mark.parametrize("output_name", ["model", "other"])
+def test_rollback_during_training_withholds_the_model(nights, output_name):
+    withdrawn = nights.run_night()["model_digest"]
+
+    def roll_back(trainer):
+        if trainer.progress.step == 3:
+            restore_previous_export(nights.output_directory)
+
+    with pytest.raises(QualityGateError, match=f"descends from the model {withdrawn}"):
+        run_reference(load_job(nights.write_job()), nights.directory / output_name, roll_back)
+    assert nights.run_night()["model_digest"] == nights.read_published_digest()
+
+
+def test_distant_descendant_is_withheld_until_its_ancestor_is_restored(nights):
+    withdrawn = nights.run_night()["model_digest"]
+    run_reference(load_job(nights.write_job()), nights.directory / "branch")
+    restore_previous_export(nights.output_directory)
+    path = nights.write_job(warm_start={"path": "branch"})
+    with pytest.raises(QualityGateError, match="rolled back"):
+        nights.run_job(path)
+    restore_previous_export(nights.output_directory, withdrawn)
+    assert nights.run_job(path)["model_digest"] == nights.read_published_digest()
+
+
+def test_job_does_not_replace_the_model_of_a_later_job(nights):
+    job, digests = load_job(nights.write_job()), []
+
+    def run_later_night(trainer):
+        if trainer.progress.step == 3:
+            digests.append(nights.run_night()["model_digest"])
+
+    with pytest.raises(QualityGateError, match="started after this one"):
+        run_reference(job, nights.output_directory, run_later_night)
+    assert digests == [nights.read_published_digest()]

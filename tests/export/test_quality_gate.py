@@ -1,0 +1,168 @@
+"""Which nights the gate withholds. `reference` shares the gate with clusters."""
+
+import numpy as np
+import pytest
+
+from shardembed.errors import QualityGateError
+from shardembed.export.baseline import Baseline, RecordedEvaluation
+from shardembed.export.quality_gate import find_gate_failure
+from shardembed.export.scoring import ScoringRequest, evaluate_files
+from tests.support.jobs import create_job
+from tests.support.nights import CITY_TABLE, ITEM_TABLE, MODEL_SOURCE, Nights
+from tests.support.simulated_nights import evaluate_simulated_models
+
+FACTORY = {"factory": "nightly_model:Model"}
+MASKED = {
+    "data": {"label": ["label", "purchase"]},
+    "model": FACTORY | {"loss": "nightly_model:compute_masked_loss"},
+}
+REGRESSION = {
+    "data": {"label": "seconds"},
+    "model": {"loss": "nightly_model:compute_squared_error"},
+}
+
+
+def shuffle(values):
+    return np.random.default_rng(0).permutation(values)
+
+
+def invert(values):
+    return 1 - values
+
+
+def check_withheld(nights, message, *arguments, **options):
+    digest = nights.read_published_digest()
+    with pytest.raises(QualityGateError, match=message) as refusal:
+        nights.run_night(*arguments, **options)
+    assert nights.read_published_digest() == digest
+    return refusal.value.summary
+
+
+@pytest.mark.parametrize(
+    ("sections", "corrupt", "message"),
+    [
+        ({}, {"label": invert}, "AUC of 0.1"),
+        ({}, {"label": shuffle}, "input may be corrupt"),
+        ({}, {"item": shuffle}, "input may be corrupt"),
+        ({}, {"price": lambda values: 100 * values}, "input may be corrupt"),
+        ({}, {"label": lambda values: values * (np.arange(len(values)) % 5 == 0)}, "a constant"),
+        ({}, {"label": np.zeros_like}, "no label of the evaluation data has both classes"),
+        (MASKED, {"purchase": np.zeros_like}, "label 'purchase' of the warm start has no AUC"),
+        (MASKED, {"label": shuffle}, "input may be corrupt"),
+        (REGRESSION, {"seconds": shuffle}, "input may be corrupt"),
+        (REGRESSION, {"seconds": lambda values: values / 1000}, "input may be corrupt"),
+        (REGRESSION, {"seconds": np.zeros_like}, "constant values"),
+        ({"data": {"sample_weight": "city"}}, {"city": np.zeros_like}, "positive weight"),
+    ],
+)
+def test_corrupt_log_with_a_corrupt_holdout_is_withheld(tmp_path, sections, corrupt, message):
+    nights = Nights(tmp_path, **sections)
+    nights.run_night(sample_count=12000)
+    check_withheld(nights, message, corrupt)
+    assert nights.run_night()["model_digest"] == nights.read_published_digest()
+
+
+def test_intended_shift_is_published_on_request(tmp_path):
+    nights = Nights(tmp_path)
+    nights.run_night()
+    summary = nights.run_night({"label": invert}, export={"max_data_shift": "off"})
+    assert summary["model_digest"] == nights.read_published_digest()
+
+
+def test_inverted_labels_are_withheld_after_a_night_without_evaluation(tmp_path):
+    nights = Nights(tmp_path)
+    nights.run_night(data={"eval": None})
+    check_withheld(nights, "labels may be inverted", {"label": invert})
+
+
+def test_metrics_on_training_files_are_no_evidence_of_a_shift(tmp_path):
+    nights = Nights(tmp_path, data={"dense_features": []})
+    options = {"sample_count": 40, "training": {"epochs": 100}}
+    assert nights.run_night(data={"eval": "night-0-train.parquet"}, **options)["eval_auc"] > 0.9
+    assert nights.run_night()["model_digest"] == nights.read_published_digest()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"tables": [ITEM_TABLE, CITY_TABLE]},
+        {"data": {"dense_transform": "signed_log1p"}},
+        {"data": {"dense_features": []}},
+        {"data": {"label": ["label", "purchase"]}},
+        {"warm_start": {"dense_tensors": "initialize"}},
+    ],
+    ids=["added table", "transform", "removed column", "added label", "new dense tensors"],
+)
+def test_baseline_is_the_export_as_it_serves(tmp_path, change):
+    nights = Nights(tmp_path, model=FACTORY)
+    nights.run_night()
+    summary = check_withheld(nights, "rose from", {"label": shuffle}, False, **change)
+    paths = [str(tmp_path / "night-1-eval.parquet")]
+    served = evaluate_files(ScoringRequest(str(nights.output_directory), paths, has_labels=True))
+    assert summary["warm_start_metrics"]["label"]["log_loss"] == served.log_loss
+
+
+def test_good_night_with_an_added_table_is_published(tmp_path):
+    nights = Nights(tmp_path, **MASKED)
+    nights.run_night()
+    summary = nights.run_night(tables=[ITEM_TABLE, CITY_TABLE], sample_count=12000)
+    assert summary["model_digest"] == nights.read_published_digest()
+
+
+def test_export_whose_code_is_gone_is_judged_by_its_own_metrics(tmp_path):
+    nights = Nights(tmp_path, model=FACTORY)
+    nights.run_night()
+    (tmp_path / "nightly_model.py").write_text(MODEL_SOURCE + "VERSION = 2")
+    check_withheld(nights, "cannot judge.*code is no longer.*input is intact", {"label": invert})
+    options = {"warm_start": {"dense_tensors": "initialize"}, "training": {"max_steps": 1}}
+    check_withheld(nights, "own evaluation", data={"eval": "night-0-eval.parquet"}, **options)
+    assert nights.run_night()["model_digest"] == nights.read_published_digest()
+
+
+def test_masked_task_is_judged_by_the_trained_loss(tmp_path):
+    nights = Nights(tmp_path, **MASKED)
+    for _ in range(8):
+        assert nights.run_night()["model_digest"] == nights.read_published_digest()
+    check_withheld(nights, r"mean of model\.loss rose", {"purchase": invert}, False)
+
+
+def test_loss_that_works_only_in_training_falls_back_to_the_log_loss(tmp_path):
+    nights = Nights(tmp_path, model=FACTORY | {"loss": "nightly_model:compute_training_loss"})
+    nights.run_night()
+    check_withheld(nights, "log loss of label 'label' rose", {"label": shuffle}, False)
+    assert nights.run_night()["model_digest"] == nights.read_published_digest()
+
+
+def test_run_says_when_no_gate_is_active(tmp_path, caplog):
+    nights = Nights(tmp_path)
+    for options, reason in (
+        ({}, "no warm_start"),
+        ({}, None),
+        ({"data": {"eval": None}}, "without data.eval"),
+        ({"export": {"max_log_loss_increase": "off"}}, 'is "off"'),
+    ):
+        caplog.clear()
+        nights.run_night(**options)
+        assert ("No quality gate is active" in caplog.text) == (reason is not None)
+        assert (reason or "") in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("sample_count", "mean_logit", "weight_sigma"), [(400, -1, 0), (3000, -5, 0), (2000, -2, 1.5)]
+)
+def test_sampling_error_withholds_at_most_one_night_in_100(
+    tmp_path, sample_count, mean_logit, weight_sigma
+):
+    job, rng, withheld_count = create_job(tmp_path), np.random.default_rng(0), 0
+    for _ in range(200):
+        own, old, new = evaluate_simulated_models(rng, sample_count, mean_logit, weight_sigma)
+        baseline = Baseline(old, "", RecordedEvaluation(sample_count, own.labels))
+        withheld_count += find_gate_failure(job, new, baseline, None) is not None
+    assert withheld_count <= 2
+
+
+def test_small_regression_is_withheld_on_a_large_holdout(tmp_path):
+    rng = np.random.default_rng(0)
+    _, old, new = evaluate_simulated_models(rng, 50000, -1, 0, new_error=0.65)
+    assert 1.03 < new.log_loss / old.log_loss < 1.06
+    assert "rose from" in find_gate_failure(create_job(tmp_path), new, Baseline(old, ""), None)
