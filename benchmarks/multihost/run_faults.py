@@ -90,6 +90,9 @@ class Host:
 
     def preempt_host(self) -> None:
         self.agent.terminate()
+        with contextlib.suppress(psutil.TimeoutExpired):
+            self.agent.wait(self._arguments.notice_seconds)
+        self.kill_processes()
         self.record_event("agent_exited", exit_status=self.agent.wait())
         self.delete_state()
         self._start_replacement()
@@ -160,7 +163,10 @@ def run_schedule(arguments: argparse.Namespace) -> None:
     try:
         for index, kind in enumerate(arguments.faults):
             time.sleep(max(0.0, fault_time - time.monotonic()))
-            is_target = arguments.address == addresses[(index + 1) % len(addresses)]
+            target_count = arguments.preempted_host_count if kind == "preempt" else 1
+            is_target = (addresses.index(arguments.address) - index - 1) % len(
+                addresses
+            ) < target_count
             if host.is_running() and (
                 host.is_coordinator() if kind == "coordinator" else is_target
             ):
@@ -187,6 +193,8 @@ def main() -> None:
     add_option("--quiet-seconds", type=float, default=230, help="from launch to the first fault")
     add_option("--interval-seconds", type=float, default=150)
     add_option("--suspension-seconds", type=float, default=20)
+    add_option("--preempted-host-count", type=int, default=1)
+    add_option("--notice-seconds", type=float, default=120, help="until a preempted host is killed")
     add_option("--restart-seconds", type=float, default=2, help="after power loss and SIGTERM")
     add_option("--replacement-seconds", type=float, help="until a host with an empty disk starts")
     add_option("--interface", default="eth0", help="the interface that reaches the other hosts")

@@ -72,6 +72,44 @@ class FaultInjector:
         self.testbed.kill_nodes(hosts)
         return fault_time
 
+    def terminate_hosts(self, kind, hosts):
+        fault_time = self.record_fault(kind, *hosts)
+        for host in hosts:
+            host.may_exit = True
+            host.process.terminate()
+        return fault_time
+
+    def collect_exit(self, host):
+        """Return whether the agent of `host`, which got SIGTERM, has exited."""
+        if host.process.poll() is None:
+            return False
+        if host.process.returncode != 75:
+            message = f"{host.name} exited with status {host.process.returncode} after SIGTERM"
+            raise ViolationError(Violation("exit status", message))
+        host.kill()
+        return True
+
+    def delete_disks_at_exit(self, hosts, timeout=None):
+        """Without `timeout`, the agents of all `hosts` must exit."""
+
+        def delete_disks():
+            for host in hosts:
+                if host.process and host.may_exit and self.collect_exit(host):
+                    host.disk.replace()
+            return not any(host.process for host in hosts)
+
+        if timeout is None:
+            self.testbed.wait_until(delete_disks, "the exits after SIGTERM")
+        else:
+            self.testbed.poll_until(delete_disks, timeout)
+
+    def require_no_replay(self, start_time):
+        record = self.testbed.record
+        for pause in record.list_events("training_paused", start_time):
+            starts = record.list_events("training_started", pause["time"])
+            if any(start["step"] < pause["step"] for start in starts):
+                raise ViolationError(Violation("no replay", f"{starts[0]} follows {pause}"))
+
     def set_partition(self, links):
         """Drop the packets of each (sender, receiver) in `links`. No links heals the network."""
         for node in self.testbed.nodes:

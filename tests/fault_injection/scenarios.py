@@ -1,8 +1,8 @@
 """The faults. Each scenario injects some, requires the promised reaction, and repairs the host.
 
-A scenario never corrupts more than two disks between two commits with full redundancy, so the job
-must always continue. While at least three connected hosts remain, it must continue before the
-repair.
+Without notice, a scenario never corrupts more than two disks between two commits with full
+redundancy, so the job must always continue. While at least three connected hosts remain, it must
+continue before the repair.
 """
 
 import shutil
@@ -104,15 +104,58 @@ class Scenarios(FaultInjector):
     @register_scenario(1)
     def terminate_agent(self):
         (host,) = self.choose_members(1)
-        host.may_exit = True
-        host.process.terminate()
-        fault_time = self.record_fault("terminate_agent", host)
-        self.testbed.wait_until(lambda: host.process.poll() is not None, "an exit after SIGTERM")
-        if host.process.returncode != 75:
-            message = f"{host.name} exited with status {host.process.returncode} after SIGTERM"
-            raise ViolationError(Violation("exit status", message))
-        host.kill()
+        fault_time = self.terminate_hosts("terminate_agent", [host])
+        self.testbed.wait_until(lambda: self.collect_exit(host), "an exit after SIGTERM")
         self.restart_hosts([host], fault_time)
+
+    @register_scenario(3)
+    def preempt_hosts(self):
+        """Any hosts but all get SIGTERM. Nothing is lost or replayed when their disks go."""
+        testbed = self.testbed
+        testbed.wait_for_members(testbed.hosts)
+        hosts = self.rng.sample(testbed.hosts, self.rng.randint(1, len(testbed.hosts) - 1))
+        fault_time = self.terminate_hosts("preemption", hosts)
+        self.delete_disks_at_exit(hosts)
+        self.restart_corrupt_hosts(hosts, fault_time)
+        self.require_no_replay(fault_time)
+
+    @register_scenario(4)
+    def preempt_hosts_during_fault(self):
+        """The other fault comes just before the signals or just after them."""
+        testbed = self.testbed
+        testbed.wait_for_members(testbed.hosts)
+        other, *candidates = self.rng.sample(testbed.hosts, len(testbed.hosts))
+        hosts = candidates[: self.rng.randint(1, len(candidates) - 1)]
+        kind = self.rng.choice(["kill", "lost_disk", "pause", "partition", "etcd", "worker"])
+
+        def inject_other_fault():
+            if kind in ("kill", "lost_disk"):
+                testbed.kill_nodes([other])
+            if kind == "lost_disk":
+                other.disk.replace()
+            elif kind == "pause":
+                other.send_signal(signal.SIGSTOP)
+            elif kind == "partition":  # A leaving host cannot hand over anything until the repair.
+                self.split_network(hosts[:1], self.list_other_nodes(hosts[0]))
+            elif kind == "etcd":
+                testbed.kill_nodes(testbed.etcd_members)
+            elif kind == "worker":
+                send_signal(testbed.list_workers(hosts[0])[:1], signal.SIGKILL)
+
+        actions = [inject_other_fault, lambda: self.terminate_hosts(f"preemption_{kind}", hosts)]
+        fault_time = time.time()
+        for action in self.rng.sample(actions, 2):
+            action()
+            self.delete_disks_at_exit(hosts, timeout=self.rng.choice([0, 0.3, 1]))
+        self.delete_disks_at_exit(hosts, timeout=self.rng.uniform(0, 12))
+        self.set_partition([])
+        other.send_signal(signal.SIGCONT)
+        if kind == "etcd":
+            testbed.start_etcd_members(testbed.etcd_members)
+        if not other.process:
+            testbed.start_agents([other])
+        self.delete_disks_at_exit(hosts)
+        self.restart_corrupt_hosts(hosts, fault_time)
 
     @register_scenario(4)
     def pause_member(self):
