@@ -7,8 +7,10 @@ import pyarrow.parquet as pq
 INVALID_ROWS = {"train/part-00000": [200], "train/part-00001": [100], "eval/part-00000": [7]}
 
 
-def write_job(harness, max_invalid_rows):
-    harness.write_job(data={"max_invalid_rows": max_invalid_rows}, training={"epochs": 2})
+def write_job(harness, max_invalid_rows, **options):
+    harness.write_job(
+        data={"max_invalid_rows": max_invalid_rows}, training={"epochs": 2}, **options
+    )
     for name, rows in INVALID_ROWS.items():
         path = harness.job_path.parent / f"{name}.parquet"
         table = pq.read_table(path)

@@ -28,17 +28,20 @@ class FaultRules:
         self._rules = {}
         self._write_rules()
 
-    def add_rule(self, name, point, action, *, skip_count=0, is_repeated=False, **context):
+    def add_rule(
+        self, name, point, action, *, skip_count=0, is_repeated=False, after_rule=None, **context
+    ):
         """Run `action` at `point` when `context` matches, once in all processes together.
 
         A repeated rule runs at every match until it is released. With `is_repeated="process"`, it
-        repeats only in the first process that ran it.
+        repeats only in the first process that ran it. Nothing matches until `after_rule` has fired.
         """
         self._rules[name] = {
             "point": point,
             "action": action,
             "skip_count": skip_count,
             "is_repeated": is_repeated,
+            "after_rule": after_rule,
             "context": context,
         }
         self._write_rules()
@@ -123,6 +126,8 @@ def handle_fault(point, **context):
         if rule["point"] != point:
             continue
         if not all(is_match(value, context.get(key)) for key, value in rule["context"].items()):
+            continue
+        if rule["after_rule"] and not (directory / f"{rule['after_rule']}.fired").is_symlink():
             continue
         match_counts[name] += 1
         released_path = directory / f"{name}.released"

@@ -121,8 +121,8 @@ class ThreadCluster:
         for pool in self.pools:
             pool.close()
 
-    def train(self, plan, choose_commit_flags=lambda step, snapshot_step: CommitFlags()):
-        """Train from the initial values. Return the digest, the progress and the evaluation."""
+    def load_initial_values(self, plan):
+        """Return the stores of the plan's hosts."""
         hosts = range(plan.host_count)
         dense_values = self.pools[0].get_initial_dense_values()
         for host in hosts:
@@ -133,7 +133,12 @@ class ThreadCluster:
                 if local.layout is self.layouts[-1]:
                     start, stop = local.shard.position_start, local.shard.position_stop
                     local.weights[:] = dense_values[start:stop]
-        self.hooks = [RecordingHooks(self.stores[host], choose_commit_flags) for host in hosts]
+        return self.stores[: plan.host_count]
+
+    def train(self, plan, choose_commit_flags=lambda step, snapshot_step: CommitFlags()):
+        """Train from the initial values. Return the digest, the progress and the evaluation."""
+        hosts, stores = range(plan.host_count), self.load_initial_values(plan)
+        self.hooks = [RecordingHooks(store, choose_commit_flags) for store in stores]
         with ExitStack() as stack, connect_meshes(len(hosts), list_routes(plan)) as meshes:
             trainers = [self.create_trainer(plan, host, meshes[host]) for host in hosts]
             for trainer in trainers:

@@ -199,7 +199,8 @@ class ParserFixture:
         def parse_replicas(message, scope):
             padded = np.full((3, len(self.receiver.replicas)), 7, np.float32)
             address = self.arena.address + self.store_messages(b"", message)[0][1]
-            is_valid, _ = install_replica_message(address, len(message), padded[1])
+            running = self.receiver.running_checksum.ctypes.data
+            is_valid = install_replica_message(0, address, len(message), running, padded[1])
             assert (padded[::2] == 7).all()
             check_message(-1 if is_valid else 1, 2, "replica rows")
 

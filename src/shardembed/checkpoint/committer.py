@@ -65,6 +65,12 @@ class HostCommitter:
     def is_degraded(self) -> bool:
         return self.view.is_manifest_degraded or bool(self.view.degraded_segments)
 
+    def list_commit_ids(self) -> list[tuple[int, int]]:
+        """Return the generation and sequence of the confirmed commit and of the running one."""
+        head = self.view.head
+        commit_ids = [(head.generation, head.sequence)] if head else []
+        return commit_ids + [(self._generation, get_next_sequence(head))] * self.is_commit_running
+
     def record_moves(self, changes: SlotChanges) -> None:
         self._decouple_sweep()
         self.tracker.record_moves(changes)

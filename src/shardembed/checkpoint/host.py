@@ -78,8 +78,8 @@ VIEW_METHOD = "checkpoint.view"
 class HostCheckpointer:
     """Serves and maintains the agent's commit files; on a member, also commits and restores.
 
-    A generation is `restore`, any number of `prepare_update` and `take_snapshot` calls, `abort`
-    and `fence_generation`. `CommitCoordinator` begins generations and confirms commits through RPC.
+    A generation is `restore` or `resume`, any number of `prepare_update` and `take_snapshot` calls,
+    `abort` and `fence_generation`. `CommitCoordinator` begins generations and confirms commits.
     """
 
     def __init__(
@@ -203,15 +203,27 @@ class HostCheckpointer:
             reader,
             cancellation,
         )
-        self._committer = HostCommitter(
-            tracker,
-            view,
-            host_index,
-            self.job_tag,
-            lambda name: self.create_writer(name, view.storage_host_addresses, cancellation),
-            self.maintainer,
-            cancellation,
-        )
+        self._create_committer(tracker, view, host_index)
+        return tracker.digest
+
+    def list_resumable_commits(self) -> tuple[tuple[int, int], ...]:
+        """Return the generation and sequence of each head from which `resume` can continue."""
+        committer = self._committer
+        if committer is None or committer.tracker.has_corrupt_row:
+            return ()
+        return tuple(committer.list_commit_ids())
+
+    def resume(self, host_index: int, undone_moves: Iterable[SlotChanges]) -> int:
+        """Instead of `restore`, keep all rows, with their changes since the head.
+
+        Return their digest as of the latest snapshot, if that was written completely.
+        """
+        view, previous = self._view, self._get_committer().tracker
+        assert view
+        segment_names = {segment.name for segment in view.segments}
+        tracker = previous.create_successor(self.cancellation, segment_names, undone_moves)
+        self._latest_tracker = tracker
+        self._create_committer(tracker, view, host_index)
         return tracker.digest
 
     def preload_shards(
@@ -397,6 +409,18 @@ class HostCheckpointer:
             population or start_thread("commit-prepare", tracker.populate_pages)
         )
         return tracker
+
+    def _create_committer(self, tracker: RowTracker, view: HostView, host_index: int) -> None:
+        cancellation = self.cancellation
+        self._committer = HostCommitter(
+            tracker,
+            view,
+            host_index,
+            self.job_tag,
+            lambda name: self.create_writer(name, view.storage_host_addresses, cancellation),
+            self.maintainer,
+            cancellation,
+        )
 
     def _get_committer(self) -> HostCommitter:
         if (committer := self._committer) is None:

@@ -137,6 +137,7 @@ class CommitConfig(Section, frozen=True, kw_only=True):
     # The copy-on-write buffer, relative to a host's shards. About a fifth of the rows are updated
     # before a commit has read them. With a smaller buffer, steps wait for the commit.
     buffer_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.25
+    pre_images: bool = True
 
 
 class PlanConfig(Section, frozen=True, kw_only=True):

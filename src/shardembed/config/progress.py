@@ -21,6 +21,8 @@ class TrainingProgress(Struct, frozen=True):
     adam_step_offsets: tuple[int, ...] = ()
     # The order of the input files, which `step` and `data.eval_fraction` refer to.
     file_order: FileOrder = "natural"
+    # A fault interrupted the evaluation that follows `step`, so it precedes the next step.
+    is_evaluation_due: bool = False
 
 
 def migrate_progress(record: dict[str, Any]) -> None:

@@ -61,6 +61,7 @@ class SkippedSampleQueue:
         self._job = job
         self._lock = threading.Lock()
         self._samples: list[SkippedSample] = []
+        self._taken_samples: list[SkippedSample] = []  # Their commit may not be confirmed.
         self.row_count = 0
 
     def add_sample(self, sample: SkippedSample) -> None:
@@ -77,7 +78,15 @@ class SkippedSampleQueue:
         with self._lock:
             samples = [sample for sample in self._samples if sample.step < stop_step]
             self._samples = [sample for sample in self._samples if sample.step >= stop_step]
+            self._taken_samples = samples
         return samples
+
+    def copy_steps(self, steps: range) -> "SkippedSampleQueue":
+        """Return a queue with the samples of `steps`, including those that were taken last."""
+        queue = SkippedSampleQueue(self._job)
+        with self._lock:
+            queue._samples = [s for s in (*self._taken_samples, *self._samples) if s.step in steps]
+        return queue
 
 
 def create_limit_error(job: Job, message: str) -> InvalidInputError:

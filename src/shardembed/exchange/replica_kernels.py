@@ -14,11 +14,17 @@ from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.exchange.requester_kernels import Routes, find_replica_row
 from shardembed.exchange.sums import ROW_MASK
 from shardembed.jit import simd
+from shardembed.jit.atomics import store_in_order
 from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.records import define_record, locate_field, view_record
 from shardembed.numerics.codec import copy_floats
 
 WIDTH_BITS = 16
 WIDTH_MASK = 2**WIDTH_BITS - 1
+
+# The sum of one worker's changes to the replicas. While `message` is not 0, the worker copies the
+# rows at that arena offset, and the sum then becomes `next_checksum`.
+RUNNING_CHECKSUM = define_record("checksum", "message", "next_checksum")
 
 
 @kernel
@@ -80,30 +86,52 @@ def write_replica_message(
 
 
 @kernel
-def install_replica_message(
-    message: int, length: int, replicas: NDArray[np.float32]
-) -> tuple[bool, np.uint64]:
-    """Apply the message at an address. Return whether it is valid, and the checksum's change.
+def finish_install(base: int, running_address: int, replicas: NDArray[np.float32]) -> None:
+    """Copy the message of a RUNNING_CHECKSUM. After its worker was killed, this may be repeated."""
+    running = view_record(running_address, RUNNING_CHECKSUM)
+    if not running.message:
+        return
+    message = base + running.message
+    count = simd.load_scalar(message, np.int64)
+    address = message + 8 + 8 * count
+    for index in range(count):
+        copy = simd.load_scalar(message + 8 + 8 * index, np.int64)
+        replica = simd.get_address(replicas) + 4 * (copy >> WIDTH_BITS)
+        copy_floats(simd.get_narrow_lanes(), address, replica, copy & WIDTH_MASK)
+        address += 4 * (copy & WIDTH_MASK)
+    running.checksum = running.next_checksum
+    store_in_order(locate_field(running, "message"), 0)
 
-    The change subtracts the checksum of each row as that row is overwritten, so corruption leaves a
-    trace even if the row is replaced before the next commit.
+
+@kernel
+def install_replica_message(
+    base: int, message: int, length: int, running_address: int, replicas: NDArray[np.float32]
+) -> bool:
+    """Apply the message at an address if it is valid, and return whether it is.
+
+    The running checksum subtracts the checksum of each row that is overwritten, so corruption
+    leaves a trace even if the row is replaced before the next commit.
     """
     end, change = message + length, np.uint64(0)
     count = simd.load_scalar(message, np.int64) if length >= 8 else -1
     if not 0 <= count <= (length - 8) // 8:
-        return False, change
+        return False
     address = message + 8 + 8 * count
     for index in range(count):
         copy = simd.load_scalar(message + 8 + 8 * index, np.int64)
         float_index, width = copy >> WIDTH_BITS, copy & WIDTH_MASK
         if not 0 <= float_index <= len(replicas) - width or address + 4 * width > end:
-            return False, change
-        replica = simd.get_address(replicas) + 4 * float_index
-        change -= compute_checksum(replica, float_index, width)
+            return False
+        change -= compute_checksum(simd.get_address(replicas) + 4 * float_index, float_index, width)
         change += compute_checksum(address, float_index, width)
-        copy_floats(simd.get_narrow_lanes(), address, replica, width)
         address += 4 * width
-    return address == end, change
+    if address != end:
+        return False
+    running = view_record(running_address, RUNNING_CHECKSUM)
+    running.next_checksum = running.checksum + np.int64(change)
+    store_in_order(locate_field(running, "message"), message - base)
+    finish_install(base, running_address, replicas)
+    return True
 
 
 @kernel

@@ -16,17 +16,17 @@ from shardembed.engine.kernels.tasks import (
     locate_settings,
 )
 from shardembed.exchange.replica_kernels import (
+    RUNNING_CHECKSUM,
     get_replica_message_size,
     install_replica_message,
     write_replica_message,
 )
 from shardembed.exchange.task_arguments import COPY_LIST, view_array
-from shardembed.jit.atomics import add_atomically
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.jit.records import Record, define_record, view_record
+from shardembed.jit.records import Record, define_record, locate_record, view_element, view_record
 from shardembed.jit.system_calls import call_mempcpy
 
-# `replicas` and `running_checksum` are arena offsets.
+# `replicas` and `running_checksum`, which has one record per worker, are arena offsets.
 PUBLICATION = define_record("argument", "replicas", "replica_float_count", "running_checksum")
 FLOATS_PER_TASK = 2**15
 
@@ -80,14 +80,14 @@ def install_replicas(worker_address: int) -> int:
     settings, address = view_record(locate_settings(worker.instance), PUBLICATION), instance.frames
     replicas = view_array(worker.instance, settings.replicas, np.float32)
     replicas = replicas[: settings.replica_float_count]
+    running = locate_record(
+        view_element(base + settings.running_checksum, worker.index, RUNNING_CHECKSUM)
+    )
     for index in range(instance.frame_count * (worker.task + 1) // instance.task_count):
         frame = view_record(address, FRAME)
         address = frame.next
         if index >= instance.frame_count * worker.task // instance.task_count:
-            is_valid, checksum_change = install_replica_message(
-                locate_payload(frame), frame.byte_count, replicas
-            )
-            if not is_valid:
+            message = locate_payload(frame)
+            if not install_replica_message(base, message, frame.byte_count, running, replicas):
                 return ~int(np.int64(frame.source))
-            add_atomically(base + settings.running_checksum, np.int64(checksum_change))
     return TASK_FINISHED

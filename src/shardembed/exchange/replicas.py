@@ -46,7 +46,6 @@ def list_all_copies(routing: Routing, scope: Scope) -> CopyList:
 def compute_checksums(routing: Routing, owned: CopyList) -> NDArray[np.uint64]:
     """Return the checksums of the replicated rows that this host owns, of its replicas, and of all
     changes to them. The first values of all hosts add up to each host's second and third values.
-
     """
     base = routing.store.arena.address
     starts = np.arange(0, len(routing.replicas), CHECKSUM_RUN_LENGTH)
@@ -55,4 +54,15 @@ def compute_checksums(routing: Routing, owned: CopyList) -> NDArray[np.uint64]:
     replica_checksum = replica_kernels.sum_checksums(
         base, routing.replica_offset + 4 * starts, runs
     )
-    return np.array([owned_checksum, replica_checksum, *routing.running_checksum], np.uint64)
+    running_checksum = routing.running_checksum["checksum"].view(np.uint64).sum()
+    return np.array([owned_checksum, replica_checksum, running_checksum], np.uint64)
+
+
+def are_replicas_intact(routing: Routing) -> bool:
+    """Return whether only installs have ever changed the replicas. No worker may be running."""
+    base, records = routing.store.arena.address, routing.running_checksum
+    for index in range(len(records)):
+        replica_kernels.finish_install(base, records[index:].ctypes.data, routing.replicas)
+    no_rows = CopyList(np.empty(0, np.int64), np.empty(0, np.int64), 0)
+    _, replica_checksum, running_checksum = compute_checksums(routing, no_rows)
+    return bool(replica_checksum == running_checksum)

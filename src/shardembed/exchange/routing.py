@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job, Route
 from shardembed.exchange.owner_kernels import OWNED_SHARD
+from shardembed.exchange.replica_kernels import RUNNING_CHECKSUM
 from shardembed.exchange.requester_kernels import SHARD_DESCRIPTOR, TABLE_DESCRIPTOR, Routes
 from shardembed.jit.records import build_record
 from shardembed.numerics.gradients import build_feature_arrays
@@ -39,7 +40,13 @@ class Routing:
     """A channel is one route to one host. The dense table's replica begins the replica block."""
 
     def __init__(
-        self, job: Job, plan: Plan, host_index: int, store: ShardStore, scope: Scope
+        self,
+        job: Job,
+        plan: Plan,
+        host_index: int,
+        store: ShardStore,
+        scope: Scope,
+        worker_count: int = 1,
     ) -> None:
         self.plan, self.host_index, self.store = plan, host_index, store
         self.host_count = plan.host_count
@@ -54,7 +61,7 @@ class Routing:
             for layout, table in zip(store.layouts, plan.tables, strict=True)
         ]
         self.replicas = scope.create_zeros(np.float32, sum(replica_sizes))
-        self.running_checksum = scope.create_zeros(np.uint64, 1)
+        self.running_checksum = scope.create_zeros(RUNNING_CHECKSUM, worker_count)
         self.replica_offset = store.arena.get_offset(self.replicas)
         self.has_replicated_embeddings = any(replica_sizes[:-1])
         self.slots, self.held_shards = store.slots, store.held_shards

@@ -102,6 +102,7 @@ class ShardsRestoredEvent(Event, frozen=True):
     connect_seconds: float
     load_seconds: float
     setup_seconds: float
+    is_resumed: bool = False  # The rows stayed in memory, with all finished steps.
 
 
 class TrainingStartedEvent(Event, frozen=True):

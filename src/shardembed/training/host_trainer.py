@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
@@ -20,6 +21,7 @@ from shardembed.engine.monitor import EngineCounters
 from shardembed.errors import AbortedError
 from shardembed.exchange.graph import ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
+from shardembed.exchange.replicas import are_replicas_intact
 from shardembed.exchange.routing import Routing
 from shardembed.models.layout import DenseLayout
 from shardembed.models.metrics import EvaluationResult
@@ -33,6 +35,7 @@ from shardembed.training.indexing import OPEN_STEP_COUNT
 from shardembed.training.loop import TrainingLoop
 from shardembed.training.replicas import ReplicaGraph
 from shardembed.training.samples import SampleForwarder
+from shardembed.training.step_history import StepHistory
 from shardembed.transport.mesh import Mesh
 from shardembed.workers.pool import WorkerPool
 
@@ -66,13 +69,15 @@ class HostTrainer:
         self._dense_layout, self._hooks = dense_layout, hooks
         self._slot_entries = slot_entries
         self._scope = Scope(store.arena)
-        self._routing = Routing(job, plan, host_index, store, self._scope)
+        self._routing = Routing(job, plan, host_index, store, self._scope, pool.worker_count)
         self._gather = GatherGraph(plan.host_count, plan.control_route)
         self._engine: Engine | None = None
         self._loop: TrainingLoop | None = None
         self._forwarders: list[SampleForwarder] = []
         self._waiting_for = "the first step"
         self._is_aborted = False
+        self._history: StepHistory | None = None
+        self.has_corrupt_replicas = False  # Set by `close`. A step may have read them.
 
     def start_engine(self, progress: TrainingProgress) -> Engine:
         """Make `evaluate` available before `train`. Later calls return the same engine."""
@@ -84,6 +89,12 @@ class HostTrainer:
                 exchange = functools.partial(self._gather.gather_values, engine)
                 self._locations.load_locations(slot_entries, exchange)
         return engine
+
+    def start_history(self, progress: TrainingProgress) -> StepHistory:
+        """Return the history of the steps of `train`. Later calls return the same object."""
+        pre_images, is_enabled = self._routing.store.pre_images, self._job.commit.pre_images
+        self._history = self._history or StepHistory(pre_images, progress, is_enabled)
+        return self._history
 
     def train(
         self,
@@ -98,6 +109,7 @@ class HostTrainer:
         """
         job, host = self._job, (self._mesh.host_index, self._mesh.host_count)
         steps = range(progress.step, StepSchedule(job, listing, "train").step_count)
+        history = self.start_history(progress)
         is_interleaved = self._pool.describe_model().is_interleaved
         loader = SampleLoader(
             job,
@@ -112,6 +124,11 @@ class HostTrainer:
         )
         with contextlib.closing(loader):
             engine = self.start_engine(progress)  # The first step begins once it has samples.
+            if progress.is_evaluation_due:
+                progress = replace(progress, is_evaluation_due=False)
+                if job.evaluation.interval_steps:
+                    evaluate_model(progress)
+                history.record_progress(progress)
             interval_steps = job.commit.interval_steps
             forwarder = SampleForwarder(
                 engine, step_graph.SAMPLE_QUEUE, loader, steps, interval_steps
@@ -119,15 +136,26 @@ class HostTrainer:
             self._forwarders.append(forwarder)
             if not steps:
                 return progress
-            verify = functools.partial(self._replicas.verify_replicas, engine, self._gather)
+            verify = self.verify_replicas
             self._loop = TrainingLoop(
-                engine, self._steps, forwarder, self._hooks, verify, evaluate_model, progress
+                engine,
+                self._steps,
+                forwarder,
+                self._hooks,
+                verify,
+                evaluate_model,
+                progress,
+                history,
             )
             try:
                 return self._loop.run_steps(steps.stop)
             finally:
                 self._loop, self._waiting_for = None, "the running commit"
                 engine.monitor.write_trace()
+
+    def verify_replicas(self, step: int) -> None:
+        assert self._engine
+        self._replicas.verify_replicas(self._engine, self._gather, step)
 
     def evaluate(
         self, listing: Listing, skipped_samples: SkippedSampleQueue | None = None
@@ -191,6 +219,7 @@ class HostTrainer:
         if self._engine:
             self._engine.close()
         self._pool.end_call()
+        self.has_corrupt_replicas = not are_replicas_intact(self._routing)
         self._scope.free()
 
     def _create_engine(self, progress: TrainingProgress) -> Engine:

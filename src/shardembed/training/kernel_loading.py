@@ -15,7 +15,7 @@ from shardembed.exchange.dense_norm import sum_owned_squares
 from shardembed.exchange.owner import build_owner_index, take_early_replies
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.moves import list_queries, read_locations
-from shardembed.exchange.replicas import compute_checksums, list_all_copies
+from shardembed.exchange.replicas import are_replicas_intact, compute_checksums, list_all_copies
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.exchange.routing import Routing
 from shardembed.jit.compilation import load_kernel
@@ -59,6 +59,7 @@ def load_agent_kernels() -> None:
     routing, scope = create_minimal_routing()
     routing.store.apply_plan(routing.plan, 0)
     compute_checksums(routing, list_all_copies(routing, scope))
+    are_replicas_intact(routing)
     load_pre_image_kernels()
 
 

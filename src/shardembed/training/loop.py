@@ -3,6 +3,8 @@
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from shardembed.config.progress import TrainingProgress
 from shardembed.engine.engine import Engine, Request
 from shardembed.exchange.owner import OwnerIndex
@@ -12,6 +14,7 @@ from shardembed.training.backward import StepOutcome
 from shardembed.training.hooks import StepHooks, StepReport
 from shardembed.training.samples import SampleForwarder, StepInput
 from shardembed.training.step_graph import STEP_QUEUE, StepGraph
+from shardembed.training.step_history import StepHistory
 
 
 class TrainingLoop:
@@ -24,8 +27,9 @@ class TrainingLoop:
         verify_replicas: Callable[[int], None],
         evaluate_model: Callable[[TrainingProgress], object],
         progress: TrainingProgress,
+        history: StepHistory,
     ) -> None:
-        self._evaluate_model = evaluate_model
+        self._evaluate_model, self._history = evaluate_model, history
         self._engine, self._nodes, self._forwarder, self._hooks = engine, nodes, forwarder, hooks
         self._verify_replicas, self._progress = verify_replicas, progress
         self._routing = routing = nodes.graph.routing
@@ -59,8 +63,12 @@ class TrainingLoop:
         """The write barrier: the commit layer learns of each held row before it is written."""
         index, self.waiting_for = self._nodes.index, "the running commit"
         self._owner = self._engine.get_result(index.indexed, iteration)
+        changes = None
         if index.relocation:
-            self._hooks.record_moves(self._engine.get_result(index.relocation.located, iteration))
+            changes = self._engine.get_result(index.relocation.located, iteration)
+        self._history.begin_step(self._owner.shard_row_counts, changes)
+        if changes:
+            self._hooks.record_moves(changes)
         if len(self._owner.row_keys):
             self._hooks.prepare_update(self._owner.row_keys)
 
@@ -72,10 +80,12 @@ class TrainingLoop:
         self._progress = advance_progress(
             self._progress, step_input.sample_count, outcome.loss_sum, outcome.exponents
         )
+        is_due = step_input.is_evaluation_scheduled
+        self._history.record_progress(replace(self._progress, is_evaluation_due=is_due))
         reach_fault_point("step.applied", step=step_input.step, replicas=self._routing.replicas)
         end_time = request.release_time
         # It precedes the snapshot, so that no recovery skips it.
-        evaluation_seconds = self._run_evaluation() if step_input.is_evaluation_scheduled else 0.0
+        evaluation_seconds = self._run_evaluation() if is_due else 0.0
         if outcome.is_snapshot_due:
             self.waiting_for = "replica checksums"
             self._verify_replicas(step_input.step)
@@ -91,6 +101,7 @@ class TrainingLoop:
         monitor, start_time, self.waiting_for = self._engine.monitor, time.monotonic(), "evaluation"
         busy_seconds = monitor.get_busy_seconds()
         self._evaluate_model(self._progress)
+        self._history.record_progress(self._progress)
         self._busy_seconds += monitor.get_busy_seconds() - busy_seconds
         return time.monotonic() - start_time
 

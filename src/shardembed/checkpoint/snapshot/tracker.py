@@ -1,5 +1,6 @@
 """Which rows of a host have changed, and the copy-on-write snapshot of those rows."""
 
+import copy
 import mmap
 import threading
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -107,6 +108,7 @@ class RowTracker:
         self.dirty_version = self.empty_slot_version + 1
         # The sum of `hashes`, which describe the rows as of the last sweep or restore.
         self.digest = 0
+        self.has_corrupt_row = False
         row_counts = [local.shard.row_count for local in shards]
         row_offsets = list_row_offsets(row_counts, slots)
         ranges = [slice(start, start + n) for start, n in zip(row_offsets, row_counts, strict=True)]
@@ -133,6 +135,7 @@ class RowTracker:
         self.hashes = [self.row_hashes[rows] for rows in ranges]
         self._shard_order = np.argsort(table["row_offset"])
         self.buffer: ByteArray = np.empty(0, np.uint8)
+        self._buffer_bytes = 0
         self._cancellation = cancellation
         self._lock = threading.Lock()
         self._snapshot_version = NO_SNAPSHOT
@@ -143,6 +146,7 @@ class RowTracker:
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
         """Create the pools of copied rows, in `reusable` if that has their size."""
+        self._buffer_bytes = buffer_bytes
         slot_counts = divide_buffer(self.held_shards, buffer_bytes)
         counts = list(slot_counts.values())
         offsets = np.cumsum([0, *(size * count for size, count in slot_counts.items())])
@@ -167,6 +171,56 @@ class RowTracker:
         ]
         stacks = [np.arange(count, dtype=np.int32)[::-1] for count in (0, *counts)]
         self.arrays = self.arrays._replace(pools=pools, free_slots=np.concatenate(stacks))
+
+    def create_successor(
+        self,
+        cancellation: Cancellation,
+        segment_names: Collection[str],
+        undone_moves: Iterable[SlotChanges],
+    ) -> "RowTracker":
+        """Hand the arrays of this fenced tracker to one for the next generation, without a restore.
+
+        `segment_names` are those of the head, and `undone_moves` begin with the latest.
+        """
+        tracker = copy.copy(self)  # Abandoned threads keep this object and its cancellation.
+        tracker._cancellation, tracker._lock = cancellation, threading.Lock()
+        tracker._abandon_snapshot(segment_names)
+        for changes in undone_moves:
+            filled_keys = tracker._list_keys(changes.filled_slots)
+            for keys, version in (
+                (filled_keys, tracker.empty_slot_version),
+                (changes.vacated_keys, tracker.dirty_version),
+            ):
+                mark_rows(tracker.arrays, keys, ROW_KEY_BITS, version, NO_SNAPSHOT)
+        return tracker
+
+    def _abandon_snapshot(self, segment_names: Collection[str]) -> None:
+        """Mark dirty each row that is neither seeded nor in one of `segment_names`."""
+        if self._snapshot_version != NO_SNAPSHOT:
+            self._snapshot_version, self._resident_arrays = NO_SNAPSHOT, []
+            self.arrays.slots.fill(0)
+            self.allocate_buffer(self._buffer_bytes, self.buffer)
+        self.segment_versions = {
+            name: version
+            for name, version in self.segment_versions.items()
+            if name in segment_names
+        }
+        live_bytes = self.arrays.live_bytes
+        is_unsaved = live_bytes != 0
+        is_unsaved[[SEEDED_VERSION, self.empty_slot_version, self.dirty_version]] = False
+        is_unsaved[list(self.segment_versions.values())] = False
+        if is_unsaved.any():
+            for start in range(0, len(self.arrays.versions), MAX_CHUNK_SPAN):
+                versions = self.arrays.versions[start : start + MAX_CHUNK_SPAN]
+                np.putmask(versions, is_unsaved[versions], self.dirty_version)
+            live_bytes[self.dirty_version] += live_bytes[is_unsaved].sum()
+            live_bytes[is_unsaved] = 0
+
+    def _list_keys(self, indices: NDArray[np.int32]) -> NDArray[np.int64]:
+        """Return the row key of each of `indices` of `versions`."""
+        offsets = self.arrays.shards["row_offset"][self._shard_order]
+        ranks = np.searchsorted(offsets, indices, "right") - 1
+        return self._shard_order[ranks] << ROW_KEY_BITS | indices - offsets[ranks]
 
     def release_snapshot_pages(self) -> None:
         """Free the arrays that a `RetainedState` does not need. The generation must be fenced."""
@@ -335,6 +389,7 @@ class RowTracker:
             )
             self.digest = (self.digest + int(change)) % DIGEST_MODULUS
             self._sweep_count += 1
+            self.has_corrupt_row |= corrupt_row_id >= 0
         self._cancellation.notify()
         if corrupt_row_id >= 0:
             raise DigestMismatchError(

@@ -13,9 +13,11 @@ import msgspec
 from shardembed.calibration.kernels import measure_kernels
 from shardembed.calibration.links import measure_link
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
+from shardembed.cluster.agent.live_rows import LiveRows
 from shardembed.cluster.agent.resource_meter import ResourceMeter
 from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host, PreparedJob
+from shardembed.cluster.common.live_state import LiveStateOffer
 from shardembed.cluster.common.messages import (
     Begin,
     Command,
@@ -46,6 +48,7 @@ from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import write_part
 from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import LinkDescription
+from shardembed.storage.plan import Plan
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import (
@@ -85,6 +88,9 @@ class GenerationExecutor:
         self._completed_work_count = 0
         self._meter: ResourceMeter | None = None
         self._skipped_samples = SkippedSampleQueue(host.job)
+        self._plan: Plan | None = None
+        # Passed from each executor to the next, until a restore or a doubt ends it.
+        self._live_rows: LiveRows | None = None
         self.generation = begin.generation
         self.addresses = begin.addresses
         self.host_index = begin.addresses.index(host.member.address)
@@ -112,6 +118,17 @@ class GenerationExecutor:
     @property
     def is_aborted(self) -> bool:
         return self._cancellation.canceled.is_set()
+
+    @property
+    def has_live_state(self) -> bool:
+        """Whether this host has finished steps that no commit has, and may still commit them."""
+        if previous := self._previous:
+            return previous.has_live_state
+        live_rows, checkpointer = self._live_rows, self._host.checkpointer
+        if not (live_rows and checkpointer.confirmed_head):
+            return False
+        is_ahead = live_rows.history.get_finished_step_count() > checkpointer.confirmed_head.step
+        return is_ahead and bool(checkpointer.list_resumable_commits())
 
     def enqueue_command(self, command: Command) -> None:
         self._commands.put(command)
@@ -191,7 +208,7 @@ class GenerationExecutor:
     def _run_generation(self) -> None:
         if self._previous:
             self._previous.join()
-            self._previous = None
+            self._live_rows, self._previous = self._previous._live_rows, None
         self._host.preload_cancellation.cancel()
         with self._host.shard_lock:
             self._run_commands()
@@ -219,6 +236,9 @@ class GenerationExecutor:
         if trainer:
             self._is_replacing_workers = True
             trainer.close()
+            is_corrupt = self.failure and self.failure.kind in ("corruption", "fatal")
+            if is_corrupt or trainer.has_corrupt_replicas:
+                self._live_rows = None
             self._discard_rows_after_crash()
         if mesh:
             self._end_connections(mesh.close, trainer)
@@ -247,6 +267,7 @@ class GenerationExecutor:
             case Begin():
                 self._prepared.workers.pool.fence_workers()
                 self._discard_rows_after_crash()
+                return self._offer_live_state()
             case MeasureLink(host_count, stream_seconds):
                 return self._measure_link(host_count, stream_seconds)
             case MeasureKernels(vector_rates):
@@ -275,6 +296,10 @@ class GenerationExecutor:
                 return self._host.recorder.get_totals(self._host.checkpointer.get_sent_bytes())
         return None
 
+    def _offer_live_state(self) -> LiveStateOffer | None:
+        commit_ids = self._host.checkpointer.list_resumable_commits()
+        return self._live_rows.build_offer(commit_ids) if self._live_rows and commit_ids else None
+
     def _connect_mesh(self, name: str, host_count: int, routes: set[Route]) -> Mesh:
         with self._lock:
             self._cancellation.raise_if_canceled()
@@ -301,10 +326,17 @@ class GenerationExecutor:
         start_time = time.monotonic()
         mesh = self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
         connect_time = time.monotonic()
-        digest = host.checkpointer.restore(
-            self.generation.number, prepared.store, plan, self.host_index, command.is_full
-        )
-        result = RestoreResult(digest) if command.has_head else self._load_initial_values(digest)
+        self._plan, live_progress = plan, command.live_progress
+        if live_progress:
+            result = RestoreResult(self._resume_live_state(plan, live_progress))
+        else:
+            self._live_rows = None
+            digest = host.checkpointer.restore(
+                self.generation.number, prepared.store, plan, self.host_index, command.is_full
+            )
+            result = RestoreResult(digest)
+            if not command.has_head:
+                result = self._load_initial_values(digest)
         load_time = time.monotonic()
         trainer = HostTrainer(
             host.job,
@@ -320,14 +352,35 @@ class GenerationExecutor:
         with self._lock:
             self.trainer = trainer
             self._cancellation.raise_if_canceled()
+        if live_progress:  # The coordinator publishes no commit before these checks.
+            trainer.start_engine(live_progress)
+            trainer.verify_replicas(live_progress.step)
         host.events.append(
             ShardsRestoredEvent(
                 connect_seconds=connect_time - start_time,
                 load_seconds=load_time - connect_time,
                 setup_seconds=time.monotonic() - load_time,
+                is_resumed=live_progress is not None,
             )
         )
         return result
+
+    def _resume_live_state(self, plan: Plan, progress: TrainingProgress) -> int:
+        """Undo the steps after `progress`, begin to commit the others, and return the digest."""
+        checkpointer, store = self._host.checkpointer, self._prepared.store
+        live_rows, self._live_rows = self._live_rows, None  # An error leaves them undefined.
+        head = checkpointer.confirmed_head
+        assert live_rows and head and store.has_placement(plan, self.host_index)
+        reach_fault_point("undo.started", step=progress.step, host_index=self.host_index)
+        store.assign_shards(plan, self.host_index)
+        digest = checkpointer.resume(self.host_index, live_rows.history.undo_steps(progress))
+        uncommitted_steps = range(head.step, progress.step)
+        self._skipped_samples = live_rows.skipped_samples.copy_steps(uncommitted_steps)
+        live_rows.skipped_samples, self._live_rows = self._skipped_samples, live_rows
+        reach_fault_point("undo.finished", step=progress.step, host_index=self.host_index)
+        if uncommitted_steps:
+            self.hooks.start_commit(progress, is_rate_limited=False)
+        return digest
 
     def _load_initial_values(self, digest: int) -> RestoreResult:
         host, prepared = self._host, self._prepared
@@ -349,7 +402,14 @@ class GenerationExecutor:
         sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
         if self._coordinator_address == host.member.address:
             lengthen_switch_interval(len(self.addresses))
-        assert self.mesh
+        assert self.mesh and self._plan
+        self._live_rows = LiveRows(
+            self.generation.generation_id,
+            self.host_index,
+            self._plan,
+            trainer.start_history(command.progress),
+            self._skipped_samples,
+        )
         self._meter = ResourceMeter(self.mesh, host.settings.worker_count)
         host.recorder.begin_training(command.progress)
         self.has_started_training = self.has_unfinished_work = True

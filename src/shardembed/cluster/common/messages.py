@@ -126,6 +126,8 @@ class Restore(Struct, frozen=True, tag=True):
     plan: Plan
     has_head: bool
     is_full: bool
+    # If set, the hosts load nothing. They undo later steps, and commit it unless the head has it.
+    live_progress: TrainingProgress | None = None
 
 
 class RestoreResult(Struct, frozen=True):

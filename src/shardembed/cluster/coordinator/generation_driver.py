@@ -15,6 +15,7 @@ from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import describe_plan_settings
 from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata
+from shardembed.cluster.common.live_state import LiveState, LiveStateOffer, find_live_state
 from shardembed.cluster.common.messages import (
     Begin,
     Command,
@@ -41,6 +42,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
+from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import map_in_threads
 from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
@@ -101,7 +103,7 @@ class GenerationDriver:
         prepared = self._host.get_prepared_job()
         self._enter_phase("planning")
         self._planning.start_search(self.request.members)
-        commits = self._begin_generation()
+        commits, live_state = self._begin_generation()
         manifest = commits.manifest
         cluster_state = None
         if manifest:
@@ -135,6 +137,13 @@ class GenerationDriver:
         if manifest is None or manifest.plan != plan:
             release_heap_memory()
 
+        if live_state and not has_same_placement(plan, live_state.plan):
+            # Uncommitted steps are committed under their own plan. The next generation changes it.
+            if self._state.has_live_state:
+                plan = live_state.plan
+            else:
+                live_state = None
+
         self._enter_phase("restoring")
         commits.begin_generation(self._get_generation().number, plan, self.addresses)
         self._update_state(
@@ -142,28 +151,24 @@ class GenerationDriver:
             confirmed_manifest=manifest,
             is_redundant=commits.is_redundant,
         )
-        restore = Restore(plan, manifest is not None, self.request.is_full_restore)
+        live_progress = live_state.progress if live_state else None
+        restore = Restore(plan, manifest is not None, self.request.is_full_restore, live_progress)
         results: list[RestoreResult] = self._run_command(restore, RestoreResult)
-        if manifest:
+        if manifest and not self._state.has_live_state:
             commits.check_digests([result.digest for result in results])
-        progress = manifest.progress if manifest else publisher.build_initial_progress(results)
+        progress = live_progress or (
+            manifest.progress if manifest else publisher.build_initial_progress(results)
+        )
         baseline = cluster_state.baseline if cluster_state else publisher.score_warm_start(progress)
         if self.request.is_restart or manifest is None:
             publisher.log_expected_refusal(baseline)
         self._update_state(baseline=baseline)
-        if self._state.head and progress.step == prepared.step_count:
-            self._update_state(finish_time=self._state.head.time)
-
         # The next recovery keeps the shards of the latest manifest's plan where they are.
         is_unchanged = (
             manifest
             and cluster_state
             and (manifest.plan, cluster_state.disk_ids) == (plan, disk_ids)
         )
-        starts_with_commit = self.request.requires_commit or not is_unchanged
-        self._update_state(start_step=progress.step, starts_with_commit=starts_with_commit)
-        self._enter_phase("training")
-        self._broadcast_command(Train(progress, starts_with_commit))
         cluster_state = ClusterState(
             identity=prepared.identity,
             statistics=placement.statistics,
@@ -179,6 +184,20 @@ class GenerationDriver:
             deadline=publisher.deadline,
         )
         self._update_state(warm_start_report=cluster_state.warm_start_report)
+        starts_with_commit = self.request.requires_commit or not is_unchanged
+        if self._state.has_live_state:
+            parts = self.result_collector.gather_results(get_commit_key(0), CommitPart)
+            self._commit_snapshot(commits, parts, cluster_state)
+            self._update_state(has_live_state=False)
+            if plan != placement.result.plan:
+                return None
+            starts_with_commit = False
+        if self._state.head and progress.step == prepared.step_count:
+            self._update_state(finish_time=self._state.head.time)
+
+        self._update_state(start_step=progress.step, starts_with_commit=starts_with_commit)
+        self._enter_phase("training")
+        self._broadcast_command(Train(progress, starts_with_commit))
         progress = self._commit_snapshots(commits, cluster_state)
         self._update_state(progress=progress)
         self._update_state(totals=tuple(self._run_command(ReportTotals(), HostTotals)))
@@ -216,7 +235,7 @@ class GenerationDriver:
         self._broadcast_command(command)
         return self.result_collector.gather_results(type(command).__name__, result_type)
 
-    def _begin_generation(self) -> CommitCoordinator:
+    def _begin_generation(self) -> tuple[CommitCoordinator, LiveState | None]:
         """Fence the earlier generations in the store and on the hosts, and find the head."""
         request, host = self.request, self._host
         min_number, is_recovery = request.min_number, request.is_recovery
@@ -232,7 +251,7 @@ class GenerationDriver:
             )
             self._update_state(generation=generation, head=head, store_call_time=None)
             begin = Begin(generation, host.member.address, self.addresses, request.pause_reason)
-            self._run_command(begin, None)
+            offers = self._run_command(begin, LiveStateOffer | None)
             inventories = self._collect_inventories()
             if self._fence:
                 self._fence.register_generation(generation.number)
@@ -246,9 +265,14 @@ class GenerationDriver:
                 break
         if head and head != self._state.head:
             self._publish_head(head)
-        return CommitCoordinator(
+        live_state = None if request.is_full_restore else find_live_state(offers, head)
+        self._update_state(
+            has_live_state=bool(live_state and head and live_state.progress.step > head.step)
+        )
+        commits = CommitCoordinator(
             host.checkpointer, head, inventories, self._fence, self._cancellation
         )
+        return commits, live_state
 
     def _collect_inventories(self) -> list[Inventory]:
         member_addresses = set(self.addresses)

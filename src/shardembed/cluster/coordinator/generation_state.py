@@ -35,6 +35,8 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     # Of the members of the latest commit. Empty until its manifest has been read.
     committed_disk_ids: frozenset[str] = frozenset()
     estimate: Estimate | None = None  # Of the plan.
+    # Whether the members may have finished steps that this generation has yet to commit.
+    has_live_state: bool = True
     start_step: int = 0
     starts_with_commit: bool = True
     commit_count: int = 0
