@@ -84,6 +84,52 @@ def test_old_generation_cannot_publish_and_old_coordinator_cannot_raise(metadata
     assert metadata.read_state().head == head
 
 
+def test_adoption_keeps_the_generation_and_fences_its_earlier_coordinator(metadata):
+    elect(metadata, FIRST)
+    old, _ = raise_generation(metadata, FIRST)
+    metadata.publish_head(old, None, create_head(0), threading.Event())
+    with pytest.raises(FencedError):
+        metadata.adopt_generation(SECOND, old, threading.Event())
+    elect(metadata, SECOND)
+    adopted, head = metadata.adopt_generation(SECOND, old, threading.Event())
+    assert (adopted.number, adopted.recovery_count, head) == (1, 1, create_head(0))
+    assert adopted.generation_id != old.generation_id
+    with pytest.raises(FencedError):
+        metadata.publish_head(old, head, create_head(1), threading.Event())
+    metadata.publish_head(adopted, head, create_head(1), threading.Event())
+    raise_generation(metadata, SECOND)
+    with pytest.raises(FencedError):
+        metadata.adopt_generation(SECOND, adopted, threading.Event())
+
+
+@pytest.mark.parametrize("arrives_before_the_fence", [False, True])
+def test_delayed_head_update_is_adopted_or_never_applied(metadata, arrives_before_the_fence):
+    delayed_writes, aborted = [], threading.Event()
+
+    def delay_write(write):
+        delayed_writes.append(write)
+        aborted.set()
+        raise MetadataUnavailableError("timeout")
+
+    def lose_reply(write):
+        if arrives_before_the_fence:
+            assert delayed_writes[0]()
+        write()
+        raise MetadataUnavailableError("timeout")
+
+    elect(metadata, FIRST)
+    old, _ = raise_generation(metadata, FIRST)
+    intercept_next_write(metadata, delay_write)
+    with pytest.raises(AbortedError):
+        metadata.publish_head(old, None, create_head(0), aborted)
+    elect(metadata, SECOND)
+    intercept_next_write(metadata, lose_reply)
+    adopted, head = metadata.adopt_generation(SECOND, old, threading.Event())
+    assert not delayed_writes[0]()
+    assert head == (create_head(0) if arrives_before_the_fence else None)
+    assert (metadata.read_state().generation, metadata.read_state().head) == (adopted, head)
+
+
 @pytest.mark.parametrize("is_applied", [False, True])
 def test_lost_reply_is_settled(metadata, is_applied):
     def lose_reply(write):

@@ -115,14 +115,7 @@ class CommitCoordinator:
         self, generation: int, plan: Plan, member_addresses: Sequence[str]
     ) -> None:
         """Fence earlier generations, confirm the head, and send each member its segments."""
-        self._generation = generation
-        self._plan = plan
-        self._members = list(member_addresses)
-        self._member_set = set(member_addresses)
-        if len(self._member_set) != plan.host_count or self._member_set - self._inventories.keys():
-            raise ValueError(
-                f"the plan needs the inventories of {plan.host_count} distinct members"
-            )
+        self._set_members(generation, plan, member_addresses)
         failures = self._call_agents(
             START_METHOD,
             lambda address: GenerationStart(
@@ -143,6 +136,29 @@ class CommitCoordinator:
         self._send_views(
             assign_segments(self.manifest, plan) if self.manifest else no_segments, True
         )
+
+    def adopt_generation(
+        self,
+        generation: int,
+        plan: Plan,
+        member_addresses: Sequence[str],
+        commits: Sequence[HostCommit],
+    ) -> None:
+        """Continue a generation that another coordinator has begun.
+
+        If the head is of this generation, `commits` are its parts. Its confirmation is then
+        repeated, which has no effect on the agents that have received it.
+        """
+        self._set_members(generation, plan, member_addresses)
+        head, manifest = self.head, self.manifest
+        is_own_head = head and head.generation == generation
+        expected = [(generation, head.sequence)] * plan.host_count if head and is_own_head else []
+        if [(commit.generation, commit.sequence) for commit in commits] != expected:
+            raise PeerError("the members' latest parts are not those of the head")
+        if head and manifest and is_own_head:
+            self._corrupt_files.update(*(commit.corrupt_files for commit in commits))
+            self._complete_head(head, self._call_agents(HEAD_METHOD, lambda address: head))
+            self._send_views(merge_segments(manifest.segments, commits)[1])
 
     def check_digests(self, digests: Sequence[int]) -> None:
         """Compare the members' results of `restore` with the head."""
@@ -211,6 +227,16 @@ class CommitCoordinator:
         if self.manifest is None or self._manifest_file is None:
             return []
         return [self._manifest_file, *(segment.file for segment in self.manifest.segments)]
+
+    def _set_members(self, generation: int, plan: Plan, member_addresses: Sequence[str]) -> None:
+        self._generation = generation
+        self._plan = plan
+        self._members = list(member_addresses)
+        self._member_set = set(member_addresses)
+        if len(self._member_set) != plan.host_count or self._member_set - self._inventories.keys():
+            raise ValueError(
+                f"the plan needs the inventories of {plan.host_count} distinct members"
+            )
 
     def _check_head_is_latest(self, listings: dict[str, dict[str, int]]) -> None:
         for address, sizes in listings.items():
@@ -310,7 +336,7 @@ class CommitCoordinator:
                     raise
                 return None
 
-        client, addresses = self._checkpointer.locations.client, list(self._inventories)
+        client, addresses = self._checkpointer.locations.router, list(self._inventories)
         replies = map_in_threads(call_agent, addresses, THREAD_COUNT, self._cancellation)
         failures = {}
         for address, reply in zip(addresses, replies, strict=True):

@@ -2,12 +2,15 @@
 
 import asyncio
 import os
+import sys
 import threading
 from collections.abc import Coroutine
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
 Result = TypeVar("Result")
+
+SWITCH_INTERVAL_SECONDS = 0.0005
 
 # By process ID, because a forked process has no thread for its parent's loop.
 loops: dict[int, asyncio.AbstractEventLoop] = {}
@@ -20,6 +23,11 @@ def get_event_loop() -> asyncio.AbstractEventLoop:
             loop = loops[os.getpid()] = asyncio.new_event_loop()
             threading.Thread(target=loop.run_forever, name="event loop", daemon=True).start()
         return loop
+
+
+def shorten_switch_interval() -> None:
+    """After each system call, a thread waits this interval for one that computes in Python."""
+    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
 
 
 def start_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:

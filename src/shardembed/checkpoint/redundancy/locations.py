@@ -1,5 +1,6 @@
 """The stores that one agent can reach, and the placement of a file's pieces on them."""
 
+import copy
 import time
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -8,7 +9,7 @@ from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.files import FileStore, ManagedFileStore
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
 from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS, RemoteDirectory
-from shardembed.transport.rpc import RpcClient
+from shardembed.transport.rpc import Caller
 
 # With this many hosts that have a piece, any two can be lost.
 REDUNDANT_HOST_COUNT = 3
@@ -53,12 +54,14 @@ class Locations:
         address: str,
         directory: CommitDirectory,
         shared_store: ManagedFileStore | None,
-        client: RpcClient,
+        client: Caller,
     ) -> None:
         self.address = address
         self.directory = directory
         self.shared_store = shared_store
         self.client = client
+        # For the coordinator's calls, which must reach members despite a broken link.
+        self.router = client
         self._failure_times: dict[str, float] = {}
 
     def get_store(self, address: str, read_timeout: float = READ_TIMEOUT_SECONDS) -> FileStore:
@@ -67,6 +70,12 @@ class Locations:
         if address == self.address:
             return self.directory
         return RemoteDirectory(self.client, address, read_timeout)
+
+    def route_calls(self) -> "Locations":
+        """Return the same locations, with stores that use `router`."""
+        locations = copy.copy(self)
+        locations.client = self.router
+        return locations
 
     def exclude_disk(self, address: str) -> None:
         self._failure_times[address] = time.monotonic()

@@ -18,7 +18,7 @@ from shardembed.errors import PeerError
 from shardembed.transport.methods import (
     call_bulk_method,
 )
-from shardembed.transport.rpc import RpcClient
+from shardembed.transport.rpc import Caller
 
 FILE_METHOD = "checkpoint.file"
 # The cluster detects a hung member sooner, and aborts the generation. A slow disk is no failure.
@@ -126,7 +126,7 @@ class FileService:
 class RemoteDirectory:
     """A `FileStore`. It raises OSError for the remote disk, and PeerError for the network."""
 
-    def __init__(self, client: RpcClient, address: str, read_timeout: float) -> None:
+    def __init__(self, client: Caller, address: str, read_timeout: float) -> None:
         self._client = client
         self._read_timeout = read_timeout
         self._address = address

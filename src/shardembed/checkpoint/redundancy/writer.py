@@ -18,7 +18,7 @@ import xxhash
 
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore, PieceWriter
-from shardembed.checkpoint.format.names import FileName
+from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.byte_queue import BoundedByteQueue
@@ -126,7 +126,7 @@ class RedundantWriter:
         cancellation: Cancellation,
         report_sent_bytes: Callable[[int], object],
     ) -> None:
-        self._locations = locations
+        self._locations = locations.route_calls() if name.label == MANIFEST_LABEL else locations
         self._candidates = candidates
         self._max_stripe_count = max_stripe_count
         self._name = name

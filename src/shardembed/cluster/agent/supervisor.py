@@ -20,7 +20,12 @@ from shardembed.cluster.common.job_metadata import (
     MemberRecord,
 )
 from shardembed.cluster.common.membership import Membership
-from shardembed.cluster.common.messages import AgedHeartbeat, Failure, ResultHeader
+from shardembed.cluster.common.messages import (
+    AgedHeartbeat,
+    Failure,
+    HeartbeatResponse,
+    ResultHeader,
+)
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.common.workers import Workers
 from shardembed.cluster.coordinator.control_loop import Coordinator
@@ -59,6 +64,7 @@ class Supervisor:
         self._membership = Membership(
             metadata,
             host.member,
+            host.control_rpc,
             host.timeouts.host_seconds,
             host.timeouts.get_watch_interval(host.settings.min_host_count),
             self._is_candidate,
@@ -80,16 +86,8 @@ class Supervisor:
         self._progress_event_time = 0.0
         self._store_error = ""
         control_rpc = host.control_rpc
-        control_rpc.register_method(
-            "heartbeat",
-            list[AgedHeartbeat],
-            lambda beats: self._get_coordinator().handle_heartbeats(beats),
-        )
-        control_rpc.register_method(
-            "result",
-            tuple[ResultHeader, bytes],
-            lambda request: self._get_coordinator().handle_result(*request),
-        )
+        control_rpc.register_method("heartbeat", list[AgedHeartbeat], self._handle_heartbeats)
+        control_rpc.register_method("result", tuple[ResultHeader, bytes], self._handle_result)
         control_rpc.register_method("status", type(None), lambda _: self._serve_status())
 
     def run(self) -> Outcome:
@@ -127,6 +125,8 @@ class Supervisor:
         status = heartbeat_response.status if heartbeat_response else self._status
         error = failure.message if failure else self._store_error or self._membership.last_error
         waiting_for = f"the metadata store: {error}" if error else "a coordinator"
+        if self._membership.is_isolated and not error:
+            waiting_for += ": most hosts cannot connect to this one"
         # The old time lets a reader prefer the status of an agent that has a coordinator.
         return msgspec.structs.replace(status, phase="waiting", waiting_for=waiting_for)
 
@@ -200,8 +200,8 @@ class Supervisor:
     def _set_outcome(self, outcome: Outcome) -> None:
         coordinator = self._coordinator
         # A coordinator ends last, after it has informed the other agents.
-        is_announcing = coordinator and coordinator.is_announcing
-        if self._outcome is None and not (outcome.is_job_ended and is_announcing):
+        is_delivering_outcome = coordinator and coordinator.is_delivering_outcome
+        if self._outcome is None and not (outcome.is_job_ended and is_delivering_outcome):
             self._outcome = outcome
             self._ended.set()
 
@@ -222,6 +222,12 @@ class Supervisor:
             )
         self._heartbeat_client.follow_coordinator(member)
 
+    async def _handle_heartbeats(self, heartbeats: list[AgedHeartbeat]) -> HeartbeatResponse:
+        return self._get_coordinator().handle_heartbeats(heartbeats)
+
+    async def _handle_result(self, request: tuple[ResultHeader, bytes]) -> None:
+        self._get_coordinator().handle_result(*request)
+
     def _get_coordinator(self) -> Coordinator:
         coordinator = self._coordinator
         if coordinator is None or coordinator.is_closed:
@@ -232,6 +238,8 @@ class Supervisor:
         now, timeouts = self._host.clock.get_time(), self._host.timeouts
         status = self.get_status()
         self._publish_status(status)
+        if status.hosts and self.is_healthy():
+            self._host.control_rpc.router.intermediaries = [each.address for each in status.hosts]
         self._log_progress(now)
         if self._leave_requested.is_set():
             self._continue_leaving(now)

@@ -22,6 +22,7 @@ from shardembed.cluster.common.messages import PreloadRequest
 from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.step_recorder import StepRecorder
+from shardembed.cluster.common.training_record import TrainingRecords
 from shardembed.cluster.common.workers import Workers
 from shardembed.config.deadline import parse_deadline
 from shardembed.config.job import Job
@@ -123,6 +124,8 @@ class Host:
             "copy_pieces", CopyRequest, self.piece_copier.handle_request
         )
         self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
+        self.checkpointer.locations.router = self.control_rpc.router
+        self.training_records = TrainingRecords(self.control_rpc, self.timeouts.command_seconds)
         self.prepared: PreparedJob | None = None
         # Held by the one thread that may change the shards, such as that of a generation.
         self.shard_lock = threading.Lock()

@@ -1,7 +1,7 @@
 """The records of one job in the metadata store, and the transactions on them.
 
-Safety rests only on the comparisons in `raise_generation` and `publish_head`. Leases decide who
-tries, never whose write counts.
+Safety rests only on the comparisons in `raise_generation`, `adopt_generation` and `publish_head`.
+Leases decide who tries, never whose write counts.
 """
 
 import re
@@ -51,10 +51,12 @@ class GenerationRecord(Struct, frozen=True):
     # Unix times on the coordinators' clocks. They affect only the commit interval.
     start_time: float = 0.0
     recovery_times: tuple[float, ...] = ()
+    # Each coordinator that adopts the running generation increments it.
+    term: int = 0
 
     @property
     def generation_id(self) -> str:
-        return f"{self.number}-{self.nonce}"
+        return f"{self.number}-{self.nonce}-{self.term}"
 
 
 @dataclass(frozen=True)
@@ -206,6 +208,24 @@ class JobMetadata:
             compared = ("coordinator", "generation", "head")
             puts = {"generation": generation}
             if self._try_transaction("generation", state, compared, puts, ("outcome",)):
+                return generation, state.head
+
+    def adopt_generation(
+        self, coordinator: MemberRecord, running: GenerationRecord, aborted: threading.Event
+    ) -> tuple[GenerationRecord, CommitHead | None]:
+        """Fence the earlier coordinators of `running`. Return its new record, and its last head.
+
+        As in `raise_generation`, a head update in flight is in the result or is never applied.
+        After a timeout the term is incremented again, so no two coordinators get the same one.
+        """
+        while True:
+            state = self._read_settled_state(aborted)
+            check_coordinator(state, coordinator)
+            if state.generation is None or state.generation.nonce != running.nonce:
+                raise FencedError(f"the metadata store no longer has generation {running.number}")
+            generation = replace(state.generation, term=state.generation.term + 1)
+            compared = ("coordinator", "generation", "head")
+            if self._try_transaction("adoption", state, compared, {"generation": generation}):
                 return generation, state.head
 
     def fence_generation(

@@ -2,16 +2,20 @@
 
 import contextlib
 import logging
+import math
+import random
 import threading
 import time
 from collections.abc import Callable
 
+from shardembed.cluster.common.candidacy import is_reached_by_most
 from shardembed.cluster.common.job_metadata import (
     RETRY_SECONDS,
     JobMetadata,
     JobState,
     MemberRecord,
 )
+from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.errors import InvalidJobError, RecoverableError
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
 
@@ -33,6 +37,7 @@ class Membership:
         self,
         metadata: JobMetadata,
         member: MemberRecord,
+        control_rpc: ControlRpcClient,
         lease_seconds: float,
         watch_seconds: float,
         is_candidate: Callable[[], bool],
@@ -42,6 +47,7 @@ class Membership:
     ) -> None:
         self._metadata = metadata
         self._member = member
+        self._control_rpc = control_rpc
         self._lease_seconds = lease_seconds
         self._watch_seconds = watch_seconds
         self._is_candidate = is_candidate
@@ -56,13 +62,19 @@ class Membership:
         # After resigning, this agent stands for election only if no other agent has done so.
         self._election_delay_seconds = 0.0
         self._leaderless_start_time: float | None = None
+        # Nonzero in a large cluster, whose agents must not all list the members at once.
+        self._jitter_seconds = random.uniform(0, max(0.0, watch_seconds - lease_seconds / 4))
+        self._answer_time = time.monotonic()
         self._is_coordinator_alive = False
         self._coordinator: MemberRecord | None = None
         self.last_error = ""
+        # Whether most agents could not connect to this one when it last stood for election.
+        self.is_isolated = False
         # Set by the agent when the coordinator cannot find its record.
         self.needs_registration = False
         # Set by the agent while others can replace the coordinator without moving shards.
         self.defers_to_standby = False
+        self.is_standby = False
 
     @property
     def has_lease(self) -> bool:
@@ -80,6 +92,8 @@ class Membership:
 
     def report_heartbeat(self, is_answered: bool, has_lease: bool) -> None:
         self._is_coordinator_alive = is_answered
+        if is_answered:
+            self._answer_time, self.is_isolated = time.monotonic(), False
         if has_lease:
             self._needs_coordinator.clear()
         else:
@@ -153,31 +167,52 @@ class Membership:
         elif holder and holder != self._member and holder.address == self._member.address:
             # This process listens on the holder's address, so the holder has exited.
             self._metadata.resign_coordinator(state)
-        elif self._should_stand_for_election(state):
-            self._metadata.elect_coordinator(state, self._member, lease)
+        elif (delay_seconds := self._get_election_delay(state)) <= 0 and self._is_candidate():
+            self._stand_for_election(state, lease)
         else:
             timeout = self._watch_seconds
-            if state.coordinator or self._coordinator == self._member:
-                self._coordinator = state.coordinator
-                self._on_coordinator(state.coordinator)
-            if state.coordinator is None:
+            if holder or self._coordinator == self._member:
+                self._coordinator = holder
+                self._on_coordinator(holder)
+            if holder is None:
                 timeout /= LEADERLESS_POLLS_PER_WATCH
+            elif time.monotonic() - self._answer_time > self._watch_seconds + self._lease_seconds:
+                # The link to `holder` may be broken, and no reply has named other agents.
+                self._control_rpc.router.intermediaries = self._list_addresses()
+                self._answer_time = time.monotonic()
+            timeout = min(timeout, delay_seconds) if delay_seconds > 0 else timeout
             self._metadata.store.wait_for_change(self._metadata.state_prefix, revision, timeout)
 
-    def _should_stand_for_election(self, state: JobState) -> bool:
+    def _list_addresses(self) -> list[str]:
+        return [member.address for member in self._metadata.list_members()]
+
+    def _stand_for_election(self, state: JobState, lease: int) -> None:
+        addresses, timeout = self._list_addresses(), self._lease_seconds / 4
+        self.is_isolated = not is_reached_by_most(
+            self._control_rpc, self._member.address, addresses, timeout
+        )
+        if self.is_isolated:
+            self._closed.wait(timeout + self._jitter_seconds)
+        else:
+            self._metadata.elect_coordinator(state, self._member, lease)
+
+    def _get_election_delay(self, state: JobState) -> float:
+        """Return the seconds until this agent may stand for election."""
         if holder := state.coordinator:
             self._leaderless_start_time = None
             if holder != self._member:
                 self._election_delay_seconds = 0.0
-            return False
+            return math.inf
         self._leaderless_start_time = self._leaderless_start_time or time.monotonic()
-        leaderless_seconds = time.monotonic() - self._leaderless_start_time
         delay_seconds = self._election_delay_seconds
-        # A live coordinator whose lease expired in a pause may continue without a new generation.
-        if self._is_coordinator_alive and self._coordinator != self._member:
-            delay_seconds = max(delay_seconds, self._lease_seconds / 2)
-        if self.defers_to_standby and self._coordinator != self._member:
-            delay_seconds += self._lease_seconds / 4
+        if self._coordinator != self._member:
+            # A live coordinator whose lease expired in a pause may continue.
+            if self._is_coordinator_alive:
+                delay_seconds = max(delay_seconds, self._lease_seconds / 2)
+            if self.defers_to_standby:
+                delay_seconds += self._lease_seconds / 2
+            if not self.is_standby:
+                delay_seconds += self._jitter_seconds
         if state.generation and not self._is_ready():
             delay_seconds = max(delay_seconds, 2 * RETRY_SECONDS)
-        return self._is_candidate() and leaderless_seconds >= delay_seconds
+        return self._leaderless_start_time + delay_seconds - time.monotonic()

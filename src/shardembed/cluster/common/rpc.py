@@ -114,6 +114,15 @@ class ControlRpcClient:
             return False
         return True
 
+    async def is_reached_by(self, address: str, own_address: str, timeout: float) -> bool:
+        """Return whether new connections to and from `address` work."""
+        method, content = METHOD_PREFIX + "probe", msgspec.msgpack.encode(([own_address], timeout))
+        try:
+            _, reply = await self._client.call_async(address, method, b"", content, timeout, False)
+        except PeerError:
+            return False
+        return not msgspec.msgpack.decode(reply)
+
     async def _handle_ping(self, request: None) -> None:
         pass
 

@@ -28,6 +28,11 @@ class Timeouts(Struct, frozen=True, kw_only=True):
         return self.host_seconds / 2
 
     @property
+    def command_seconds(self) -> float:
+        """For one hop of a command, which a host only has to queue."""
+        return 2 * self.host_seconds
+
+    @property
     def relay_seconds(self) -> float:
         """An agent whose relay fails reaches the coordinator before it counts as disconnected."""
         return self.host_seconds / 8

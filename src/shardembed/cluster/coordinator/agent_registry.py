@@ -2,7 +2,7 @@
 
 import itertools
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 
@@ -14,6 +14,8 @@ from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
 MIN_BACKOFF_SECONDS = 1.0
 MAX_BACKOFF_SECONDS = 30.0
 FAILURE_EXPIRY_SECONDS = 600.0
+# An excluded agent with fewer broken links still serves its commit files.
+MIN_UNREACHABLE_FRACTION = 1 / 32
 SWITCH_SECONDS_PER_AGENT = 20e-6
 
 
@@ -48,7 +50,9 @@ class AgentRegistry:
         self._failure_counts: defaultdict[str, FailureCount] = defaultdict(FailureCount)
         # For each address, those with which a connection has failed.
         self.suspected_addresses: defaultdict[str, frozenset[str]] = defaultdict(frozenset)
-        # Agents that failed a probe and have not been members since.
+        # The pairs of addresses for which a probe has failed.
+        self.broken_pairs: frozenset[tuple[str, ...]] = frozenset()
+        # Agents that many others could not reach in a probe, and that have not been members since.
         self.unreachable_ids: set[str] = set()
         # Agents on whose disk a commit has failed.
         self.failed_disk_ids: set[str] = set()
@@ -155,12 +159,22 @@ class AgentRegistry:
         """`agent_ids` failed `probe`. An agent that did not answer it counts as disconnected."""
         for agent_id in agent_ids:
             self.count_failure(agent_id)
-        self.unreachable_ids.update(agent_ids)
+        degrees = Counter(agent_id for pair in probe.broken_pairs for agent_id in pair)
+        self.unreachable_ids.update(
+            agent_id
+            for agent_id in agent_ids
+            if agent_id in probe.failed_ids
+            or degrees[agent_id] >= MIN_UNREACHABLE_FRACTION * len(probe.agent_ids)
+        )
         expiry_time = self._clock.get_time() - heartbeat_age_seconds
         for contact in map(self._contacts.__getitem__, probe.failed_ids):
             contact.last_time = min(contact.last_time, expiry_time)
         for pair in probe.broken_pairs:
-            self._suspect_pair(*(beat.member.address for beat in self.get_heartbeats(pair)))
+            self._suspect_pair(*self._get_addresses(pair))
+        self.broken_pairs |= set(map(self._get_addresses, probe.broken_pairs))
+
+    def _get_addresses(self, agent_ids: Iterable[str]) -> tuple[str, ...]:
+        return tuple(beat.member.address for beat in self.get_heartbeats(agent_ids))
 
     def _suspect_pair(self, *addresses: str) -> None:
         for source, target in itertools.permutations(addresses):

@@ -23,7 +23,7 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.agent_registry import AgentRegistry, lengthen_switch_interval
+from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver, GenerationRequest
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor, is_recovery
 from shardembed.cluster.coordinator.hand_over import HandOver
@@ -66,6 +66,7 @@ from shardembed.telemetry.events import (
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
 from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.summary import StopReason, Summary
+from shardembed.transport.event_loop import shorten_switch_interval
 
 # A worker may crash this often between two commits before its host backs off.
 FREE_WORKER_FAULT_COUNT = 5
@@ -79,7 +80,7 @@ class Coordinator:
     """One term. It needs no state from its predecessor and takes no part in steps.
 
     The public methods run in other threads. They only send events, and read what the control loop
-    has published: `status`, `tick_time`, `is_announcing` and the response table.
+    has published: `status`, `tick_time`, `is_delivering_outcome` and the response table.
     """
 
     def __init__(
@@ -100,14 +101,14 @@ class Coordinator:
         self.is_closed = False
         self.tick_time = now = host.clock.get_time()
         self._state = CoordinatorState(AgentRegistry(host.clock), now, now)
-        self.is_announcing = self.has_read_store = False
+        self.is_delivering_outcome = self.has_read_store = False
         self._stragglers = self._state.registry.stragglers = StragglerTracker(stragglers)
         self._straggler_monitor = StragglerMonitor(self._stragglers, host.events)
         self.status = build_job_status(host, (), None, None, None, "", stragglers)
         self._responses = ResponseTable(HeartbeatResponse(status=self.status))
         self._watcher = StoreWatcher(metadata, self._events.put)
         host.events.append(CoordinatorElectedEvent())
-        lengthen_switch_interval(host.settings.min_host_count)
+        shorten_switch_interval()
         threading.Thread(target=self._run_loop, name="coordinator", daemon=True).start()
 
     def handle_heartbeats(self, heartbeats: list[AgedHeartbeat]) -> HeartbeatResponse:
@@ -131,7 +132,7 @@ class Coordinator:
         self.close()
 
     def close(self) -> None:
-        self.is_announcing = False
+        self.is_delivering_outcome = False
         self.is_closed = True
         self._watcher.close()
         self._events.put(None)
@@ -266,7 +267,12 @@ class Coordinator:
         state, registry = self._state, self._state.registry
         if state.probe is None:
             ids_by_address = {registry.get_heartbeat(key).member.address: key for key in agent_ids}
-            arguments = (ids_by_address, dict(registry.suspected_addresses), timeout)
+            arguments = (
+                ids_by_address,
+                dict(registry.suspected_addresses),
+                timeout,
+                registry.broken_pairs,
+            )
             state.probe = start_thread("probe", probe_agents, self._host.control_rpc, *arguments)
             state.probe.add_done_callback(lambda task: self._events.put(ProbeFinished(task)))
 
@@ -337,7 +343,6 @@ class Coordinator:
         monitor, state.monitor, state.probe = state.monitor, None, None
         driver, failure = monitor.driver, decision.failure
         driver.abort()
-        lengthen_switch_interval(len(driver.agent_ids))
         state.pause_reason = state.waiting_for = failure.message
         now = self._host.clock.get_time()
         state.history.record_failure(failure, monitor.get_step(), state.available_ids, now)
@@ -352,7 +357,7 @@ class Coordinator:
         if failure.kind == "stall":
             for host_index in driver.result_collector.get_missing_hosts():
                 registry.count_failure(driver.agent_ids[host_index])
-            # A script that ignores its abort is stuck on this host.
+            # A driver that ignores its abort is stuck on this host.
             if wait([monitor.task], self._host.timeouts.probe_seconds).not_done:
                 self.end_term()
 
@@ -405,7 +410,7 @@ class Coordinator:
     def _publish_outcome(self, outcome: Outcome) -> None:
         """Store `outcome`, then serve it until the connected agents have it."""
         state, clock, timeouts = self._state, self._host.clock, self._host.timeouts
-        self.is_announcing = True
+        self.is_delivering_outcome = True
         if state.monitor:
             state.monitor.driver.abort()
         deadline = clock.get_time() + (
@@ -430,5 +435,5 @@ class Coordinator:
         deadline = clock.get_time() + timeouts.probe_seconds
         while state.unacknowledged_ids and clock.get_time() < deadline:
             self._receive_events()
-        self.is_announcing = False
+        self.is_delivering_outcome = False
         self._on_outcome(outcome)

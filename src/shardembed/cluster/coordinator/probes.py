@@ -25,7 +25,7 @@ def probe_agents(
     ids_by_address: Mapping[str, str],
     suspected_addresses: Mapping[str, frozenset[str]],
     timeout: float,
-    known_pairs: Collection[tuple[str, str]] = (),
+    known_pairs: Collection[tuple[str, ...]] = (),
 ) -> ProbeResult:
     """Ask each agent which of the others it cannot connect to.
 
@@ -51,7 +51,10 @@ def probe_agents(
         return suspected[:MAX_PROBE_TARGET_COUNT] + sample
 
     pairs = find_broken_pairs({a: choose_targets(i, a) for i, a in enumerate(addresses)})
-    has_new_pair = any(pair not in known_pairs and pair[1] not in failed for pair in pairs)
+    has_new_pair = any(
+        pair not in known_pairs and pair[::-1] not in known_pairs and pair[1] not in failed
+        for pair in pairs
+    )
     if has_new_pair and len(addresses) > MAX_ALL_PAIRS_AGENT_COUNT:
         alive = [address for address in addresses if address not in failed]
         pairs |= find_broken_pairs({a: list_successors(alive, i) for i, a in enumerate(alive)})
