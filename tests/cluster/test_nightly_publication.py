@@ -112,7 +112,7 @@ def test_resume_after_the_deadline_replaces_a_model_only_after_a_warm_start(
         expected = summary["model_digest"]
         assert "already published" in harness.start_train(1, *options).wait_for_exit().stderr
     else:
-        assert "training.deadline ended a cold start" in command.stderr
+        assert "training.deadline ended the job" in command.stderr
     assert nights.read_published_digest() == expected
 
 

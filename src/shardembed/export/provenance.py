@@ -37,9 +37,11 @@ class ProvenanceHolder(Struct, frozen=True):
 
 
 def decode_provenance(cluster_state: bytes) -> Provenance | None:
-    if not cluster_state:
+    """A commit can be exported whatever its cluster state contains."""
+    try:
+        return msgspec.msgpack.decode(cluster_state, type=ProvenanceHolder).provenance
+    except msgspec.DecodeError:
         return None
-    return msgspec.msgpack.decode(cluster_state, type=ProvenanceHolder).provenance
 
 
 def hash_document(value: object) -> str:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from shardembed.config.job import Job
 from shardembed.errors import QualityGateError
-from shardembed.export.baseline import Baseline, read_recorded_evaluation
+from shardembed.export.baseline import Baseline, read_recorded_evaluation, starts_as_export
 from shardembed.export.history import identify_model
 from shardembed.export.lineage import (
     describe_lineage_conflict,
@@ -18,7 +18,7 @@ from shardembed.models.evaluation_result import EvaluationResult
 from shardembed.models.layout import DenseLayout
 from shardembed.telemetry.summary import Summary
 
-# A cold start that its deadline ends earlier must prove its quality to replace a model.
+# A job that its deadline ends sooner may replace only a model that it began as, or is as good as.
 MIN_TRAINED_FRACTION = 0.5
 
 
@@ -53,11 +53,12 @@ def withhold_model(reason: str, is_final: bool) -> Verdict:
 def describe_early_stop(candidate: Candidate, output_url: str) -> str | None:
     """Return why a model that `training.deadline` cut short must not replace the published one."""
     job, summary = candidate.job, candidate.summary
-    is_cold = job.warm_start is None or job.warm_start.dense_tensors == "initialize"
-    if summary.stop_reason != "deadline" or not is_cold or candidate.baseline:
+    if summary.stop_reason != "deadline" or candidate.baseline:
         return None
     published = read_published_index(output_url)
     if published is None or job.export.max_log_loss_increase == "off":
+        return None
+    if job.warm_start and starts_as_export(job, candidate.dense_layout, published):
         return None
     step = summary.committed_step or 0
     # A job may use its deadline as a time budget, and never reach its last step.
@@ -67,14 +68,15 @@ def describe_early_stop(candidate: Candidate, output_url: str) -> str | None:
     )
     if has_similar_budget or step >= MIN_TRAINED_FRACTION * candidate.planned_step_count:
         return None
-    recorded, problem = read_recorded_evaluation(job, published), None
+    recorded = read_recorded_evaluation(job, published)
+    problem: str | None
     if recorded is None or candidate.evaluation is None:
         problem = "no evaluation compares it with the published model"
     else:
         is_same_data = recorded.evaluation_hash == candidate.provenance.evaluation_hash
         problem = find_shortfall(job, candidate.evaluation, recorded, is_same_data)
     return problem and (
-        f"training.deadline ended a cold start at step {step:,} of "
+        f"training.deadline ended the job at step {step:,} of "
         f"{candidate.planned_step_count:,}, and {problem}"
     )
 
