@@ -60,6 +60,10 @@ class PeerError(RecoverableError):
         self.host_index = host_index
 
 
+class InvalidMessageError(PeerError):
+    """A message has a valid checksum but invalid contents, so its sender's memory is in doubt."""
+
+
 class WorkerError(RecoverableError):
     """A worker process exited or made no progress."""
 

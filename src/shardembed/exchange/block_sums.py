@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH
 from shardembed.engine.kernels.messages import NO_MESSAGE
 from shardembed.engine.task import Ranges
-from shardembed.errors import PeerError
+from shardembed.errors import InvalidMessageError
 from shardembed.exchange.requester import get_starts
 from shardembed.exchange.routing import Routing
 from shardembed.system.arena import Scope
@@ -95,12 +95,12 @@ class BlockSumLayout:
             for host, block_count in zip(block.hosts, block.block_counts, strict=True):
                 size = row_count * block_count
                 if len(unread[host]) < size:
-                    raise PeerError(f"host {host} sent too few block sums", host)
+                    raise InvalidMessageError(f"host {host} sent too few block sums", host)
                 for column in unread[host][:size].reshape(row_count, block_count).T:
                     total += column
                 unread[host] = unread[host][size:]
             totals += [total] * len(block.local_indices)
         for host in self.peers:
             if len(unread[host]) or received.lengths[host] % 4:
-                raise PeerError(f"host {host} sent too many block sums", host)
+                raise InvalidMessageError(f"host {host} sent too many block sums", host)
         return scope.copy_array(np.concatenate(totals))

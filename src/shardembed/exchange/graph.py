@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Route
 from shardembed.engine.graph import Argument, Dependency, Graph, Messages, Node, TaskKernel
 from shardembed.engine.task import Task, create_record
-from shardembed.errors import PeerError
+from shardembed.errors import InvalidMessageError
 from shardembed.exchange import replica_tasks, row_tasks, vector_tasks
 from shardembed.exchange.owner import check_messages
 from shardembed.exchange.replicas import CopyList
@@ -40,7 +40,7 @@ class Transfer(NamedTuple):
 
 
 def build_message_error(contents: str, iteration: int, host: int) -> Exception:
-    return PeerError(f"host {host} sent {contents} that do not match the plan", host)
+    return InvalidMessageError(f"host {host} sent {contents} that do not match the plan", host)
 
 
 def set_vector_lists(

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.errors import InvalidJobError, PeerError
+from shardembed.errors import InvalidJobError, InvalidMessageError
 from shardembed.exchange import owner_kernels
 from shardembed.exchange.early_replies import split_replies
 from shardembed.exchange.request_messages import Incoming, Outgoing
@@ -36,7 +36,7 @@ def check_message(invalid_channel: int, host_count: int, contents: str) -> None:
     """Raise for the result of a kernel that returns the first invalid channel, or -1."""
     if invalid_channel >= 0:
         host = invalid_channel % host_count
-        raise PeerError(f"host {host} sent {contents} that do not match the plan", host)
+        raise InvalidMessageError(f"host {host} sent {contents} that do not match the plan", host)
 
 
 def check_messages(is_invalid: NDArray[np.bool_], contents: str) -> None:

@@ -11,6 +11,7 @@ from shardembed.checkpoint.errors import (
 from shardembed.cluster.common.messages import Failure, FailureKind
 from shardembed.data.files import InputUnavailableError
 from shardembed.errors import (
+    InvalidMessageError,
     PeerError,
     RecoverableError,
     ReplicaMismatchError,
@@ -30,6 +31,7 @@ RECOVERABLE_KINDS: tuple[tuple[type[Exception], FailureKind], ...] = (
     (InputUnavailableError, "storage"),
     (DigestMismatchError, "corruption"),
     (ReplicaMismatchError, "corruption"),
+    (InvalidMessageError, "corruption"),
     (WorkerError, "host"),
     (MemoryError, "host"),
     (OSError, "host"),
