@@ -6,7 +6,14 @@ import pytest
 
 from shardembed.cluster.agent import commit_scheduler
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
-from shardembed.cluster.common.commit_interval import smooth_commit_cost
+from shardembed.cluster.common.commit_interval import (
+    CommitHistory,
+    DurationStatistics,
+    estimate_commit_cost,
+    estimate_seconds_between_faults,
+    merge_histories,
+    smooth_commit_cost,
+)
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.telemetry.events import EventLog
@@ -24,17 +31,20 @@ class SimulatedHost:
         interval_seconds,
         step_count,
         commit_step_count=8,
-        fault_ages=(),
+        history=CommitHistory(),  # noqa: B008
+        needs_commit=False,
+        is_plan_uncommitted=False,
     ):
         self.time, self.snapshot_steps = 0.0, []
-        self.needs_commit = self.is_commit_running = False
-        monkeypatch.setattr(commit_scheduler, "time", SimpleNamespace(monotonic=lambda: self.time))
+        self.needs_commit, self.is_commit_running = needs_commit, False
+        clock = SimpleNamespace(monotonic=lambda: self.time, time=lambda: self.time)
+        monkeypatch.setattr(commit_scheduler, "time", clock)
         recorder = SimpleNamespace(progress=TrainingProgress(), record_step=lambda report: None)
         recorder.get_recent_times = lambda: SimpleNamespace(step_seconds=1.0)
+        self.recorder = recorder
         config, events = CommitConfig(interval_seconds=interval_seconds), EventLog(directory)
-        hooks = CommitScheduler(
-            config, self, recorder, events, 0, step_count, lambda *_: None, fault_ages
-        )
+        hooks = CommitScheduler(config, self, recorder, events, 0, step_count, lambda *_: None)
+        hooks.begin_training(history, is_plan_uncommitted)
         counts = dict.fromkeys(StepReport.__struct_fields__, 0)
         for step in range(1, step_count + 1):
             self.is_commit_running = any(
@@ -51,6 +61,7 @@ class SimulatedHost:
 
     def take_snapshot(self, progress, duration_seconds):
         self.snapshot_steps.append(progress.step)
+        self.needs_commit = False
         return Future()
 
 
@@ -74,14 +85,58 @@ def test_automatic_interval_is_the_shortest_that_costs_4_percent(
     assert steps[-2] - steps[-3] + cost_seconds == expected_seconds
 
 
-def test_automatic_interval_is_short_after_faults_and_grows_again(tmp_path, monkeypatch):
-    def list_intervals(*fault_ages):
-        steps = SimulatedHost(tmp_path, monkeypatch, "auto", 6000, 2, fault_ages).snapshot_steps
-        return [steps[0], *(stop - start + 2 for start, stop in itertools.pairwise(steps[:-1]))]
+def test_automatic_interval_is_short_after_repeated_faults_and_grows_again(tmp_path, monkeypatch):
+    def list_intervals(*fault_times):
+        history = CommitHistory(costs=(8.0,), interval_seconds=200, fault_times=fault_times)
+        steps = SimulatedHost(tmp_path, monkeypatch, "auto", 6000, 8, history).snapshot_steps
+        return [steps[0], *(stop - start + 8 for start, stop in itertools.pairwise(steps[:-1]))]
 
-    single, repeated = list_intervals(0), list_intervals(0, 60, 120, 180)
-    assert single[:2] == repeated[:2] == [5, 14]  # sqrt(2 * 2 s * (19 s + 30 s))
-    assert repeated[8] < single[8] < single[-1] == repeated[-1] == 50
+    quiet, single, repeated = (
+        list_intervals(),
+        list_intervals(0),
+        list_intervals(-180, -120, -60, 0),
+    )
+    assert set(quiet) == {200}
+    assert single[0] == 107  # sqrt(2 * 8 s * (107 s + 600 s))
+    assert repeated[0] == 39  # sqrt(2 * 8 s * (39 s + 180 s + 600 s / 4) / 4)
+    assert repeated[8] < single[8] < single[-1] == repeated[-1] == 200
+
+
+def test_next_generation_keeps_the_cost_of_the_last_commit_and_the_interval(tmp_path, monkeypatch):
+    host = SimulatedHost(tmp_path, monkeypatch, "auto", 400, 8)
+    assert host.snapshot_steps == [10, 42, 194, 400]
+    history = merge_histories([CommitHistory(), host.recorder.commit_history], 2, 400, 0.0)
+    assert SimulatedHost(tmp_path, monkeypatch, "auto", 400, 8, history).snapshot_steps[0] == 200
+
+
+@pytest.mark.parametrize(("step", "fault_times"), [(100, (5,)), (99, (5,)), (98, (5, 9))])
+def test_only_a_fault_that_loses_steps_counts(step, fault_times):
+    """The first host was no member of generation 3, and the last has been restarted."""
+    histories = [CommitHistory(2, 500), CommitHistory(3, 100, fault_times=(5,)), CommitHistory()]
+    assert merge_histories(histories, 4, step, 9) == CommitHistory(4, step, fault_times=fault_times)
+
+
+def test_estimate_approaches_the_time_between_repeated_faults():
+    assert estimate_seconds_between_faults(range(30, 480, 60)) == pytest.approx(60, rel=0.1)
+
+
+@pytest.mark.parametrize("reason", ["needs_commit", "is_plan_uncommitted"])
+@pytest.mark.parametrize(("cost_seconds", "expected_step"), [(0, 1), (4, 12), (20, 30)])
+def test_repair_saves_new_steps_within_30_seconds(
+    tmp_path, monkeypatch, reason, cost_seconds, expected_step
+):
+    history = CommitHistory(costs=(cost_seconds,))
+    host = SimulatedHost(tmp_path, monkeypatch, 600, 100, 8, history, **{reason: True})
+    assert host.snapshot_steps == [expected_step, 100]
+    assert host.recorder.commit_history.costs == (cost_seconds,)
+
+
+@pytest.mark.parametrize(
+    ("busy_seconds", "idle_count", "expected_seconds"), [(10, 5, 3), (16, 5, 6), (16, 0, 3)]
+)
+def test_cost_is_at_least_the_time_that_steps_waited(busy_seconds, idle_count, expected_seconds):
+    busy, idle = DurationStatistics(10, busy_seconds), DurationStatistics(idle_count, idle_count)
+    assert estimate_commit_cost(busy, idle, blocked_seconds=3) == expected_seconds
 
 
 @pytest.mark.parametrize(

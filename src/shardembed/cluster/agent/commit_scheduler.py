@@ -1,19 +1,21 @@
 """Connects the step pipeline of one generation to the commit protocol."""
 
 import time
-from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import Future
 
 import numpy as np
+from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import HostCommit
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.cluster.common.commit_interval import (
     MIN_IDLE_STEP_COUNT,
     SMOOTHED_COMMIT_COUNT,
+    CommitHistory,
     DurationStatistics,
     choose_interval,
+    choose_repair_delay,
     estimate_commit_cost,
     estimate_seconds_between_faults,
     smooth_commit_cost,
@@ -52,7 +54,6 @@ class CommitScheduler:
         host_index: int,
         step_count: int,
         submit_commit: CommitSubmitter,
-        fault_ages: Sequence[float] = (),
     ) -> None:
         self._config = config
         self._checkpointer = checkpointer
@@ -64,23 +65,25 @@ class CommitScheduler:
         self._snapshot_time = time.monotonic()
         self._is_rate_limited = False
         self._reset_measurements()
-        self._fault_times = [time.monotonic() - age for age in fault_ages]
-        self._previous_interval_seconds = 0.0
-        self._previous_costs: deque[float] = deque(maxlen=SMOOTHED_COMMIT_COUNT)
+        self._is_plan_uncommitted = False
+        self._history = CommitHistory()
         self.requires_stop = False
         self.commit_count = 0
+
+    def begin_training(self, history: CommitHistory, is_plan_uncommitted: bool) -> None:
+        self._history = self._recorder.commit_history = history
+        self._is_plan_uncommitted = is_plan_uncommitted
+        self._snapshot_time = time.monotonic()
 
     def get_interval_seconds(self) -> float:
         if self._config.interval_steps:
             return self._config.interval_steps * self._recorder.get_recent_times().step_seconds
         if self._config.interval_seconds == "auto":
-            now = time.monotonic()
-            # A repair is not rate limited, and predicts nothing about the next commit.
-            latest_costs = [self._estimate_cost()] if self._is_rate_limited else []
+            history, now = self._recorder.commit_history, time.time()
             return choose_interval(
-                smooth_commit_cost([*self._previous_costs, *latest_costs]),
-                estimate_seconds_between_faults(now - each for each in self._fault_times),
-                self._previous_interval_seconds,
+                smooth_commit_cost(history.costs),
+                estimate_seconds_between_faults(now - each for each in history.fault_times),
+                history.interval_seconds,
             )
         return self._config.interval_seconds
 
@@ -88,7 +91,7 @@ class CommitScheduler:
         # One timer suffices, and the timers of other hosts could only shorten the interval.
         is_due = self._host_index == 0 and self._is_commit_due()
         return CommitFlags(
-            requests_commit=is_due or self._checkpointer.needs_commit,
+            requests_commit=is_due or self._is_repair_due(),
             is_commit_running=self._checkpointer.is_commit_running,
             requires_stop=self.requires_stop,
         )
@@ -100,7 +103,7 @@ class CommitScheduler:
         self._checkpointer.prepare_update(row_keys)
 
     def take_snapshot(self, progress: TrainingProgress) -> None:
-        is_urgent = self.requires_stop or self._checkpointer.needs_commit
+        is_urgent = self.requires_stop or self._needs_repair()
         self.start_commit(
             progress, is_rate_limited=progress.step < self._step_count and not is_urgent
         )
@@ -117,9 +120,11 @@ class CommitScheduler:
         medians = np.median(self._step_times or [(0, 0)], axis=0).tolist()
         timing = StepTiming(len(self._step_times), *medians)
         if self._is_rate_limited and self._host_index == 0:
-            self._previous_costs.append(self._estimate_cost())
-            self._log_cost(self._previous_costs[-1])
-        self._previous_interval_seconds = elapsed_seconds
+            self._log_cost()
+        self._history = self._recorder.commit_history
+        if is_rate_limited:
+            self._history = replace(self._history, interval_seconds=elapsed_seconds)
+        self._is_plan_uncommitted = False
         self._snapshot_time = time.monotonic()
         self._is_rate_limited = is_rate_limited
         self._reset_measurements()
@@ -135,6 +140,7 @@ class CommitScheduler:
         durations = self._busy if is_busy else self._idle
         durations.add(report.step_seconds)
         self._blocked_seconds += report.commit_wait_seconds * is_busy
+        self._update_history(report.progress.step)
         wait_seconds = report.read_wait_seconds + report.commit_wait_seconds
         step_seconds = max(report.step_seconds - wait_seconds, report.compute_seconds)
         self._step_times.append((step_seconds, report.compute_seconds))
@@ -150,10 +156,25 @@ class CommitScheduler:
     def _estimate_cost(self) -> float:
         return estimate_commit_cost(self._busy, self._idle, self._blocked_seconds)
 
-    def _log_cost(self, cost_seconds: float) -> None:
+    def _update_history(self, step: int) -> None:
+        """Include the latest commit, since the generation can end before the next one."""
+        costs = self._history.costs
+        # A repair is not rate limited, and predicts nothing about the next commit.
+        if self._is_rate_limited and self._idle.count >= MIN_IDLE_STEP_COUNT:
+            costs = (*costs, self._estimate_cost())[-SMOOTHED_COMMIT_COUNT:]
+        self._recorder.commit_history = replace(self._history, step=step, costs=costs)
+
+    def _needs_repair(self) -> bool:
+        return self._is_plan_uncommitted or self._checkpointer.needs_commit
+
+    def _is_repair_due(self) -> bool:
+        delay_seconds = choose_repair_delay(smooth_commit_cost(self._history.costs))
+        return self._needs_repair() and time.monotonic() - self._snapshot_time >= delay_seconds
+
+    def _log_cost(self) -> None:
         self._events.append(
             CommitCostEvent(
-                cost_seconds=cost_seconds,
+                cost_seconds=self._estimate_cost(),
                 blocked_seconds=self._blocked_seconds,
                 busy_step_count=self._busy.count,
                 busy_seconds=self._busy.total,

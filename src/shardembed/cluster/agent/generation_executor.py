@@ -109,7 +109,6 @@ class GenerationExecutor:
             self.host_index,
             prepared.step_count,
             self._submit_commit,
-            [begin.generation.start_time - each for each in begin.generation.recovery_times],
         )
         self._commands.put(begin)
         self._thread = threading.Thread(target=self._run_generation, name="executor", daemon=True)
@@ -363,7 +362,7 @@ class GenerationExecutor:
                 is_resumed=live_progress is not None,
             )
         )
-        return result
+        return msgspec.structs.replace(result, commit_history=host.recorder.commit_history)
 
     def _resume_live_state(self, plan: Plan, progress: TrainingProgress) -> int:
         """Undo the steps after `progress`, begin to commit the others, and return the digest."""
@@ -413,6 +412,7 @@ class GenerationExecutor:
         self._meter = ResourceMeter(self.mesh, host.settings.worker_count)
         host.recorder.begin_training(command.progress)
         self.has_started_training = self.has_unfinished_work = True
+        self.hooks.begin_training(command.commit_history, command.is_plan_uncommitted)
         if command.starts_with_commit:
             self.hooks.start_commit(command.progress, is_rate_limited=False)
         host.events.append(

@@ -5,6 +5,9 @@ import statistics
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
+from msgspec import Struct
+from msgspec.structs import replace
+
 MIN_INTERVAL_SECONDS = 10.0
 MAX_INTERVAL_SECONDS = 600.0
 MIN_INTERVAL_AFTER_FAULT_SECONDS = 4.0
@@ -12,11 +15,25 @@ MIN_INTERVAL_AFTER_FAULT_SECONDS = 4.0
 TARGET_COST_FRACTION = 0.04
 # Limits the effect of an unrelated stall during a commit.
 MAX_GROWTH_FACTOR = 4.0
-# The assumed time between faults immediately after a single one.
-FAULT_PRIOR_SECONDS = 30.0
+# The assumed time between faults immediately after a single one. Each further fault weakens it.
+FAULT_PRIOR_SECONDS = 600.0
 FAULT_EXPIRY_SECONDS = 3600.0
 MIN_IDLE_STEP_COUNT = 5
 SMOOTHED_COMMIT_COUNT = 3
+MAX_FAULT_COUNT = 8
+# A commit that restores redundancy first lets training run, so that it also saves new steps.
+REPAIR_DELAY_COST_FACTOR = 3.0
+MAX_REPAIR_DELAY_SECONDS = 30.0
+
+
+class CommitHistory(Struct, frozen=True):
+    """What the automatic interval is based on. Each host keeps it across generations."""
+
+    generation: int = 0
+    step: int = 0  # The latest that the host has finished.
+    costs: tuple[float, ...] = ()  # In seconds, of the latest periodic commits, oldest first.
+    interval_seconds: float = 0.0  # Before the latest periodic commit.
+    fault_times: tuple[float, ...] = ()  # The Unix times of the faults that lost steps.
 
 
 @dataclass
@@ -53,8 +70,24 @@ def smooth_commit_cost(costs: Sequence[float]) -> float:
 def estimate_seconds_between_faults(fault_ages: Iterable[float]) -> float:
     """Return the lowest mean over the windows that begin at a fault and end now, or infinity."""
     ages = sorted(max(0.0, age) for age in fault_ages if age < FAULT_EXPIRY_SECONDS)
-    means = ((age + FAULT_PRIOR_SECONDS) / count for count, age in enumerate(ages, 1))
+    means = ((age + FAULT_PRIOR_SECONDS / count) / count for count, age in enumerate(ages, 1))
     return min(means, default=math.inf)
+
+
+def merge_histories(
+    histories: Iterable[CommitHistory], generation: int, step: int, now: float
+) -> CommitHistory:
+    """Return the history of all members of `generation`, which starts from `step` at `now`."""
+    history = max(histories, key=lambda each: (each.generation, each.step))
+    fault_times = history.fault_times
+    if history.step > step + 1:  # A commit after a fault can omit a step that some hosts finished.
+        fault_times = (*fault_times, now)[-MAX_FAULT_COUNT:]
+    return replace(history, generation=generation, step=step, fault_times=fault_times)
+
+
+def choose_repair_delay(cost_seconds: float) -> float:
+    """Return the training time before a commit that restores redundancy or records a new plan."""
+    return min(REPAIR_DELAY_COST_FACTOR * cost_seconds, MAX_REPAIR_DELAY_SECONDS)
 
 
 def choose_interval(

@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from shardembed.checkpoint.format.records import HostCommit, Segment
+from shardembed.cluster.common.commit_interval import CommitHistory
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSample
@@ -135,11 +136,15 @@ class RestoreResult(Struct, frozen=True):
     warm_start_id: str | None = None
     warm_start_report: tuple[str, ...] = ()
     adam_step_offsets: tuple[int, ...] = ()
+    commit_history: CommitHistory = CommitHistory()
 
 
 class Train(Struct, frozen=True, tag=True):
     progress: TrainingProgress
     starts_with_commit: bool
+    # The head has another plan or other members, so a commit follows after a few steps.
+    is_plan_uncommitted: bool
+    commit_history: CommitHistory
 
 
 class StepTiming(Struct, frozen=True):

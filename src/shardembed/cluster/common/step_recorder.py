@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from shardembed.checkpoint.format.records import CommitHead
+from shardembed.cluster.common.commit_interval import CommitHistory
 from shardembed.config.progress import TrainingProgress
 from shardembed.telemetry.events import EvaluatedEvent, EventLog, FirstStepFinishedEvent
 from shardembed.telemetry.status import StepTimes
@@ -23,6 +24,7 @@ class StepRecorder:
         self._events = events
         self.totals = HostTotals()
         self.progress = TrainingProgress()
+        self.commit_history = CommitHistory()
         self._recent_reports: deque[StepReport] = deque(maxlen=RECENT_STEP_COUNT)
         self._step_durations = array("f")
         self._start: tuple[float, int] | None = None

@@ -12,6 +12,7 @@ from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.fencing import RunFence, RunToken
 from shardembed.checkpoint.format.records import CommitHead, Inventory, select_latest_head
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
+from shardembed.cluster.common.commit_interval import merge_histories
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import describe_plan_settings
 from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata
@@ -184,20 +185,29 @@ class GenerationDriver:
             deadline=publisher.deadline,
         )
         self._update_state(warm_start_report=cluster_state.warm_start_report)
-        starts_with_commit = self.request.requires_commit or not is_unchanged
+        # Otherwise a commit waits until it saves new steps.
+        has_no_steps = progress.step >= prepared.step_count
+        starts_with_commit = (
+            self.request.requires_commit or not manifest or (has_no_steps and not is_unchanged)
+        )
         if self._state.has_live_state:
             parts = self.result_collector.gather_results(get_commit_key(0), CommitPart)
             self._commit_snapshot(commits, parts, cluster_state)
             self._update_state(has_live_state=False)
             if plan != placement.result.plan:
                 return None
-            starts_with_commit = False
+            starts_with_commit, is_unchanged = False, True
         if self._state.head and progress.step == prepared.step_count:
             self._update_state(finish_time=self._state.head.time)
 
-        self._update_state(start_step=progress.step, starts_with_commit=starts_with_commit)
+        requires_commit = starts_with_commit or not is_unchanged
+        self._update_state(start_step=progress.step, requires_commit=requires_commit)
+        histories = [result.commit_history for result in results]
+        history = merge_histories(
+            histories, self._get_generation().number, progress.step, time.time()
+        )
         self._enter_phase("training")
-        self._broadcast_command(Train(progress, starts_with_commit))
+        self._broadcast_command(Train(progress, starts_with_commit, not is_unchanged, history))
         progress = self._commit_snapshots(commits, cluster_state)
         self._update_state(progress=progress)
         self._update_state(totals=tuple(self._run_command(ReportTotals(), HostTotals)))

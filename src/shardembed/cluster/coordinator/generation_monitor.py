@@ -113,7 +113,7 @@ class GenerationMonitor:
             has_outdated_speeds=self._registry.stragglers.has_other_speeds(
                 self.driver.request.members
             ),
-            is_repairing=self.state.starts_with_commit and not self.state.commit_count,
+            is_repairing=self.state.requires_commit and not self.state.commit_count,
             has_proposal=self.state.phase == "training" and self._planning.has_proposal(),
             age_seconds=self._host.clock.get_time() - self._start_time,
             preloaded_ids=self._preloaded_ids,

@@ -38,7 +38,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     # Whether the members may have finished steps that this generation has yet to commit.
     has_live_state: bool = True
     start_step: int = 0
-    starts_with_commit: bool = True
+    requires_commit: bool = True  # Whether the first commit is made before its interval ends.
     commit_count: int = 0
     # The `time.monotonic()` at which the running call of the metadata store began.
     store_call_time: float | None = None
