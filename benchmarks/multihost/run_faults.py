@@ -39,6 +39,7 @@ class Host:
         arguments = self._arguments
         command = [sys.executable, "-m", "shardembed", "agent", arguments.job]
         command += [f"--address={arguments.address}", f"--state-dir={arguments.state_directory}"]
+        command += [f"--name={arguments.address}"]
         with (arguments.result_directory / "output.log").open("a") as log:
             self.agent = psutil.Popen(command + arguments.agent_arguments, stdout=log, stderr=log)
 
