@@ -29,10 +29,10 @@ def replace_products():
     find_chain_length.cache_clear()
 
 
-@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.parametrize("seed", range(32))
 def test_kernel_equals_a_float64_product(seed):
     rng = np.random.default_rng(seed)
-    rows, depth, columns = rng.choice([48, 61, 64, 130, 193, 385, 600], 3).tolist()
+    rows, depth, columns = rng.choice([32, 33, 48, 61, 64, 96, 130, 193, 385, 600], 3).tolist()
     strides = ((depth, 1), (1, rows))[seed & 1] + ((columns, 1), (1, depth))[seed >> 1 & 1]
     layout = ProductLayout((rows, depth, columns), strides, bool(seed & 4))
     bias, left, right = draw_operands(layout, seed)

@@ -22,7 +22,7 @@ from shardembed.models.kernels.matrix_product import (
 from shardembed.models.kernels.tiles import HAS_AVX512
 from shardembed.models.vectors import ALIGNMENT_BYTES
 
-MIN_DIMENSION = 48
+MIN_DIMENSION = 32
 MIN_MULTIPLICATION_COUNT = 2**20
 # A comparison takes as long as several products, and some models have varying shapes.
 MAX_LAYOUT_COUNT = 512

@@ -25,6 +25,7 @@ from shardembed.models.kernels.tiles import (
     TILE_WIDTH,
     add_tile_product,
     count_set_bits,
+    get_tile_lanes,
     transpose_block,
 )
 
@@ -77,6 +78,7 @@ def add_layer_outputs(batch: MicroBatch, layer: Record) -> None:
                     while mask:
                         pending = prefetch_rows(pending)
                         mask = add_tile_product(
+                            get_tile_lanes(),
                             left,
                             row_bytes,
                             4,

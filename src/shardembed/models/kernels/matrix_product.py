@@ -14,6 +14,8 @@ from shardembed.models.kernels.tiles import (
     TILE_ROW_COUNT,
     TILE_WIDTH,
     add_tile_product,
+    get_half_tile_lanes,
+    get_tile_lanes,
     prefetch_to_l2,
 )
 
@@ -22,8 +24,6 @@ MAX_CHAIN_LENGTH = 192
 # The outputs of one block, padding for `pack_panel`, and a panel.
 PANEL_OFFSET = (BLOCK_ROW_COUNT + LANE_COUNT) * TILE_ROW_BYTES
 SCRATCH_BYTES = PANEL_OFFSET + MAX_CHAIN_LENGTH * TILE_ROW_BYTES
-
-get_tile_lanes = simd.define_lanes(TILE_WIDTH)
 
 
 class Matrix(NamedTuple):
@@ -40,15 +40,12 @@ def locate_element(matrix: Matrix, row: int, column: int) -> int:
 
 
 @inline_kernel
-def load_tile_row(address: int, width: int) -> simd.Vector:
-    return simd.load_block(get_tile_lanes(), address, np.float32, width)
-
-
-@inline_kernel
-def pack_panel(right: Matrix, source: int, depth: int, width: int, panel: int) -> None:
+def pack_panel(
+    lanes: simd.Vector, right: Matrix, source: int, depth: int, width: int, panel: int
+) -> None:
     if right.column_stride == 4:
         for row in range(depth):
-            values = load_tile_row(source + row * right.row_stride, width)
+            values = simd.load_block(lanes, source + row * right.row_stride, np.float32, width)
             simd.store(panel + row * TILE_ROW_BYTES, values)
         return
     transpose_rows(source, right.column_stride, width, depth & -LANE_COUNT, panel)
@@ -65,7 +62,9 @@ def prefetch_runs(address: int, stride: int, byte_count: int, start: int, stop: 
 
 
 @inline_kernel
-def add_block_product(
+def write_block_product(
+    lanes: simd.Vector,
+    bias: int,
     left: Matrix,
     right: Matrix,
     output: Matrix,
@@ -73,14 +72,17 @@ def add_block_product(
     chain_length: int,
     scratch: int,
 ) -> None:
-    """Add a product of at most BLOCK_ROW_COUNT by TILE_WIDTH to `scratch`. Prefetch `output`."""
+    """Write at most BLOCK_ROW_COUNT rows of `output`, and as many columns as `lanes` has."""
     (height, depth, width), panel = shape, scratch + PANEL_OFFSET
+    initial = simd.load_block(lanes, bias, np.float32, width if bias else 0)
+    for row in range(height):
+        simd.store(scratch + row * TILE_ROW_BYTES, initial)
     tile_count, is_row_major = -(-height // TILE_ROW_COUNT), right.column_stride == 4
     run_count = min(chain_length, depth) if is_row_major else TILE_WIDTH
     runs_per_tile = -(-run_count // tile_count)
     for start in range(0, depth, chain_length):
         length, is_last = min(chain_length, depth - start), start + chain_length >= depth
-        pack_panel(right, locate_element(right, start, 0), length, width, panel)
+        pack_panel(lanes, right, locate_element(right, start, 0), length, width, panel)
         upcoming = locate_element(right, 0 if is_last else start + length, TILE_WIDTH * is_last)
         for tile in range(tile_count):
             row, first_run = tile * TILE_ROW_COUNT, tile * runs_per_tile
@@ -93,6 +95,7 @@ def add_block_product(
                 stop = min(row + TILE_ROW_COUNT, height)
                 prefetch_runs(output.address, output.row_stride, TILE_ROW_BYTES, row, stop)
             add_tile_product(
+                lanes,
                 locate_element(left, row, start),
                 left.row_stride,
                 left.column_stride,
@@ -103,6 +106,9 @@ def add_block_product(
                 TILE_ROW_BYTES,
                 get_prefix_mask(height - row),
             )
+    for row in range(height):
+        values = simd.load_block(lanes, scratch + row * TILE_ROW_BYTES, np.float32, TILE_WIDTH)
+        simd.store_prefix(locate_element(output, row, 0), values, width)
 
 
 @kernel
@@ -129,10 +135,9 @@ def multiply_matrices(
             columns = Matrix(source, right.row_stride, right.column_stride)
             target = addresses[3] + 4 * (row_start * column_count + column)
             output = Matrix(target, 4 * column_count, 4)
-            initial = load_tile_row(bias + 4 * column, width if bias else 0)
-            for row in range(height):
-                simd.store(scratch + row * TILE_ROW_BYTES, initial)
-            add_block_product(rows, columns, output, (height, depth, width), chain_length, scratch)
-            for row in range(height):
-                values = load_tile_row(scratch + row * TILE_ROW_BYTES, TILE_WIDTH)
-                simd.store_prefix(locate_element(output, row, 0), values, width)
+            biases, block_shape = bias + 4 * column if bias else 0, (height, depth, width)
+            rest = (biases, rows, columns, output, block_shape, chain_length, scratch)
+            if 2 * width > TILE_WIDTH:
+                write_block_product(get_tile_lanes(), *rest)
+            else:
+                write_block_product(get_half_tile_lanes(), *rest)

@@ -31,6 +31,7 @@ VECTOR_BYTES = 4 * LANE_COUNT
 # Without the 32 registers of AVX-512, the accumulators of a tile or a row take several passes.
 HAS_AVX512 = bool(llvmlite.binding.get_host_cpu_features().get("avx512f"))
 PASS_VECTOR_COUNT = 4 if HAS_AVX512 else 1
+get_tile_lanes, get_half_tile_lanes = define_lanes(TILE_WIDTH), define_lanes(TILE_WIDTH // 2)
 get_accumulator_lanes = define_lanes(128 if HAS_AVX512 else 64)
 
 FLOAT_VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
@@ -80,6 +81,7 @@ def emit_tile_pass(
 @intrinsic
 def add_tile_product(
     typing_context: Any,
+    lanes: Any,
     left: Any,
     row_stride: Any,
     depth_stride: Any,
@@ -93,11 +95,12 @@ def add_tile_product(
     """Add the rows of `left[:, :depth] @ panel` to the rows of `outputs` that `row_mask` selects.
 
     Use at least one and at most TILE_ROW_COUNT of its lowest set bits, and return the others.
-    Strides are in bytes. `panel` has TILE_WIDTH columns.
+    Strides are in bytes. `panel` and `outputs` have as many columns as `lanes`.
     """
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        outputs, output_stride, mask = arguments[6:]
+        outputs, output_stride, mask = arguments[7:]
+        vector_count = lanes.lane_count // LANE_COUNT
         result, end_block = cgutils.alloca_once(builder, INT64), builder.append_basic_block()
         targets = []
         for row_count in range(1, TILE_ROW_COUNT + 1):
@@ -106,16 +109,16 @@ def add_tile_product(
             mask = builder.and_(mask, builder.sub(mask, INT64(1)))
             is_last = cgutils.is_null(builder, mask)
             with builder.if_then(is_last if row_count < TILE_ROW_COUNT else cgutils.true_bit):
-                for start in range(0, TILE_VECTOR_COUNT, PASS_VECTOR_COUNT):
-                    columns = range(start, start + PASS_VECTOR_COUNT)
-                    emit_tile_pass(context, builder, arguments, targets, columns)
+                for start in range(0, vector_count, PASS_VECTOR_COUNT):
+                    columns = range(start, min(start + PASS_VECTOR_COUNT, vector_count))
+                    emit_tile_pass(context, builder, arguments[1:], targets, columns)
                 builder.store(mask, result)
                 builder.branch(end_block)
         builder.unreachable()
         builder.position_at_end(end_block)
         return builder.load(result)
 
-    return types.int64(*[types.int64] * 9), generate
+    return types.int64(lanes, *[types.int64] * 9), generate
 
 
 @intrinsic

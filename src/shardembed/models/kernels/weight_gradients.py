@@ -43,6 +43,7 @@ from shardembed.models.kernels.tiles import (
     count_set_bits,
     find_nonzero_values,
     get_accumulator_lanes,
+    get_tile_lanes,
     prefetch_to_l2,
 )
 from shardembed.numerics.codec import prefetch_range
@@ -102,6 +103,7 @@ def multiply_tile(factors: int, panel: int, products: int) -> None:
         simd.store(products + offset, simd.get_narrow_lanes())
     for offset in range(0, PANEL_ROW_BYTES, TILE_ROW_BYTES):
         add_tile_product(
+            get_tile_lanes(),
             factors,
             TILE_ROW_BYTES,
             4,
