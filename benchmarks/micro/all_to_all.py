@@ -6,8 +6,9 @@ On each of several machines, with the same SHARDEMBED_TOKEN:
     python -m benchmarks.micro.all_to_all --addresses host0:7000,host1:7000 --host-index 0
 
 A step is --exchanges all-to-alls, of which --in-flight overlap, and ends when all are complete.
-`plain` sends a step's bytes as one stream per peer, without frames or checksums. Host 0 prints one
-JSON line per method and size.
+`plain` sends a step's bytes as one stream per peer, without frames or checksums. `streams` sends to
+every peer for --stream-seconds without steps or barriers: its rates are the roofline of the links.
+Host 0 prints one JSON line per method and size.
 """
 
 import argparse
@@ -40,13 +41,18 @@ from shardembed.system.arena import Arena, Scope
 from shardembed.transport.connector import Connector
 from shardembed.transport.mesh import Mesh
 from shardembed.transport.server import Server
-from shardembed.transport.tuning import MeshTuning
+from shardembed.transport.tuning import MeshTuning, tune_connection
 from tests.support.engines import ForkedPool
 
 TIMEOUT_SECONDS = 180
 WARMUP_STEP_COUNT = 3
 TEST_HOST_PORT = 7000
 QUEUE_NAME = "steps"
+STREAM_WARMUP_SECONDS = 1.0
+STREAM_BUFFER_BYTES = 2**18
+
+# Returns one row per host with the values that it has passed.
+GatherRows = Callable[..., np.ndarray]
 
 
 class Host:
@@ -87,13 +93,53 @@ class Host:
         ]
 
 
+def connect_peers(host: Host, generation: str) -> dict[int, socket.socket]:
+    connector = Connector(host.server, generation, host.index, host.addresses, host.peers)
+    with contextlib.closing(connector):
+        sockets = connector.connect(TIMEOUT_SECONDS)
+    for connection in sockets.values():
+        connection.setblocking(False)
+    return sockets
+
+
+def run_streams(sockets: list[socket.socket], seconds: float) -> tuple[float, float]:
+    """Keep all `sockets` busy in both directions. Return the bytes per second out and in."""
+    connections = {connection.fileno(): connection for connection in sockets}
+    buffer, sent_bytes, received_bytes = bytearray(STREAM_BUFFER_BYTES), 0, 0
+    with select.epoll() as poller:
+        for connection in sockets:
+            poller.register(connection, select.EPOLLIN | select.EPOLLOUT)
+        start_time = time.perf_counter()
+        while (elapsed_seconds := time.perf_counter() - start_time) < seconds:
+            for descriptor, events in poller.poll(seconds - elapsed_seconds):
+                if events & select.EPOLLOUT:
+                    sent_bytes += connections[descriptor].send(buffer)
+                if events & ~select.EPOLLOUT:
+                    received_bytes += connections[descriptor].recv_into(buffer)
+    return sent_bytes / elapsed_seconds, received_bytes / elapsed_seconds
+
+
+def measure_streams(host: Host, gather_rows: GatherRows) -> dict[str, object]:
+    tuning = MeshTuning(**json.loads(host.arguments.tuning))
+    with contextlib.ExitStack() as stack:
+        sockets = list(map(stack.enter_context, connect_peers(host, "streams").values()))
+        for connection in sockets:
+            tune_connection(connection, tuning)
+        gather_rows(0)
+        run_streams(sockets, STREAM_WARMUP_SECONDS)  # Fills the socket buffers.
+        own_rates = run_streams(sockets, host.arguments.stream_seconds)
+        run_streams(sockets, STREAM_WARMUP_SECONDS)  # Other hosts may still be measuring.
+        rates = gather_rows(*own_rates) / 1e6
+    result: dict[str, object] = {"method": "streams"}
+    for direction, values in zip(("sent", "received"), rates.T, strict=True):
+        for name, statistic in (("min", np.min), ("p50", np.median), ("max", np.max)):
+            result[f"{direction}_mb_per_second_{name}"] = round(statistic(values), 1)
+    return result
+
+
 class PlainMethod:
     def __init__(self, host: Host, generation: str, pair_bytes: int) -> None:
-        connector = Connector(host.server, generation, host.index, host.addresses, host.peers)
-        with contextlib.closing(connector):
-            self._sockets = connector.connect(TIMEOUT_SECONDS)
-        for connection in self._sockets.values():
-            connection.setblocking(False)
+        self._sockets = connect_peers(host, generation)
         self._host = host
         self._outputs = host.allocate_buffers(pair_bytes * host.arguments.exchanges)
         self._inputs = host.allocate_buffers(pair_bytes * host.arguments.exchanges)
@@ -164,15 +210,15 @@ class EngineMethod:
 
 
 def measure_method(
-    host: Host, name: str, pair_bytes: int, gather_maxima: Callable[..., np.ndarray]
+    host: Host, name: str, pair_bytes: int, gather_rows: GatherRows
 ) -> dict[str, object]:
     arguments = host.arguments
-    gather_maxima(0)
+    gather_rows(0)
     start_time = time.perf_counter()
     options = (host, f"{name}-{pair_bytes}", pair_bytes)
     method = PlainMethod(*options) if name == "plain" else EngineMethod(*options, name)
     setup_seconds = time.perf_counter() - start_time
-    gather_maxima(0)
+    gather_rows(0)
     for step in range(WARMUP_STEP_COUNT):
         method.run_step(step)
     start_cpu_seconds, times = host.read_cpu_seconds(), [time.perf_counter()]
@@ -187,10 +233,10 @@ def measure_method(
         "step_ms_max": durations.max(),
         "cpu_ms_per_step": (host.read_cpu_seconds() - start_cpu_seconds) / arguments.steps,
     }
-    slowest = 1000 * gather_maxima(*figures.values())
+    slowest = 1000 * gather_rows(*figures.values()).max(axis=0)
     if isinstance(method, EngineMethod):
         method.engine.stop_workers(TIMEOUT_SECONDS)
-        gather_maxima(0)  # A connection that closes while a peer's workers run fails its engine.
+        gather_rows(0)  # A connection that closes while a peer's workers run fails its engine.
     method.close()
     rate = pair_bytes * arguments.exchanges * len(host.peers) / (slowest[1] / 1000)
     result = {"method": name, "pair_bytes": pair_bytes, "mb_per_second": round(rate / 1e6, 1)}
@@ -208,16 +254,21 @@ def run_host(arguments: argparse.Namespace) -> None:
         host.start_engine("control", "grid", gather.graph, host.control_pool) as engine,
     ):
 
-        def gather_maxima(*values: float) -> np.ndarray:
+        def gather_rows(*values: float) -> np.ndarray:
             rows = gather.gather_values(engine, np.array(values, np.float64).tobytes())
-            return np.max([np.frombuffer(row) for row in rows], axis=0)
+            return np.array([np.frombuffer(row) for row in rows])
 
-        for pair_bytes, name in itertools.product(arguments.pair_bytes, arguments.methods):
-            result = measure_method(host, name, pair_bytes, gather_maxima)
+        def print_result(result: dict[str, object]) -> None:
             if host.index == 0:
                 print(json.dumps(result), flush=True)
+
+        if "streams" in arguments.methods:
+            print_result(measure_streams(host, gather_rows))
+        for pair_bytes, name in itertools.product(arguments.pair_bytes, arguments.methods):
+            if name != "streams":
+                print_result(measure_method(host, name, pair_bytes, gather_rows))
         with contextlib.suppress(PeerError):  # The first host past this barrier disconnects.
-            gather_maxima(0)
+            gather_rows(0)
 
 
 def launch_test_hosts(arguments: argparse.Namespace) -> None:
@@ -251,12 +302,13 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--host-index", type=int, default=0, help="this host's index in --addresses")
     add_option("--test-hosts", type=int, default=4, help="host count without --addresses")
     add_option("--link-bandwidth", type=parse_bandwidth, help="such as 5gbit; default: no limit")
-    methods = ["plain", "host", "grid", "direct"]
-    add_option("--methods", nargs="+", choices=methods, default=methods[:2])
+    methods = ["streams", "plain", "host", "grid", "direct"]
+    add_option("--methods", nargs="+", choices=methods, default=methods[:3])
     add_option("--pair-bytes", nargs="+", type=parse_byte_count, default=[1_555_000])
     add_option("--exchanges", type=int, default=15, help="exchanges per step")
     add_option("--in-flight", type=int, default=3, help="overlapping exchanges")
     add_option("--steps", type=int, default=20)
+    add_option("--stream-seconds", type=float, default=5.0, help="duration of `streams`")
     add_option("--workers", type=int, default=4, help="workers per host")
     fields = ", ".join(field.name for field in dataclasses.fields(MeshTuning))
     add_option("--tuning", default="{}", help=f"JSON object with any of: {fields}")

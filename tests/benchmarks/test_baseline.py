@@ -101,10 +101,10 @@ def test_shared_memory_of_several_processes_counts_once():
 
 
 def test_all_to_all_benchmark_runs_on_given_addresses():
-    methods = ["plain", "host", "grid", "direct"]
+    methods = ["streams", "plain", "host", "grid", "direct"]
     command = [sys.executable, "-m", "benchmarks.micro.all_to_all"]
     command += ["--addresses", ",".join(reserve_addresses(3)), "--methods", *methods]
-    command += ["--pair-bytes=10kB", "--steps=2"]
+    command += ["--pair-bytes=10kB", "--steps=2", "--stream-seconds=0.2"]
     processes = [
         subprocess.Popen([*command, f"--host-index={index}"], stdout=subprocess.PIPE)
         for index in range(3)
