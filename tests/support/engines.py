@@ -81,12 +81,12 @@ def start_engines(graphs, worker_count=2, routes=("host",), **options):
 class MessageGraph(Graph):
     """Each iteration sends the given bytes to each host, and returns those that arrive."""
 
-    def __init__(self, route="host", is_all_to_all=False):
+    def __init__(self, route="host", is_all_to_all=False, is_background=False):
         super().__init__(open_iteration_count=6)
         self.input = self.add_node("input", action="input")
         self.input.add_dependencies(self.input.get_earlier())
         sent = self.add_node("send", [self.input], self.send_payloads)
-        messages = Messages(0, route, 0, is_all_to_all=is_all_to_all)
+        messages = Messages(0, route, 0, is_all_to_all=is_all_to_all, is_background=is_background)
         self.received = self.add_node("receive", [sent], self.list_payloads, messages=messages)
         output = self.add_node("output", [self.received], "output")
         output.add_dependencies(output.get_earlier())

@@ -7,6 +7,7 @@ hosts build graphs with the same nodes, so a message names its receiver by index
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, NewType
@@ -49,6 +50,8 @@ class Messages(NamedTuple):
     is_deferred: bool = False
     # Whether every host sends one to every other. A relay of the grid then forwards them together.
     is_all_to_all: bool = False
+    # Whether its frames yield the link to all others, until `Graph.add_promotion` ends that.
+    is_background: bool = False
 
 
 class Dependency(NamedTuple):
@@ -79,6 +82,12 @@ class Node:
             Dependency(item) if isinstance(item, Node) else item for item in dependencies
         ]
 
+    def list_receivers(self) -> list[Node]:
+        """Return this node if it has messages. For a barrier, return those of its dependencies."""
+        if self.messages or self.action:
+            return [self] if self.messages else []
+        return [node for item in self.dependencies for node in item.node.list_receivers()]
+
     def get_earlier(self, iteration_count: int = 1) -> Dependency:
         """Return a dependency on an earlier iteration. Before the first one, it is satisfied."""
         return Dependency(self, iteration_count)
@@ -86,6 +95,11 @@ class Node:
     def get_branch(self, flag: int, is_set: bool) -> Dependency:
         """Return a dependency that is never satisfied if `flag` has the other value at its end."""
         return Dependency(self, 0, flag, flag * is_set)
+
+
+def promote_messages(receivers: list[Node], task: Any) -> None:
+    for node in receivers:
+        task.promote_messages(node)
 
 
 class Graph:
@@ -121,6 +135,11 @@ class Graph:
         node = self.add_node(name, branches)
         node.is_join = True
         return node
+
+    def add_promotion(self, received: Node, dependencies: Iterable[Node | Dependency]) -> Node:
+        """After `dependencies`, stop holding this host's background frames for `received`."""
+        action = functools.partial(promote_messages, received.list_receivers())
+        return self.add_node("promote_messages", dependencies, action)
 
     def create_argument(self) -> Argument:
         self._argument_count += 1

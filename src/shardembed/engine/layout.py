@@ -76,11 +76,16 @@ class EngineLayout:
         engine["nodes"] = self.locate_array(self.node_records)
         engine["node_count"] = len(self.nodes)
         engine["connections"] = self.locate_array(self.connections)
-        engine["heap_lock"], engine["scheduler_lock"] = self._create_locks(2)
+        for name in ("heap_lock", "scheduler_lock", "background_lock"):
+            engine[name] = self._create_locks(1)
         engine["heap_cursor"] = self._base + heap.offset
         engine["heap_stop"] = self._base + heap.offset + heap.VIRTUAL_BYTES
         engine["free_blocks"] = self._allocate_rows(np.int64, 1, SIZE_CLASS_COUNT)
-        engine["ready_instances"] = self._allocate_rows(state.QUEUE, 1)
+        engine["ready_instances"], engine["held_frames"] = self._allocate_rows(state.QUEUE, 2)
+        engine["window_bytes"] = window_bytes = mesh.tuning.background_bytes
+        engine["min_background_bytes"] = mesh.tuning.min_background_bytes
+        # A slow peer cannot take the whole window.
+        engine["connection_window_bytes"] = -(-2 * window_bytes // mesh.host_count)
 
     def _write_nodes(self, mesh: Mesh) -> None:
         records = self.node_records
@@ -102,6 +107,7 @@ class EngineLayout:
                 record["next_hops"] = next_hops[messages.route]
                 record["frame_priority"] = messages.priority
                 record["defers_frames"] = messages.is_deferred
+                record["has_background_frames"] = messages.is_background
                 if messages.route == "grid" and messages.is_all_to_all:
                     record["relayed_message_count"] = mesh.grid.count_relayed_pairs(mesh.host_index)
 

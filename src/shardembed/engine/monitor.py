@@ -64,6 +64,7 @@ class EngineMonitor:
         """Return the hosts with unsent frames, or without a frame in a partly received exchange."""
         layout, connections = self._layout, self._layout.connections
         is_pending = (connections["sending_frames"] != 0) | (connections["frame"] != 0)
+        is_pending |= connections["unacknowledged_bytes"] != 0
         instances = layout.instances.copy()
         is_incomplete = instances["source_count"] < layout.node_records["source_count"][:, None]
         base = layout.engine["base"].item()

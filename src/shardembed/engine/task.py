@@ -123,6 +123,13 @@ class Task:
             raise PeerError(f"the message of host {host} for {node.name} arrived twice", host)
         return ranges
 
+    def get_arrival_times(self, nodes: list[Node]) -> NDArray[np.int64]:
+        """Return the `time.monotonic_ns()` of each host's last frame for `nodes`, or 0."""
+        times = np.zeros(self._host_count, np.int64)
+        for node in nodes:
+            messages.raise_arrival_times(self._locate_instance(node), times)
+        return times
+
     def send_messages(self, node: Node, ranges: Ranges) -> None:
         """Send each host, this one too, a copy of its range unless its length is NO_MESSAGE."""
         if (byte_count := ranges.lengths.max()) > MAX_PAYLOAD_BYTES:
@@ -144,6 +151,10 @@ class Task:
     def expect_messages(self, node: Node, source_count: int) -> None:
         """Make `node` wait for `source_count` more messages than its description says."""
         self._add_to_instance(self._locate_instance(node), "source_count", -source_count)
+
+    def promote_messages(self, node: Node) -> None:
+        """Send this host's background frames for `node` like other frames from now on."""
+        messages.promote_messages(self._worker, node.index, self.iteration)
 
     def add_tasks(self, node: Node, task_count: int) -> None:
         self._add_to_instance(self._locate_instance(node), "task_count", task_count)

@@ -53,6 +53,8 @@ def load_engine_kernels() -> None:
     load_kernel(heap.free_blocks, 0, 0)
     load_kernel(messages.send_ranges, 0, 0, integers, integers)
     load_kernel(messages.list_ranges, 0, integers, integers)
+    load_kernel(messages.promote_messages, 0, 0, 0)
+    load_kernel(messages.raise_arrival_times, 0, integers)
     load_kernel(messages.add_to_field, 0, 0, 0)
 
 

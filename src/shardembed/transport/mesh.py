@@ -33,7 +33,7 @@ class Mesh:
         self.host_index, self.host_count = host_index, len(addresses)
         self.addresses = list(addresses)
         self.stream_id = compute_stream_id(server.job_id, generation)
-        self._tuning, self.grid = tuning, HostGrid(self.host_count)
+        self.tuning, self.grid = tuning, HostGrid(self.host_count)
         peers = set(range(self.host_count)) - {host_index}
         peers = self.grid.get_peers(host_index) if set(routes) == {"grid"} else peers
         self._lock = threading.Lock()
@@ -53,7 +53,7 @@ class Mesh:
                 raise AbortedError("the mesh was closed")
         for connection in sockets.values():
             connection.setblocking(False)
-            tune_connection(connection, self._tuning)
+            tune_connection(connection, self.tuning)
 
     def get_descriptors(self) -> dict[int, int]:
         return {peer: connection.fileno() for peer, connection in self._sockets.items()}

@@ -22,6 +22,11 @@ class MeshTuning:
     # The unacknowledged bytes of a connection, in addition to its bandwidth-delay product. Equal
     # limits keep the link's queue short and give each peer an equal share. None is no limit.
     queued_bytes: int | None = QUEUED_BYTES
+    # The bytes of background frames that a host may have on all its connections together.
+    background_bytes: int = 2**22
+    # A smaller frame is never held, since its acknowledgment would cost about as much as the frame.
+    # It must be positive, and equal on all hosts.
+    min_background_bytes: int = 2**15
     # TCP_CONGESTION. None keeps the choice of `configure_socket`, which was faster on links without
     # loss. Try "bbr" on a network that drops packets at random.
     congestion_control: str | None = None

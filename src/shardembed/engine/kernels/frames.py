@@ -25,6 +25,11 @@ def pad_length(byte_count: int) -> int:
 
 
 @inline_kernel
+def count_unsent_bytes(frame: Record) -> int:
+    return HEADER_BYTES + pad_length(frame.byte_count) - frame.sent_bytes
+
+
+@inline_kernel
 def locate_header(frame: Record) -> int:
     return locate_field(frame, "iteration")
 

@@ -5,7 +5,8 @@ from numpy.typing import NDArray
 
 from shardembed.engine.kernels.connections import send_frame
 from shardembed.engine.kernels.frames import locate_payload
-from shardembed.engine.kernels.state import ENGINE, FRAME, INSTANCE, WORKER
+from shardembed.engine.kernels.send_queues import promote_frames
+from shardembed.engine.kernels.state import ENGINE, FRAME, INSTANCE, WORKER, get_node
 from shardembed.engine.kernels.tasks import create_frame, get_engine
 from shardembed.jit.atomics import acquire_lock, add_atomically, release_lock
 from shardembed.jit.compilation import short_kernel
@@ -32,6 +33,12 @@ def send_ranges(
 
 
 @short_kernel
+def promote_messages(worker_address: int, node_index: int, iteration: int) -> None:
+    worker = view_record(worker_address, WORKER)
+    promote_frames(worker, get_node(view_record(worker.engine, ENGINE), node_index), iteration)
+
+
+@short_kernel
 def list_ranges(
     instance_address: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64]
 ) -> int:
@@ -44,6 +51,15 @@ def list_ranges(
         offsets[frame.source] = locate_payload(frame) - get_engine(instance_address).base
         lengths[frame.source], address = frame.byte_count, frame.next
     return -1
+
+
+@short_kernel
+def raise_arrival_times(instance_address: int, times: NDArray[np.int64]) -> None:
+    """Raise the element of each source to the arrival time of its last frame."""
+    address = view_record(instance_address, INSTANCE).frames if len(times) else 0
+    while address:
+        frame = view_record(address, FRAME)
+        times[frame.source], address = max(times[frame.source], frame.priority), frame.next
 
 
 @short_kernel

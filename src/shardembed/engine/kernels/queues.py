@@ -24,6 +24,18 @@ def insert_item(queue_address: int, address: int) -> None:
 
 
 @inline_kernel
+def remove_item(queue_address: int, previous: int, address: int) -> None:
+    """Remove the item that follows the item `previous`, or the first if `previous` is 0."""
+    queue, following = view_record(queue_address, QUEUE), view_record(address, QUEUE_ITEM).next
+    if previous:
+        view_record(previous, QUEUE_ITEM).next = following
+    else:
+        queue.first = following
+    if not following:
+        queue.last = previous
+
+
+@inline_kernel
 def get_first_item(queue_address: int) -> int:
     return view_record(queue_address, QUEUE).first
 

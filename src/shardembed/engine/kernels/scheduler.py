@@ -100,6 +100,7 @@ def deliver_frame(worker: Record, frame: Record) -> bool:
     if is_expected:
         adopt_block(engine, locate_field(slot, "blocks"), locate_record(frame))
         frame.next, instance.frames = instance.frames, locate_record(frame)
+        frame.priority = worker.start_time
         instance.frame_count += 1
         instance.source_count += frame.frame_count > 0
         instance.missing_frame_count += frame.frame_count - 1
