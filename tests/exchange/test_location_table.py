@@ -11,6 +11,7 @@ from shardembed.exchange.relocation.location_kernels import ACCESS, READ, SEND_E
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.move_kernels import decode_order
 from shardembed.exchange.relocation.moves import list_queries, read_locations
+from shardembed.exchange.requester_kernels import NO_KEY
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
 from shardembed.storage.shards import ShardStore
@@ -73,12 +74,17 @@ def test_every_lookup_finds_its_row_after_the_moves(host_count):
         indices, rows = keys >> ROW_KEY_BITS, keys & ROW_MASK
         values = floats[shard_offsets[indices] // 4 + rows * shards["column_count"][indices]]
         np.testing.assert_array_equal(values, ids)
+        keys = np.array([each.vacated_keys[each.lookup_queries] for each in queries])
+        indices, rows = keys[keys != NO_KEY] >> ROW_KEY_BITS, keys[keys != NO_KEY] & ROW_MASK
+        values = floats[shard_offsets[indices] // 4 + rows * shards["column_count"][indices]]
+        np.testing.assert_array_equal(values, ids[keys != NO_KEY])
+        indices = np.array([each.keys[each.lookup_queries] for each in queries]) >> ROW_KEY_BITS
         assert (hosts == shards["channel"][indices].T).mean() > 0.6
 
 
 @pytest.mark.parametrize(("next_user", "expected_host"), [(0, 0), (1, 1), (2, 2), (3, 0)])
 def test_a_shared_row_goes_to_the_user_that_needs_it_next(next_user, expected_host):
-    """Hosts 0 to 2 use a row that host 0 holds. A READ keeps its slot for one more step."""
+    """Hosts 0 to 2 use a row that host 0 holds. If the row leaves, host 0 reads its old slot."""
     layouts, scope = build_table_layouts(build_job([(8, 1)], "sgd"), 1), Scope(get_shared_arena())
     plan = build_plan(layouts, 4, 1, 1, {"is_relocated": True}, relocation_pool_row_count=8)
     table = RowLocationTable(SlotLayout(plan, layouts, 0), scope)
@@ -89,10 +95,20 @@ def test_a_shared_row_goes_to_the_user_that_needs_it_next(next_user, expected_ho
 
     (orders, starts), _ = table.plan_step(*list_ranges(0, 1, 2), scope, list_ranges(next_user))
     kinds = [decode_order(int(order), 4, 0)[1:] for order in orders[: starts[1]]]
-    expected_kinds = [READ, ACCESS, SEND_EARLY] if expected_host else [ACCESS]
-    assert kinds == [(expected_host, kind) for kind in expected_kinds]
+    moved_kinds = [(0, READ), (expected_host, ACCESS), (expected_host, SEND_EARLY)]
+    assert kinds == (moved_kinds if expected_host else [(0, ACCESS)])
     (orders, _), _ = table.plan_step(*list_ranges(0), scope)
     assert (decode_order(int(orders[0]), 4, 0)[0] == 0) == (expected_host == 0)
+
+
+@pytest.mark.parametrize("avoided_share", [0, 0.5, 1])
+def test_a_host_passes_on_its_avoided_share_of_the_shared_rows(avoided_share):
+    """Both hosts use 1,000 rows that host 0 holds."""
+    table, scope = create_manager(2000, 8000)
+    table.avoided_shares[0] = avoided_share
+    offsets = np.full(2, scope.arena.get_offset(scope.copy_array(np.arange(1000, dtype=np.int32))))
+    move_counts = [table.plan_step(offsets, np.full(2, 4000), scope)[1].shape[1] for _ in range(2)]
+    assert move_counts == [pytest.approx(1000 * avoided_share, rel=0.1), 0]
 
 
 def create_manager(row_count, pool_row_count):

@@ -1,5 +1,6 @@
 """The graph's edges alone order a step: any delay of a task or of the agent gives the same bits."""
 
+import functools
 import gc
 import os
 import random
@@ -15,8 +16,10 @@ from shardembed.data.reader import iterate_batches
 from shardembed.reference.trainer import ReferenceTrainer
 from shardembed.training.hooks import CommitFlags
 from shardembed.training.host_trainer import HostTrainer
+from shardembed.transport.tuning import MeshTuning
 from tests.support import hosts, task_delays
 from tests.support.jobs import create_job, draw_samples
+from tests.support.mesh import connect_meshes
 
 PLANS_PER_JOB = 3
 BATCH_SIZE = 48
@@ -97,6 +100,8 @@ def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed):
     monkeypatch.setenv(task_delays.SEED_VARIABLE, str(seed))
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     monkeypatch.setattr(hosts, "RecordingHooks", DelayedHooks)
+    tuning = MeshTuning(background_bytes=1, min_background_bytes=1)  # One frame at a time.
+    monkeypatch.setattr(hosts, "connect_meshes", functools.partial(connect_meshes, tuning=tuning))
     monkeypatch.setattr(HostTrainer, "train", train_and_evaluate)
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     with hosts.ThreadCluster(job, worker_counts=[3, 4, 2]) as cluster:

@@ -32,6 +32,7 @@ class Priorities(NamedTuple):
 
     task: int
     frame: int
+    is_background: bool = False  # As in `Messages`.
 
 
 class Transfer(NamedTuple):
@@ -126,7 +127,13 @@ class ExchangeGraph(Graph):
             vector_tasks.send_vectors, vector_tasks.count_send_tasks, *rest, batches_frames=True
         )
         receive = TaskKernel(vector_tasks.receive_vectors, vector_tasks.count_single_task, *rest)
-        messages = Messages(routing.host_count - 1, route, priorities.frame, is_all_to_all=True)
+        messages = Messages(
+            routing.host_count - 1,
+            route,
+            priorities.frame,
+            is_all_to_all=True,
+            is_background=priorities.is_background,
+        )
         return Transfer(
             self.add_node(f"send_{name}", [indexed, *sendable], send, priority=priorities.task),
             self.add_node(f"receive_{name}", [indexed], receive, messages=messages),
@@ -144,7 +151,9 @@ class ExchangeGraph(Graph):
         is_reply: bool = False,
     ) -> Transfer:
         """Exchange one round on the tables' routes. The result also waits for `earlier` rounds."""
-        priorities = Priorities(priorities.task + round_index, priorities.frame + round_index)
+        priorities = priorities._replace(
+            task=priorities.task + round_index, frame=priorities.frame + round_index
+        )
         transfers = [
             self.add_all_to_all(
                 name, argument, round_index, index, priorities, indexed, sendable, is_reply

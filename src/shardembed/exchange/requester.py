@@ -173,6 +173,7 @@ class RequestBuilder:
         source_ranges = np.tile(get_starts(source_counts), (2, 1))
         has_dense_gradients = is_training and count > 0
         capacity = source_count + has_dense_gradients * self.trained_dense_row_count
+        capacity += int(np.count_nonzero(queries.vacated_keys != requester_kernels.NO_KEY))
         request_list = RequestList(
             temporary.create_array(REQUEST, capacity),
             temporary.create_array(np.int32, 2 * capacity),

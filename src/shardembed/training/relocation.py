@@ -1,7 +1,5 @@
 """The nodes that decide where relocated rows are in a step, and move them there before it."""
 
-from typing import NamedTuple
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -13,11 +11,6 @@ from shardembed.exchange.relocation.moves import EARLY, LATE, list_queries, read
 from shardembed.exchange.requester_kernels import RowQueries
 from shardembed.storage.slots import SlotChanges
 from shardembed.training import priorities
-
-
-class MovedRows(NamedTuple):
-    servable: Node  # The rows that the step's replies read have arrived.
-    finished: Node  # All its moves have been sent and installed.
 
 
 class RelocationNodes:
@@ -58,8 +51,13 @@ class RelocationNodes:
             messages=graph.expect_all_hosts(priorities.LOCATIONS.frame),
         )
 
-    def add_moves(self, graph: ExchangeGraph, step_ended: Node, marked: Node) -> MovedRows:
+    def add_moves(
+        self, graph: ExchangeGraph, movable: Node, step_ended: Node, marked: Node
+    ) -> Node:
         """Add the early moves, which use the idle link in the previous step, and the late ones.
+
+        `movable` follows a step's updates of relocated rows. After the returned node, all moves of
+        the step have been sent and installed. No reply waits for it: replies read the old slots.
 
         A move copies a row to a slot that an earlier step has vacated, after `marked` has told the
         commit layer so. The state after the previous step therefore stays intact for a snapshot.
@@ -70,23 +68,24 @@ class RelocationNodes:
             self._record_locations,
             priority=priorities.MODEL,
         )
-        finished, installed = graph.add_node("moves_finished", [started]), []
+        finished = graph.add_node("moves_finished", [started])
         route_index = graph.routing.relocation_route_index
         for timing, order in ((EARLY, priorities.EARLY_MOVES), (LATE, priorities.LATE_MOVES)):
-            updated = step_ended.get_earlier(2 if timing == EARLY else 1)
-            sent, received = graph.add_all_to_all(
-                "moves", self._transfers[timing], 0, route_index, order, self.located, [updated]
-            )
+            distance = 2 if timing == EARLY else 1
+            lists = ("moves", self._transfers[timing], 0, route_index, order, self.located)
+            sent, received = graph.add_all_to_all(*lists, [movable.get_earlier(distance)])
+            if order.is_background:
+                graph.add_promotion(received, [self.located, movable.get_earlier()])
             # The previous step's moves may still read a slot that these write.
             writable: Dependencies = [
                 received,
                 marked.get_earlier(),
-                updated,
+                step_ended.get_earlier(distance),
                 finished.get_earlier(),
             ]
-            installed.append(graph.add_row_installs(self._installs[timing], order.task, writable))
-            finished.add_dependencies(sent, installed[timing])
-        return MovedRows(graph.add_node("moves_installed", installed), finished)
+            installed = graph.add_row_installs(self._installs[timing], order.task, writable)
+            finished.add_dependencies(sent, installed)
+        return finished
 
     def get_queries(self, task: Task) -> RowQueries:
         return task.get_result(self._queries)

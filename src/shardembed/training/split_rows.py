@@ -30,7 +30,7 @@ class SplitRowNodes:
         self._pre_images = graph.routing.store.pre_images.offset
         self._group = graph.routing.round_count + 1
         self._task_count = count = TASKS_PER_WORKER * graph.worker_count
-        priority, frame_priority = priorities.BLOCK_SUMS
+        priority, frame_priority = priorities.BLOCK_SUMS.task, priorities.BLOCK_SUMS.frame
         self._output = graph.add_node(
             "index_block_sums",
             [state.indexed],

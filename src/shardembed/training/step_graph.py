@@ -21,6 +21,7 @@ from shardembed.training.deferred_products import DeferredProducts, select_defer
 from shardembed.training.dense_sums import LOCK_COUNT
 from shardembed.training.early_replies import EarlyReplyNodes
 from shardembed.training.forward import add_replies
+from shardembed.training.host_delays import HostDelayNode
 from shardembed.training.indexing import IndexNodes
 from shardembed.training.micro_batches import GradientSums
 from shardembed.training.updates import UpdateNodes
@@ -63,12 +64,14 @@ class StepGraph:
         )
         # Its rows may be read by the next step.
         self._ended = graph.add_join("step_ended")
+        self._movable = graph.add_node("rows_movable")
         self.model_finished = graph.add_node("model_finished")
         self._model_reusable = graph.add_node("model_reusable")
         self.finished = graph.add_node("finish_step", action=STEP_QUEUE)
         self.marked = graph.add_node(
             "mark_rows", [index.indexed, self.finished.get_earlier()], STEP_QUEUE
         )
+
         index.limit_lookahead(self._ended)
         compiled_model = products = None
         if is_compiled:
@@ -88,7 +91,11 @@ class StepGraph:
             redo_flag=graph.create_flag(),
             pause_flag=graph.create_flag(),
         )
-        first = AttemptNodes(graph, state, index.indexed, self._add_model_inputs(job))
+        inputs, replies_received = self._add_model_inputs(job)
+        first = AttemptNodes(graph, state, index.indexed, inputs)
+        if locations:
+            phases = [replies_received, first.rounds[-1].received]
+            HostDelayNode(graph, phases, locations.avoided_shares)
         self.model_finished.add_dependencies(first.model_finished)
         second, redone = self._add_redo(state, first)
         self.decisions = [first.decided, second.decided]
@@ -100,32 +107,36 @@ class StepGraph:
         self._model_reusable.add_dependencies(
             cleared, first.rounds[-1].sent, updates.replicas_installed, self._ended
         )
+        self._movable.add_dependencies(updates.whole_rows_updated)
         self.finished.add_dependencies(updates.updated, updates.replicas_installed)
         self._ended.add_dependencies(
             updates.updated.get_branch(state.pause_flag, False),
             self.finished.get_branch(state.pause_flag, True),
         )
 
-    def _add_model_inputs(self, job: Job) -> list[Dependencies]:
-        """Add the moves and replies, and return what the micro-batches of each round wait for."""
+    def _add_model_inputs(self, job: Job) -> tuple[list[Dependencies], Node]:
+        """Add the moves and replies.
+
+        Return what the micro-batches of each round wait for, and the arrival of the last reply.
+        """
         graph, index = self.graph, self.index
-        readable: list[Node | Dependency] = [self._ended.get_earlier()]
         inputs: list[list[Node | Dependency]] = [
             [self._model_reusable.get_earlier()] for _ in range(graph.routing.round_count)
         ]
         indexed = index.indexed
         if index.relocation:
-            moved_rows = index.relocation.add_moves(graph, self._ended, self.marked)
-            readable.append(moved_rows.servable)
+            moved = index.relocation.add_moves(graph, self._movable, self._ended, self.marked)
             for dependencies in inputs:
-                dependencies.append(moved_rows.finished)
-        elif job.plan.early_replies and graph.routing.host_count > 1:
-            early_replies = EarlyReplyNodes(graph, index, self.model_finished)
+                dependencies.append(moved)
+        if job.plan.early_replies and graph.routing.host_count > 1:
+            early_replies = EarlyReplyNodes(graph, index, self._ended)
             indexed = early_replies.split
             for dependencies, transfer in zip(inputs, early_replies.rounds, strict=True):
                 dependencies.append(transfer.received)
-        replies = add_replies(graph, index.replies, indexed, readable)
-        return [[*others, each.received] for others, each in zip(inputs, replies, strict=True)]
+        replies = add_replies(graph, index.replies, indexed, [self._ended.get_earlier()])
+        for dependencies, transfer in zip(inputs, replies, strict=True):
+            dependencies.append(transfer.received)
+        return [*inputs], replies[-1].received
 
     def _add_redo(self, state: GradientState, first: AttemptNodes) -> tuple[AttemptNodes, Node]:
         """Add the attempt that runs only if the first one's sums were inexact or too coarse."""

@@ -85,6 +85,8 @@ class UpdateNodes:
         for group, (_, received) in enumerate(attempt.rounds):
             priority = priorities.ROW_UPDATE + group
             groups.append(add_group(group, state.scales, priority, [writable, received]))
+        # All but those that need block sums.
+        self.whole_rows_updated = graph.add_node("whole_rows_updated", groups)
         if (layout := BlockSumLayout(routing)).is_needed:
             dependencies = [writable, attempt.rounds[-1].received]
             split_rows = SplitRowNodes(graph, state, layout, self._build_error, dependencies)

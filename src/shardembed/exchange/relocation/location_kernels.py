@@ -7,8 +7,8 @@ is the slots of one host and class: `host * class_count + class`.
 A host sends a manager the entries that it needs, as int32. The manager returns one order per entry,
 and then one for each row that the host must send. An order is the uint32
 `(index * host_count + peer) << KIND_BITS | kind`. `index` counts the manager's slots on `peer` if
-the kind is ACCESS, and otherwise on the recipient. Rows cross in the order of their queries.
-If a host sends a row that it uses itself, a READ of the vacated slot precedes its ACCESS.
+the kind is ACCESS or READ, and otherwise on the recipient. Rows cross in query order.
+If a row moves to another of its users, a READ of the vacated slot precedes the ACCESS.
 """
 
 from typing import NamedTuple
@@ -37,7 +37,7 @@ USED_ROW = np.dtype(
     [
         *((name, np.int32) for name in ("entry", "old_location", "new_location", "old_group")),
         *((name, np.int16) for name in ("source", "target", "is_late")),
-        ("next_users", np.uint32),  # Bit `host % 32` for each host that uses it in the next step.
+        ("next_users", np.int64),  # Bit `host % 64` for each host that uses it in the next step.
     ],
     align=True,
 )
@@ -119,19 +119,31 @@ def mark_next_users(
             if entry < len(entries):
                 index = (entries[entry, LAST_USE_INDEX] - first_use_index) & USE_INDEX_MASK
                 if index < len(used_rows):
-                    used_rows[index]["next_users"] |= 1 << host % 32
+                    used_rows[index]["next_users"] |= 1 << host % 64
 
 
 @inline_kernel
-def rank_target(row: np.void, use_index: int, host: int) -> int:
-    """Prefer a user in the next step, and then the current host. Choose among others at random."""
-    rank = (np.int64(row["next_users"]) >> host % 32 & 1) << 1 | (host == row["source"])
-    return int(rank << 32 | np.int64(mix_bits(np.uint64(use_index << 16 | host)) >> np.uint64(32)))
+def draw_bits(seed: int, host: int) -> np.int64:
+    """Return a hash below 2**32."""
+    return np.int64(mix_bits(np.uint64(seed << 16 | host)) >> np.uint64(32))
+
+
+@inline_kernel
+def rank_target(row: np.void, use_index: int, host: int, avoided_share: float) -> int:
+    """Prefer a user in the next step, then a host that takes this row, and then the current host.
+
+    Choose among others at random. A host avoids the same rows in every step.
+    """
+    is_next_user = row["next_users"] >> host % 64 & 1
+    takes_row = draw_bits(~np.int64(row["entry"]), host) >= avoided_share * 2**32
+    rank = is_next_user << 2 | takes_row << 1 | (host == row["source"])
+    return int(rank << 32 | draw_bits(use_index, host))
 
 
 @kernel
 def choose_targets(
     use_index: int,
+    avoided_shares: NDArray[np.float64],
     used_rows: NDArray[np.void],
     query_starts: NDArray[np.int64],
     query_rows: NDArray[np.int32],
@@ -142,8 +154,10 @@ def choose_targets(
             index = query_rows[query]
             row = used_rows[index]
             target, seed = np.int64(row["target"]), use_index + index
-            if target != host and rank_target(row, seed, host) > rank_target(row, seed, target):
-                row["target"] = host
+            if target != host:
+                rank = rank_target(row, seed, host, avoided_shares[host])
+                if rank > rank_target(row, seed, target, avoided_shares[target]):
+                    row["target"] = host
 
 
 @inline_kernel
@@ -204,7 +218,7 @@ def write_orders(
         for query in range(query_starts[host], query_starts[host + 1]):
             row = used_rows[query_rows[query]]
             bounds[row["source"]] += (row["target"] == host) & (row["source"] != host)
-            send_cursors[host] += 1 + ((row["source"] == host) & (row["target"] != host))
+            send_cursors[host] += 1 + ((row["target"] != row["source"]) & (row["target"] != host))
         bounds[host] += send_cursors[host]
     convert_counts_to_starts(bounds)
     for host in range(host_count):
@@ -220,8 +234,8 @@ def write_orders(
                 order = encode_order(index, host_count, host, SEND_EARLY + row["is_late"])
                 output[send_cursors[source]] = order
                 send_cursors[source] += 1
-            elif source == host and target != host:
-                output[cursor], cursor = encode_order(index, host_count, target, READ), cursor + 1
+            elif source != target:
+                output[cursor], cursor = encode_order(index, host_count, source, READ), cursor + 1
             order = encode_order(row["new_location"] - host_starts[target], host_count, peer, kind)
             output[cursor], cursor = order, cursor + 1
     return bounds

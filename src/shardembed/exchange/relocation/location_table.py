@@ -55,6 +55,8 @@ class RowLocationTable:
             counters=scope.copy_array(np.array([1, 0])),
         )
         self._set_locations(self._list_initial_entries())
+        # Per host, the share of the rows with several users that go to another user if possible.
+        self.avoided_shares = scope.create_zeros(np.float64, slots.host_count)
 
     def load_locations(
         self, slot_entries: NDArray[np.int32], exchange: Callable[[list[bytes]], list[bytes]]
@@ -107,7 +109,9 @@ class RowLocationTable:
                     scope.arena.address, arrays, next_queries[0], next_queries[1], used_rows[:count]
                 )
             use_index = arrays.counters[FIRST_USE_INDEX]
-            location_kernels.choose_targets(use_index, used_rows, query_starts, query_rows)
+            location_kernels.choose_targets(
+                use_index, self.avoided_shares, used_rows, query_starts, query_rows
+            )
             moves = temporary.create_array(np.int32, 2, count)
             move_count = location_kernels.decide_moves(arrays, used_rows[:count], moves)
             orders = scope.create_array(np.uint32, 2 * query_count)

@@ -12,7 +12,7 @@ from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.exchange.owner_kernels import read_word
 from shardembed.exchange.relocation.location_kernels import ACCESS, KIND_BITS, READ, RECEIVE_EARLY
 from shardembed.exchange.request_messages import Outgoing
-from shardembed.exchange.requester_kernels import Routes, RowQueries, locate_row
+from shardembed.exchange.requester_kernels import NO_KEY, Routes, RowQueries, locate_row
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import (
@@ -43,7 +43,7 @@ def list_queries(
     queries: RowQueries,
 ) -> None:
     tables, shards, positions = routes
-    lookup_queries, keys, copies, entries, entry_queries, manager_starts = queries
+    lookup_queries, keys, vacated_keys, entries, entry_queries, manager_starts = queries
     host_count = np.uint64(len(manager_starts) - 1)
     count = 0
     for table_index in range(len(tables)):
@@ -68,7 +68,7 @@ def list_queries(
         owner_slot = np.uint64(
             shards[keys[query] >> ROW_KEY_BITS].first_slot + (keys[query] & ROW_MASK)
         )
-        manager, copies[query] = owner_slot % host_count, -1
+        manager, vacated_keys[query] = owner_slot % host_count, NO_KEY
         entries[cursors[manager]], entry_queries[cursors[manager]] = owner_slot // host_count, query
         cursors[manager] += 1
 
@@ -96,7 +96,7 @@ def read_orders(
     Return the first manager that sent an invalid order, or -1.
     """
     host_starts, range_starts, range_stops, range_shards, block_bits, block_ranges = slots
-    _, keys, copies, entries, entry_queries, manager_starts = queries
+    _, keys, vacated_keys, entries, entry_queries, manager_starts = queries
     move_keys, move_lists, list_starts, arrivals = moves
     host_count, move_count, arrival_count = len(offsets), 0, 0
     for manager in range(host_count):
@@ -104,7 +104,7 @@ def read_orders(
         for index in range(lengths[manager] >> 2):
             order = read_word(base + offsets[manager] + 4 * index)
             local_slot, peer, kind = decode_order(order, host_count, manager)
-            host = peer if kind == ACCESS else host_index
+            host = peer if kind >= ACCESS else host_index
             slot, is_answer = host_starts[host] + local_slot, position < manager_starts[manager + 1]
             if slot >= host_starts[host + 1] or is_answer != (kind >= RECEIVE_EARLY):
                 return manager
@@ -119,7 +119,7 @@ def read_orders(
                 if shards[keys[query] >> ROW_KEY_BITS].column_count != shards[shard].column_count:
                     return manager
                 if kind == READ:
-                    copies[query] = shards[shard].weights + 4 * row * shards[shard].column_count
+                    vacated_keys[query] = shard << ROW_KEY_BITS | row
                     continue
                 keys[query] = shard << ROW_KEY_BITS | row
                 arrivals[0, arrival_count] = local_slot

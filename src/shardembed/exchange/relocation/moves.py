@@ -51,7 +51,7 @@ def list_queries(routing: Routing, batch: SampleBatch, scope: Scope) -> RowQueri
         move_kernels.list_queries(
             routing.routes, batch.offsets, batch.ids, batch.sample_count, hash_slots, queries
         )
-    return queries
+    return queries._replace(vacated_keys=queries.vacated_keys[: queries.manager_starts[-1]])
 
 
 def read_locations(
