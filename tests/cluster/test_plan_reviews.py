@@ -21,9 +21,3 @@ def test_a_trial_and_the_return_from_it_keep_the_digest(harness, etcd):
     harness.wait_for_event("training_started", generation=3)
     assert finish_job(harness, agents) == ["host", "grid", "host"]
     assert [event["is_changed"] for event in harness.read_events("plan_reviewed")] == [True] * 2
-
-
-def test_no_plan_is_tried_while_commits_are_slow(harness, etcd):
-    agents = start_agents(harness, etcd, "try_grid_route", "limit_commit_time")
-    harness.wait_for_event("step_committed", step=12)
-    assert finish_job(harness, agents) == ["host"]

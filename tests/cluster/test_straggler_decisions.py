@@ -1,13 +1,16 @@
 """The detection of stragglers, and the coordinator's decisions about them."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec import structs
 
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator import decisions
+from shardembed.cluster.coordinator.link_rates import estimate_link_rates
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     GenerationView,
@@ -16,7 +19,9 @@ from shardembed.cluster.coordinator.observation import (
 )
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.straggler_detection import HostLoad, Suspicion, find_suspects
+from shardembed.cluster.coordinator.straggler_monitor import StragglerMonitor
 from shardembed.cluster.coordinator.straggler_tracker import MIN_PENALTY_SECONDS, StragglerTracker
+from shardembed.config.progress import TrainingProgress
 from shardembed.planner.cluster import HostDescription
 from shardembed.telemetry.resource_usage import ResourceUsage, Straggler
 
@@ -44,7 +49,8 @@ def build_load(**usage):
     [
         (build_load(task_fraction=0.9), "cpu", 3),
         (build_load(task_fraction=0.9, median_bytes_per_second=1e7), "cpu", 3),
-        (build_load(median_bytes_per_second=1e7), "link", 10),
+        (build_load(median_bytes_per_second=2.5e7), "link", 4),
+        (build_load(median_bytes_per_second=1e7)._replace(is_committing=True), "link", 10),
         (build_load(disk_fraction=1.0, disk_bytes_per_second=1e6), "disk", 200),
         (build_load()._replace(read_fraction=0.8), "input", 1000),
     ],
@@ -68,6 +74,7 @@ def test_a_host_that_only_receives_slowly_is_named_instead_of_its_peers():
         build_load(task_fraction=0.9, agent_cpu_fraction=0.7),
         build_load(link_fraction=0.1, median_bytes_per_second=1e6),
         build_load(disk_fraction=1.0, disk_bytes_per_second=1.5e8),
+        build_load(median_bytes_per_second=2.5e7)._replace(is_committing=True),
     ],
 )
 def test_more_work_or_an_idle_resource_is_not_suspect(load):
@@ -87,6 +94,95 @@ def test_only_a_large_slowdown_is_suspect_on_a_mostly_idle_cpu():
 
 def test_a_stall_of_all_disks_names_no_host():
     assert find_suspects([build_load(disk_fraction=1.0)] * 4) == {}
+
+
+def draw_loads(random, host_count):
+    """Return healthy hosts whose speeds differ, as those of virtual machines do."""
+    return [
+        build_load(
+            task_fraction=0.45 * cpu,
+            median_bytes_per_second=1e8 / link,
+            usual_disk_bytes_per_second=2e8 / disk,
+            disk_bytes_per_second=2e8 / disk,
+            disk_fraction=float(disk > 2),
+        )
+        for cpu, link, disk in random.lognormal(0, (0.15, 0.4, 0.5), (host_count, 3)).tolist()
+    ]
+
+
+def test_false_suspicions_do_not_grow_with_the_host_count():
+    random = np.random.default_rng(0)
+    small_count, *large_counts = (
+        sum(len(find_suspects(draw_loads(random, host_count))) for _ in range(100))
+        for host_count in (16, 256, 1000)
+    )
+    assert max(large_counts) <= min(small_count, 2)
+    loads = draw_loads(random, 1000)
+    loads[:4] = [build_load(median_bytes_per_second=1e7)] * 4
+    assert find_suspects(loads).keys() == set(range(4))
+
+
+def observe_loads(usage, get_step):
+    """Return the stragglers after a minute in which host "a" reports `usage`."""
+    tracker = StragglerTracker()
+    straggler_monitor = StragglerMonitor(tracker, SimpleNamespace(append=lambda event: None))
+    estimate = SimpleNamespace(embedding_seconds=1.0, dense_seconds=1.0)
+    for second in range(60):
+        heartbeats = [
+            structs.replace(
+                HEARTBEAT,
+                member=structs.replace(HEARTBEAT.member, agent_id=name, name=name),
+                progress=TrainingProgress(step=get_step(second)),
+                usage=usage if name == "a" else HEALTHY_USAGE,
+            )
+            for name in "abcd"
+        ]
+        generation_monitor = SimpleNamespace(
+            state=SimpleNamespace(
+                phase="training", start_step=0, estimate=SimpleNamespace(hosts=[estimate] * 4)
+            ),
+            driver=SimpleNamespace(agent_ids=tuple("abcd")),
+            get_heartbeats=heartbeats.copy,
+            planning=SimpleNamespace(
+                review_steps=lambda *_: None, get_descriptions=lambda: [HostDescription(1)] * 4
+            ),
+        )
+        straggler_monitor.check_generation(generation_monitor, float(second))
+    return [(each.name, each.resource) for each in tracker.list_stragglers()]
+
+
+@pytest.mark.parametrize(
+    ("load", "resource"),
+    [
+        (build_load(task_fraction=0.9), "cpu"),
+        (build_load(median_bytes_per_second=1e7), "link"),
+        (build_load(disk_fraction=1.0, disk_bytes_per_second=1e6), "disk"),
+    ],
+)
+def test_only_a_disk_is_named_while_no_step_finishes(load, resource):
+    assert observe_loads(load.usage, lambda second: second) == [("a", resource)]
+    expected = [("a", "disk")] if resource == "disk" else []
+    assert observe_loads(load.usage, lambda second: 0) == expected
+    assert observe_loads(load.usage, lambda second: 1 + second // 59) == expected
+    assert observe_loads(load.usage, lambda second: 1 + second // 20) == [("a", resource)]
+
+
+@pytest.mark.parametrize("slow_direction", ["sent", "received"])
+def test_link_rates_are_the_sums_of_the_rates_of_busy_connections(slow_direction):
+    """Host 4 has 60% of a link of 120 bytes per second in one direction."""
+    rates = np.full((5, 5), 30)
+    rates[4, :] = 18
+    rates[:4, :4] = 34
+    rates = rates if slow_direction == "sent" else rates.T
+    usages = [
+        ResourceUsage(
+            peers=tuple(np.delete(np.arange(5), host).tolist()),
+            peer_bytes_per_second=tuple(np.delete(rates[host], host).tolist()),
+            peer_count=4,
+        )
+        for host in range(5)
+    ]
+    assert estimate_link_rates(usages).tolist() == [120, 120, 120, 120, 72]
 
 
 def record_seconds(tracker, suspicion, second_count, heartbeat=HEARTBEAT):
@@ -118,9 +214,10 @@ def test_the_penalty_survives_a_coordinator_and_doubles_when_it_recurs():
 def test_a_cpu_speed_is_relative_to_the_running_plan():
     tracker = StragglerTracker()
     record_seconds(tracker, Suspicion("cpu", 1.6), 200)
-    assert tracker.has_other_speeds([HEARTBEAT]) and not tracker.penalized["b"].is_degraded
-    planned = tracker.add_speed_factor(HEARTBEAT)
-    assert planned.description.speed_factor == pytest.approx(1 / 1.6, abs=0.01)
+    assert not tracker.penalized["b"].is_degraded
+    speed_factor = tracker.get_speed_factor("b")
+    assert speed_factor == pytest.approx(1 / 1.6, abs=0.01)
+    planned = structs.replace(HEARTBEAT, description=HostDescription(1, speed_factor=speed_factor))
     record_seconds(tracker, Suspicion("cpu", 2), 40, planned)
     assert tracker.get_speed_factor("b") == pytest.approx(1 / 3.2, abs=0.01)
 
@@ -139,8 +236,8 @@ def build_observation(names, member_count, straggler_fields, **generation_fields
     ("names", "member_count", "fields", "expected_names"),
     [
         ("abcde", 4, {"resource": "cpu"}, "bcde"),
-        ("abcde", 4, {"resource": "cpu", "slowdown": 1.6}, "abcd"),
-        ("abcd", 4, {"resource": "cpu"}, "abcd"),
+        ("abcde", 4, {"resource": "cpu", "slowdown": 1.6}, None),
+        ("abcd", 4, {"resource": "cpu"}, None),
         ("abcd", 4, {"resource": "cpu", "slowdown": 9}, "bcd"),
         ("abcdefgh", 8, {"resource": "cpu"}, "bcdefgh"),
         ("abcd", 4, {"resource": "link"}, "bcd"),
@@ -150,8 +247,7 @@ def build_observation(names, member_count, straggler_fields, **generation_fields
     ],
 )
 def test_members_after_a_straggler(names, member_count, fields, expected_names):
-    is_cpu = fields["resource"] == "cpu"
-    observation = build_observation(names, member_count, fields, has_outdated_speeds=is_cpu)
+    observation = build_observation(names, member_count, fields)
     expected = (
         decisions.SearchPlan(tuple(expected_names)) if expected_names else decisions.Continue()
     )

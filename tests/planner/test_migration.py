@@ -1,12 +1,16 @@
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from shardembed.config.tables import build_table_layouts
 from shardembed.data.workloads import SyntheticTable
-from shardembed.planner.drift import TrafficCounters, has_traffic_drifted
+from shardembed.planner import search
+from shardembed.planner.correction import Conditions, Correction
+from shardembed.planner.cost.estimate import COUNTER_NAMES
+from shardembed.planner.drift import DriftDetector, TrafficCounters
+from shardembed.planner.exchange_settings import PlanResult, estimate_plan
 from shardembed.planner.migration import compute_moved_bytes
-from shardembed.planner.review import review_plan
+from shardembed.planner.review import ChangeHistory, PlanReview, Window
 from tests.support.planning import (
-    DENSE_ROW_COUNT,
     build_access_profile,
     build_cluster,
     build_job,
@@ -14,7 +18,7 @@ from tests.support.planning import (
     create_checked_plan,
     draw_statistics,
     draw_workload,
-    simulate_measurement,
+    force_settings,
 )
 
 
@@ -58,6 +62,53 @@ def test_the_same_members_keep_their_plan():
     assert new == old
 
 
+@pytest.fixture
+def forbid_search(monkeypatch):
+    return lambda: monkeypatch.delattr(search, "search_best_plan")
+
+
+def test_a_spare_in_the_lost_index_runs_the_same_plan_without_a_search(forbid_search):
+    job, statistics = draw_workload("marketplace", 16_000_000)
+    cluster = build_cluster(5, gigabits=1)
+    cluster = replace(
+        cluster, hosts=(replace(cluster.hosts[0], link_factor=0.5), *cluster.hosts[1:])
+    )
+    old = create_checked_plan(job, statistics, cluster).plan
+    assert old.micro_batch_counts and old.relocation_pool_row_count
+    forbid_search()
+    for indices in ([0, 1, 2, 3, 4], [0, None, 2, None, 4]):
+        assert create_checked_plan(job, statistics, build_cluster(5), old, indices).plan == old
+
+
+@pytest.mark.parametrize("relocation", [False, True])
+def test_the_survivors_receive_even_shares_of_a_lost_host(relocation, forbid_search):
+    job, statistics = draw_workload("marketplace", 32_000_000)
+    job, cluster = force_settings(job, relocation=relocation), build_cluster(7, 2, gigabits=1)
+    old = create_checked_plan(job, statistics, build_cluster(8, 2, gigabits=1))
+    forbid_search()
+    for lost_index in range(8):
+        indices = [index for index in range(8) if index != lost_index]
+        new = create_checked_plan(job, statistics, cluster, old.plan, indices)
+        profile = build_access_profile(job, statistics, cluster)
+        moved = compute_moved_bytes(profile, new.plan, old.plan, indices)
+        assert sum(moved) < 1.01 * old.estimate.hosts[lost_index].shard_bytes
+        assert max(moved) < 1.5 * np.mean(moved)
+        assert (
+            new.estimate.exchange_bytes_per_sample < 1.03 * old.estimate.exchange_bytes_per_sample
+        )
+        flags = [[table.is_relocated for table in each.plan.tables] for each in (old, new)]
+        assert flags[0] == flags[1]
+
+
+def test_only_the_joining_hosts_receive_shards():
+    job, statistics = draw_workload("marketplace", 16_000_000)
+    old = create_checked_plan(job, statistics, build_cluster(6)).plan
+    indices, cluster = [0, 1, None, 2, 3, 4, 5, None], build_cluster(8)
+    new = create_checked_plan(job, statistics, cluster, old, indices).plan
+    moved = compute_moved_bytes(build_access_profile(job, statistics, cluster), new, old, indices)
+    assert [size > 2**20 for size in moved] == [index is None for index in indices]
+
+
 def build_tables(lengths):
     return tuple(
         SyntheticTable(f"table_{index}", 200_000, mean_length=length)
@@ -69,15 +120,18 @@ EARLY_TABLES, LATE_TABLES = build_tables([1] * 8), build_tables([20] * 2 + [1] *
 
 
 def propose(tables, remaining_step_count):
+    """Return the plan for the early input, and the one that follows a review of `tables`."""
     job, cluster = build_job(EARLY_TABLES), build_cluster(4)
-    plan = create_checked_plan(job, draw_statistics(EARLY_TABLES), cluster).plan
-    layouts = build_table_layouts(job, DENSE_ROW_COUNT)
-    statistics = draw_statistics(tables, seed=1)
-    profile = build_access_profile(job, statistics, cluster)
-    measurements = [simulate_measurement(profile, plan)]
-    proposal = review_plan(profile, measurements, remaining_step_count, 0, True).result
-    check_plan(proposal.plan, layouts, 4)
-    return plan, proposal
+    early = create_checked_plan(job, draw_statistics(EARLY_TABLES), cluster)
+    profile = build_access_profile(job, draw_statistics(tables, seed=1), cluster)
+    review = PlanReview(profile, early, Correction(), ChangeHistory())
+    review.replace_profile(profile)
+    running = PlanResult(early.plan, estimate_plan(profile, early.plan))
+    conditions = Conditions(Correction(), np.ones(4), np.ones(4))
+    window = Window(5.0, running.estimate.step_seconds, conditions, remaining_step_count, 0.0)
+    proposal = next(filter(None, (review.add_window(window) for _ in range(10))), running)
+    check_plan(proposal.plan, profile.layouts, 4)
+    return early.plan, proposal
 
 
 def test_a_new_plan_is_proposed_only_if_it_pays_for_the_move():
@@ -89,19 +143,32 @@ def test_a_new_plan_is_proposed_only_if_it_pays_for_the_move():
     assert propose(EARLY_TABLES, remaining_step_count=10**9)[1].plan == plan
 
 
-def count_traffic(estimate, step_count):
-    counters = [TrafficCounters() for _ in estimate.hosts]
-    for host, host_counters in zip(estimate.hosts * step_count, counters * step_count, strict=True):
-        counts = (host.lookup_count, host.request_count, host.served_row_count)
-        host_counters.add(estimate.batch_size, *counts, host.updated_row_count)
-    return counters
+def count_traffic(estimate, step_count, factors=None):
+    counts = np.array([[getattr(host, name) for name in COUNTER_NAMES] for host in estimate.hosts])
+    counts *= step_count * (1 if factors is None else factors)
+    return [TrafficCounters(step_count * estimate.batch_size, *row) for row in counts]
 
 
-def test_drift_needs_changed_counters_from_enough_samples():
+def test_drift_needs_changed_counters_from_enough_samples_and_is_reported_once():
     early, late = (propose(tables, 0)[1].estimate for tables in (EARLY_TABLES, LATE_TABLES))
-    assert has_traffic_drifted(early, count_traffic(late, 10))
-    assert not has_traffic_drifted(early, count_traffic(late, 1))
-    assert not has_traffic_drifted(late, count_traffic(late, 10))
+    detector = DriftDetector(early)
+    assert not detector.check_counters(count_traffic(late, 1))
+    assert detector.check_counters(count_traffic(late, 10))
+    assert not detector.check_counters(count_traffic(late, 10))
+    assert not DriftDetector(late).check_counters(count_traffic(late, 10))
+
+
+@pytest.mark.parametrize("host_count", [16, 256, 1000])
+def test_noise_is_no_drift_on_any_host_count_but_one_hot_host_is(host_count):
+    job = force_settings(build_job(EARLY_TABLES), relocation=False)
+    estimate = create_checked_plan(job, draw_statistics(EARLY_TABLES), build_cluster(1)).estimate
+    estimate = replace(estimate, hosts=estimate.hosts * host_count)
+    detector, random = DriftDetector(estimate), np.random.default_rng(0)
+    for _ in range(20):
+        factors = random.normal(1, 0.04, (host_count, len(COUNTER_NAMES)))
+        assert not detector.check_counters(count_traffic(estimate, host_count, factors))
+    factors[3, COUNTER_NAMES.index("served_row_count")] = 1.3
+    assert detector.check_counters(count_traffic(estimate, host_count, factors))
 
 
 @pytest.mark.parametrize("gigabits", [1, 5, 100])

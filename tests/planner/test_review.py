@@ -1,115 +1,141 @@
 """The reviews of simulated jobs whose hardware differs from their calibration."""
 
+import dataclasses
 import functools
 
+import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from shardembed.planner.correction import Correction, correct_profile
-from shardembed.planner.exchange_settings import choose_exchange_settings
-from shardembed.planner.review import review_plan
+from shardembed.data.workloads import SyntheticTable
+from shardembed.planner.correction import Conditions, Correction
+from shardembed.planner.review import ChangeHistory, PlanReview, Window, predict_step_seconds
 from shardembed.planner.search import search_best_plan
 from tests.support.planning import (
-    SMALL_TABLES,
     build_access_profile,
     build_cluster,
     build_job,
+    check_plan,
     draw_statistics,
     force_settings,
-    simulate_measurement,
 )
 
-STEP_COUNT = 10**6
-SLOW_MESSAGES = Correction(message_factor=8)
+TABLES = tuple(SyntheticTable(f"item_{index}", 100_000) for index in range(40))
+HOST_COUNT = 5
+WINDOW_SECONDS = 5.0
+HEALTHY_LINKS, SLOW_LINKS = np.ones(HOST_COUNT), np.array([1, 1, 1, 1, 0.6])
 
 
 @functools.cache
-def plan_job(**settings):
-    job = force_settings(build_job(SMALL_TABLES), relocation=False, **settings)
-    cluster = build_cluster(36, 1, gigabits=1)
-    profile = build_access_profile(job, draw_statistics(SMALL_TABLES), cluster)
-    return profile, search_best_plan(profile).plan
+def plan_job(host_count=HOST_COUNT, gigabits=1, **settings):
+    job = force_settings(build_job(TABLES), **settings)
+    cluster = build_cluster(host_count, gigabits=gigabits)
+    profile = build_access_profile(job, draw_statistics(TABLES), cluster)
+    return profile, search_best_plan(profile)
 
 
-def run_reviews(profile, plan, measure_plan):
-    """Return the measurements of a long job, and its last review."""
-    measurements = []
-    while plan not in (each.plan for each in measurements):
-        measurements.append(measure_plan(plan))
-        review = review_plan(profile, measurements, STEP_COUNT, 1.0)
-        plan = review.result.plan
-    return measurements, review
+class SimulatedJob:
+    """Steps take their predicted time, multiplied by `slowdown` once the plan has changed."""
 
-
-def test_an_exact_prediction_keeps_the_plan():
-    profile, plan = plan_job()
-    review = review_plan(profile, [simulate_measurement(profile, plan)], STEP_COUNT, 1.0)
-    assert review.result.plan == plan
-    assert review.correction == Correction()
-
-
-@pytest.mark.parametrize(
-    "error", [SLOW_MESSAGES, Correction(2, 3, 1), Correction(1, 0.2, 1), Correction(4, 5, 1)]
-)
-def test_reviews_end_with_a_fast_plan_and_its_step_time(error):
-    profile, plan = plan_job()
-    actual = correct_profile(profile, error)
-    measurements, review = run_reviews(
-        profile, plan, functools.partial(simulate_measurement, actual)
-    )
-    best_plan = choose_exchange_settings(actual, plan.embedding_tables).plan
-    step_seconds = simulate_measurement(actual, review.result.plan).step_seconds
-    assert step_seconds < 1.1 * simulate_measurement(actual, best_plan).step_seconds
-    assert review.result.estimate.step_seconds == pytest.approx(step_seconds, rel=0.2)
-    assert len(measurements) <= 4
-
-
-def test_a_job_returns_from_a_trial_that_loses():
-    profile, first_plan = plan_job()
-    first = simulate_measurement(correct_profile(profile, SLOW_MESSAGES), first_plan)
-
-    def measure_plan(plan):
-        return first._replace(
-            plan=plan, step_seconds=first.step_seconds * (1 + (plan != first_plan))
+    def __init__(self, slowdown=1.0, commit_seconds=0.0, step_count=10**7, **options):
+        self.profile, self.first = plan_job(**options)
+        self.result, self.history, self.change_times = self.first, ChangeHistory(), []
+        self.slowdown, self.commit_seconds, self.step_count = slowdown, commit_seconds, step_count
+        self.review, self.time = (
+            PlanReview(self.profile, self.first, Correction(), self.history),
+            0.0,
         )
 
-    measurements, review = run_reviews(profile, first_plan, measure_plan)
-    assert 2 <= len(measurements) <= 4
-    assert review.result.plan == first_plan
+    def run_window(self, link_factors, speed_factors=None):
+        speed_factors = np.ones(len(link_factors)) if speed_factors is None else speed_factors
+        conditions = Conditions(Correction(), speed_factors, link_factors)
+        actual = dataclasses.replace(
+            self.profile, cluster=conditions.apply_factors(self.profile.cluster)
+        )
+        self.step_seconds = predict_step_seconds(actual, self.result.plan)
+        self.step_seconds *= 1 if self.result is self.first else self.slowdown
+        self.time += WINDOW_SECONDS
+        window = Window(
+            WINDOW_SECONDS, self.step_seconds, conditions, self.step_count, self.commit_seconds
+        )
+        if result := self.review.add_window(window):
+            check_plan(result.plan, self.profile.layouts, len(link_factors))
+            self.result, self.review = (
+                result,
+                PlanReview(actual, result, Correction(), self.history),
+            )
+            self.change_times.append(self.time)
+
+    def run_seconds(self, seconds, *factors):
+        for _ in range(round(seconds / WINDOW_SECONDS)):
+            self.run_window(*factors)
+        return self.step_seconds
 
 
-@pytest.mark.parametrize(
-    ("step_count", "commit_seconds", "is_changed"),
-    [
-        (3000, 1.0, False),
-        (20_000, 1.0, True),
-        (STEP_COUNT, 300.0, True),
-        (STEP_COUNT, 500.0, False),
-    ],
-)
-def test_no_change_is_proposed_if_its_pause_costs_more_than_it_gains(
-    step_count, commit_seconds, is_changed
-):
-    profile, plan = plan_job()
-    measurements = [simulate_measurement(correct_profile(profile, SLOW_MESSAGES), plan)]
-    review = review_plan(profile, measurements, step_count, commit_seconds)
-    assert (review.result.plan != plan) == is_changed
+@pytest.mark.parametrize("relocation", [False, True])
+def test_a_slow_link_gets_fewer_bytes_after_one_change(relocation):
+    job = SimulatedJob(relocation=relocation)
+    quiet_seconds = job.run_seconds(60, HEALTHY_LINKS)
+    assert job.change_times == []
+    assert quiet_seconds / job.run_seconds(200, SLOW_LINKS) > 0.8
+    assert job.change_times == [75]
+    assert job.history.unpaid_count == 0
+    *others, slow = (host.sent_bytes for host in job.result.estimate.hosts)
+    assert slow / np.mean(others) == pytest.approx(0.6, abs=0.05)
 
 
-@pytest.mark.parametrize(("step_count", "is_changed"), [(380, False), (420, True)])
-def test_a_change_must_repay_twice_the_start_of_a_generation(step_count, is_changed):
-    """The earlier plan was 10 ms faster per step, and commits take no time."""
-    profile, plan = plan_job()
-    earlier = simulate_measurement(profile, plan)
-    running = earlier._replace(
-        plan=replace(plan, is_packed=not plan.is_packed), step_seconds=earlier.step_seconds + 0.01
-    )
-    review = review_plan(profile, [earlier, running], step_count, 0.0)
-    assert review.result.plan == (plan if is_changed else running.plan)
+@pytest.mark.parametrize(("gigabits", "change_count"), [(0.05, 0), (100, 1)])
+def test_a_slow_cpu_changes_the_plan_only_if_it_delays_the_steps(gigabits, change_count):
+    job = SimulatedJob(gigabits=gigabits)
+    job.run_seconds(100, HEALTHY_LINKS, np.array([1, 1, 1, 1, 0.4]))
+    assert len(job.change_times) == change_count
 
 
-def test_a_forced_route_is_kept():
-    profile, plan = plan_job(route="host")
-    measurements = [simulate_measurement(correct_profile(profile, SLOW_MESSAGES), plan)]
-    plan = review_plan(profile, measurements, STEP_COUNT, 1.0).result.plan
-    assert {table.route for table in plan.tables} == {"host"}
+@pytest.mark.parametrize("host_count", [5, 32])
+def test_noise_in_the_link_rates_changes_no_plan(host_count):
+    job, random = SimulatedJob(commit_seconds=10, host_count=host_count), np.random.default_rng(0)
+    for _ in range(120):
+        job.run_window(random.lognormal(0, 0.15, host_count))
+    assert job.change_times == []
+
+
+def test_a_job_returns_from_a_plan_that_measures_slower_and_then_waits_longer():
+    job = SimulatedJob(slowdown=2, commit_seconds=10)
+    job.run_seconds(150, SLOW_LINKS)
+    assert job.result is job.first and len(job.change_times) == 2
+    job.run_seconds(900, SLOW_LINKS)
+    first_time, return_time, retry_time = job.change_times[:3]
+    assert retry_time - return_time > 4 * first_time
+
+
+def test_a_link_that_is_slow_for_short_times_causes_few_changes():
+    job = SimulatedJob(commit_seconds=20)
+    for _ in range(12):
+        job.run_seconds(25, SLOW_LINKS)
+        job.run_seconds(25, SLOW_LINKS[::-1])
+    assert 1 <= len(job.change_times) <= 2
+
+
+@pytest.mark.parametrize("commit_seconds", [20.0, 300.0])
+@pytest.mark.parametrize(("margin", "change_count"), [(0.95, 0), (1.1, 1)])
+def test_the_rest_of_the_job_must_repay_twice_the_pause(commit_seconds, margin, change_count):
+    """The pause is a commit, 2 s for the generation, and the transfer of shards."""
+    unlimited = SimulatedJob(commit_seconds=commit_seconds)
+    slow_seconds = unlimited.run_seconds(5, SLOW_LINKS)
+    while not unlimited.change_times:
+        unlimited.run_window(SLOW_LINKS)
+    change = unlimited.history.latest
+    transfer_seconds = change.debt_seconds - 2 - commit_seconds
+    assert 0 <= transfer_seconds < 2
+    saved_seconds = slow_seconds - unlimited.run_seconds(5, SLOW_LINKS)
+    step_count = round(margin * 2 * change.debt_seconds / saved_seconds)
+    job = SimulatedJob(commit_seconds=commit_seconds, step_count=step_count)
+    job.run_seconds(unlimited.time, SLOW_LINKS)
+    assert len(job.change_times) == change_count
+
+
+def test_forced_settings_are_kept():
+    job = SimulatedJob(route="grid", round_count=5, sharding="table_wise")
+    job.run_seconds(30, SLOW_LINKS)
+    plan = job.result.plan
+    assert job.change_times and plan.round_count == 5
+    assert {(table.route, len(table.hosts)) for table in plan.embedding_tables} == {("grid", 1)}

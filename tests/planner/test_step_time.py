@@ -48,7 +48,7 @@ def test_slower_cores_matter_only_where_the_link_is_not_the_limit():
 def test_a_step_waits_for_the_slowest_host_unless_it_gets_less_work():
     one_slow = build_measured_cluster([scale_times(1)] * 3 + [scale_times(3)])
     all_slow = build_measured_cluster([scale_times(3)] * 4)
-    equal_seconds = predict_step_seconds(replace(one_slow, has_equal_shares=True))
+    equal_seconds = predict_step_seconds(replace(one_slow, micro_batch_counts=()))
     assert equal_seconds == pytest.approx(predict_step_seconds(all_slow), rel=0.15)
     assert predict_step_seconds(one_slow) < 0.8 * equal_seconds
 

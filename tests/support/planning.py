@@ -21,9 +21,7 @@ from shardembed.data.synthetic import draw_samples
 from shardembed.data.workloads import WORKLOADS, SyntheticTable, solve_skew_exponent
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.planner.cluster import ClusterDescription, HostDescription, LinkDescription
-from shardembed.planner.correction import Measurement, predict_task_seconds
 from shardembed.planner.cost.access_profile import AccessProfile
-from shardembed.planner.exchange_settings import build_cost_model
 from shardembed.planner.search import create_plan
 from shardembed.planner.statistics import compute_statistics
 
@@ -83,13 +81,6 @@ def build_cluster(host_count, worker_count=4, memory_bytes=64 * GIB, gigabits=5,
 
 def build_access_profile(job, statistics, cluster):
     return AccessProfile(job, build_table_layouts(job, DENSE_ROW_COUNT), statistics, cluster)
-
-
-def simulate_measurement(profile, plan):
-    """Return what hosts would measure if `profile` described them exactly."""
-    model = build_cost_model(profile, plan)
-    step_seconds = float(model.compute_step_costs(plan.round_count).compute_step_seconds())
-    return Measurement(plan, step_seconds, predict_task_seconds(profile, plan))
 
 
 def force_settings(job, **settings):

@@ -54,6 +54,8 @@ class HostDescription(Struct, frozen=True):
     kernel_times: KernelTimes | None = None
     # The speed of its cores in the running job, relative to the measurement of `kernel_times`.
     speed_factor: float = 1.0
+    # The rate of its link in the running job, relative to `LinkDescription.bytes_per_second`.
+    link_factor: float = 1.0
 
 
 class LinkDescription(Struct, frozen=True):
@@ -115,8 +117,8 @@ class ClusterDescription(Struct, frozen=True):
     hosts: tuple[HostDescription, ...]
     link: LinkDescription = LinkDescription()
     constants: ModelConstants = ModelConstants()
-    # Gives hosts of any speed equally many micro-batches, which is faster if links are the limit.
-    has_equal_shares: bool = False
+    # As `Plan.micro_batch_counts`. None divides the micro-batches by the speeds of the cores.
+    micro_batch_counts: tuple[int, ...] | None = None
 
     @property
     def host_count(self) -> int:

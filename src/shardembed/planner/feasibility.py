@@ -4,7 +4,6 @@ import bisect
 from typing import Literal
 
 import numpy as np
-from msgspec.structs import replace
 
 from shardembed.errors import InvalidJobError
 from shardembed.planner.cluster import MAX_HOST_COUNT, format_byte_count
@@ -41,8 +40,8 @@ def resize_cluster(profile: AccessProfile, host_count: int) -> AccessProfile:
     """Add copies of the host with the least memory."""
     hosts = profile.cluster.hosts
     smallest_host = min(hosts, key=lambda host: host.memory_bytes)
-    cluster = replace(profile.cluster, hosts=hosts + (smallest_host,) * (host_count - len(hosts)))
-    return AccessProfile(profile.job, profile.layouts, profile.statistics, cluster)
+    hosts += (smallest_host,) * (host_count - len(hosts))
+    return profile.replace_cluster(hosts=hosts, micro_batch_counts=None)
 
 
 def compute_memory_shortfall(

@@ -1,91 +1,182 @@
-"""Plans that keep shards where a previous plan has them."""
+"""Plans that keep shards where a previous plan has them. See journal/plan-repair.md.
 
-from collections.abc import Iterator, Sequence
+A host keeps a shard in memory only if its rectangle is unchanged, so only lost shards are cut.
+"""
+
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
-from shardembed.planner.cost.access_profile import AccessProfile
-from shardembed.planner.cost.loads import get_shard_hosts
-from shardembed.planner.options import (
-    PREFERRED_SHARD_FRACTION,
-    UNASSIGNED,
-    OptionCosts,
-    Strategy,
-    enumerate_options,
-    match_sharding,
+from shardembed.planner.cost.access_profile import AccessProfile, BoolArray, IntArray
+from shardembed.planner.cost.loads import ShardShapes, compute_shard_loads, get_shard_hosts
+from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings, estimate_plan
+from shardembed.planner.feasibility import find_disk_error
+from shardembed.planner.options import UNASSIGNED, compute_link_bytes, match_plan_settings
+from shardembed.planner.placement import (
+    MIN_TRANSFER_SECONDS,
+    Placement,
+    place_shards,
+    split_row_blocks,
 )
-from shardembed.planner.placement import Placement, bisect_shards, place_shards
+from shardembed.planner.relocated_plan import add_relocation, build_relocated_plan
 from shardembed.storage.plan import Plan, Shard, TablePlan
 
 # Shards of surviving hosts stop moving once every host is within this fraction of its share.
 REBALANCE_TOLERANCE = 0.02
-# The host that receives the most bytes determines the pause, so the lost bytes are spread evenly.
-RESTORE_MEMORY_WEIGHT = 0.5
+# A lost shard with less than this fraction of a host's mean load is not cut to balance loads.
+MIN_PART_LOAD_FRACTION = 0.05
+# Each part of a pooled shard sends a vector per bag. The cuts of one recovery may add this
+# fraction to the traffic of a step.
+MAX_ADDED_TRAFFIC_FRACTION = 0.03
 
 
-def find_retained_tables(
-    profile: AccessProfile, previous: Plan, previous_host_indices: Sequence[int | None]
-) -> list[TablePlan | None]:
-    """Renumber each table's hosts. A table that is lost entirely or violates `sharding` is None."""
-    new_indices = {index: new_index for new_index, index in enumerate(previous_host_indices)}
-    tables = previous.embedding_tables
-    row_blocks = np.array([[len(table.position_boundaries) - 1] for table in tables])
-    column_blocks = np.array([[table.column_block_count] for table in tables])
-    retained: list[TablePlan | None] = []
-    for table, is_allowed in zip(
-        tables, match_sharding(profile, row_blocks, column_blocks)[:, 0], strict=True
-    ):
-        hosts = tuple(new_indices.get(host, UNASSIGNED) for host in table.hosts)
-        has_survivor = any(host != UNASSIGNED for host in hosts)
-        retained.append(
-            replace(table, hosts=hosts, is_relocated=False) if is_allowed and has_survivor else None
-        )
-    return retained
-
-
-def split_lost_shards(
-    profile: AccessProfile, tables: list[TablePlan], link_weight: float
-) -> list[TablePlan]:
-    """Halve large lost shards where that adds no traffic, so that several hosts share them."""
-    for _ in range(profile.host_count.bit_length()):
-        placement = Placement(profile, tables, link_weight)
-        is_selected = placement.sizes.max(axis=1) > PREFERRED_SHARD_FRACTION
-        is_selected &= (placement.hosts == UNASSIGNED) & placement.is_divisible
-        if not is_selected.any():
-            break
-        tables = bisect_shards(profile, tables, is_selected)
-    return tables
-
-
-def iterate_incremental_tables(
-    profile: AccessProfile,
-    previous: Plan,
-    previous_host_indices: Sequence[int | None],
-    strategy: Strategy,
-) -> Iterator[list[TablePlan]]:
-    """Yield a placement that moves only lost shards, then one that also rebalances the others."""
-    retained = find_retained_tables(profile, previous, previous_host_indices)
-    costs = OptionCosts(profile, enumerate_options(profile, retained))
-    chosen = costs.build_tables(costs.choose_options(strategy))
-    # A scheme or a set of replicas can change without moving a shard.
-    tables = [
-        new
-        if old is None
-        else replace(old, scheme=new.scheme, is_replicated=new.is_replicated, hot_rows=new.hot_rows)
-        for old, new in zip(retained, chosen, strict=True)
+def assign_lost_indices(
+    previous_host_count: int, previous_host_indices: Sequence[int | None]
+) -> list[int | None]:
+    """Give new hosts the indices of lost ones: their own index if possible, else in order."""
+    lost_indices = set(range(previous_host_count)) - set(previous_host_indices)
+    indices = [
+        index if previous is None and index in lost_indices else previous
+        for index, previous in enumerate(previous_host_indices)
     ]
-    tables = split_lost_shards(profile, tables, costs.link_weight)
-    placement = place_shards(profile, tables, costs.link_weight, RESTORE_MEMORY_WEIGHT)
-    if (placement.hosts == UNASSIGNED).any():
-        return
-    if placement.tables is tables:
-        is_lost = get_shard_hosts(tables) == UNASSIGNED
-        placement.balance_loads(0.0, is_movable=is_lost)
-    yield placement.get_tables()
-    placement = Placement(profile, placement.get_tables(), costs.link_weight)
+    remaining = iter(sorted(lost_indices - set(indices)))
+    return [next(remaining, None) if index is None else index for index in indices]
+
+
+def renumber_hosts(previous: Plan, previous_host_indices: Sequence[int | None]) -> list[TablePlan]:
+    new_indices = {index: new_index for new_index, index in enumerate(previous_host_indices)}
+    return [
+        replace(table, hosts=tuple(new_indices.get(host, UNASSIGNED) for host in table.hosts))
+        for table in previous.embedding_tables
+    ]
+
+
+def clear_relocation(tables: Sequence[TablePlan]) -> list[TablePlan]:
+    return [replace(table, is_relocated=False) for table in tables]
+
+
+def select_lost_row_blocks(placement: Placement) -> BoolArray:
+    """Select the shards of row blocks of which no column block has a host."""
+    widths = placement.shapes.column_block_counts
+    table_starts = np.searchsorted(placement.table_indices, placement.table_indices)
+    block_starts = np.arange(len(widths)) - (np.arange(len(widths)) - table_starts) % widths
+    return np.bincount(block_starts, placement.hosts != UNASSIGNED)[block_starts] == 0
+
+
+def compute_split_bytes(
+    profile: AccessProfile, placement: Placement, shards: IntArray, part_counts: IntArray
+) -> float:
+    """Return the traffic of `shards` in a step if each is cut into its count of row blocks."""
+    shapes = ShardShapes._make(values[shards] for values in placement.shapes)
+    parts = shapes._replace(
+        row_counts=shapes.row_counts / part_counts,
+        sharded_counts=shapes.sharded_counts / part_counts[:, None],
+        replicated_counts=shapes.replicated_counts / part_counts[:, None],
+    )
+    loads = compute_shard_loads(profile, parts, profile.job.plan.packing is not False)
+    return float(compute_link_bytes(profile, loads) @ part_counts)
+
+
+def count_lost_parts(profile: AccessProfile, placement: Placement) -> IntArray:
+    """Return the parts of each shard with which no host receives much more than an even share."""
+    loads, is_lost = placement.loads, placement.hosts == UNASSIGNED
+    min_bytes = MIN_TRANSFER_SECONDS * profile.link_rates.mean()
+    share_bytes = max(loads.value_bytes[is_lost].sum() / profile.host_count, min_bytes)
+    step_loads = placement.sizes[:, :3]
+    share_loads = step_loads[is_lost].sum(axis=0) / profile.host_count
+    load_ratios = (step_loads / np.maximum(share_loads, MIN_PART_LOAD_FRACTION)).max(axis=1)
+    ratios = np.maximum(loads.value_bytes / share_bytes, load_ratios)
+    is_cut = select_lost_row_blocks(placement)
+    is_cut &= profile.table_settings["sharding"][placement.table_indices, 0] != "replicated"
+    part_counts = np.where(is_cut, np.clip(np.ceil(ratios), 1, profile.host_count), 1).astype(int)
+
+    pooled = np.flatnonzero(placement.shapes.is_pooled & (part_counts > 1))
+    link_bytes = compute_link_bytes(profile, loads)
+    budget = MAX_ADDED_TRAFFIC_FRACTION * (link_bytes + loads.relocated_bytes).sum()
+    budget += link_bytes[pooled].sum()
+    scale = 1.0
+    while compute_split_bytes(profile, placement, pooled, part_counts[pooled]) > budget:
+        scale *= 1.2
+        part_counts[pooled] = np.minimum(np.ceil(ratios[pooled] / scale), part_counts[pooled])
+    return part_counts
+
+
+def spread_lost_shards(
+    profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int
+) -> Placement:
+    placement = Placement(profile, tables, None, relocation_pool_row_count)
+    if placement.is_complete:
+        return placement
+    tables = split_row_blocks(profile, placement.get_tables(), count_lost_parts(profile, placement))
+    placement = place_shards(profile, tables, None, relocation_pool_row_count, is_recovery=True)
+    if placement.is_complete and placement.tables is tables:
+        placement.balance_loads(0.0, get_shard_hosts(tables) == UNASSIGNED, swaps_per_host=0)
+    return placement
+
+
+def complete_plan(profile: AccessProfile, tables: Sequence[TablePlan]) -> PlanResult | None:
+    """Return the plan of `tables` if it fits onto the disks. Relocation stays if its pools fit."""
+    stationary = choose_exchange_settings(profile, clear_relocation(tables))
+    if find_disk_error(profile, stationary.estimate):
+        return None
+    if any(table.is_relocated for table in tables):
+        return build_relocated_plan(profile, stationary, tables) or stationary
+    return (
+        add_relocation(profile, stationary) if profile.job.plan.relocation is True else stationary
+    )
+
+
+def retain_plan(
+    profile: AccessProfile, previous: Plan, previous_host_indices: Sequence[int | None]
+) -> PlanResult | None:
+    """Return `previous` for as many hosts, if each can hold the shards of its earlier index."""
+    indices = assign_lost_indices(previous.host_count, previous_host_indices)
+    tables = renumber_hosts(previous, indices)
+    if len(indices) != previous.host_count or not match_plan_settings(profile, tables):
+        return None
+    counts = previous.micro_batch_counts
+    counts = counts and tuple(counts[index] for index in indices if index is not None)
+    plan = replace(previous, tables=(*tables, previous.dense_table), micro_batch_counts=counts)
+    profile = profile.replace_cluster(micro_batch_counts=counts)
+    if not Placement(profile, tables, None, plan.relocation_pool_row_count).is_complete:
+        return None
+    estimate = estimate_plan(profile, plan)
+    return None if find_disk_error(profile, estimate) else PlanResult(plan, estimate)
+
+
+def repair_plan(
+    profile: AccessProfile, previous: Plan, previous_host_indices: Sequence[int | None]
+) -> PlanResult | None:
+    """Return a plan in which survivors receive only lost shards, or None if that does not fit.
+
+    A new host takes the shards of a lost one, or else some of those of the survivors.
+    """
+    indices = assign_lost_indices(previous.host_count, previous_host_indices)
+    tables = renumber_hosts(previous, indices)
+    if not match_plan_settings(profile, tables):
+        return None
+    placement = spread_lost_shards(profile, tables, previous.relocation_pool_row_count)
+    if not placement.is_complete and previous.relocation_pool_row_count:
+        placement = spread_lost_shards(profile, tables, 0)
+    if not placement.is_complete:
+        return None
+    if None in indices:
+        joining = np.flatnonzero([index is None for index in indices])
+        placement.balance_loads(REBALANCE_TOLERANCE, minimizes_movement=True, destinations=joining)
+    return complete_plan(profile, placement.get_tables())
+
+
+def rebalance_plan(
+    profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int
+) -> PlanResult | None:
+    """Return a plan that moves few shards of `tables` to balance the same hosts."""
+    placement = Placement(profile, tables, None, relocation_pool_row_count)
+    placement.assign_shards(by_memory=False)
+    if not placement.is_complete:
+        return None
     placement.balance_loads(REBALANCE_TOLERANCE, minimizes_movement=True)
-    yield placement.get_tables()
+    return complete_plan(profile, placement.get_tables())
 
 
 def compute_moved_bytes(

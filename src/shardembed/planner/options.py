@@ -74,14 +74,8 @@ def get_sharding(table: TablePlan) -> Sharding:
     return "row_wise" if len(table.position_boundaries) > 2 else "table_wise"
 
 
-def get_settings(profile: AccessProfile, name: str) -> np.ndarray:
-    """Return a setting of each table as a column of strings."""
-    job = profile.job
-    return np.array([str(get_plan_setting(job, table, name)) for table in job.tables])[:, None]
-
-
 def allows_row_splits(profile: AccessProfile) -> BoolArray:
-    return ~np.isin(get_settings(profile, "sharding")[:, 0], ("table_wise", "column_wise"))
+    return ~np.isin(profile.table_settings["sharding"][:, 0], ("table_wise", "column_wise"))
 
 
 def match_sharding(
@@ -91,7 +85,7 @@ def match_sharding(
 
     A forced split is omitted where it is impossible: with one host, row or block of columns.
     """
-    sharding = get_settings(profile, "sharding")
+    sharding = profile.table_settings["sharding"]
     has_peers = profile.host_count > 1
     needs_rows = np.isin(sharding, ("row_wise", "row_column_wise")) & has_peers
     needs_columns = np.isin(sharding, ("column_wise", "row_column_wise")) & has_peers
@@ -102,30 +96,43 @@ def match_sharding(
     )
 
 
-def enumerate_options(profile: AccessProfile, retained: Sequence[TablePlan | None] = ()) -> Options:
-    """List the options that the job allows. A table with a `retained` plan keeps its cut."""
+def match_plan_settings(profile: AccessProfile, tables: Sequence[TablePlan]) -> bool:
+    """Return whether `tables`, which an earlier plan had, agree with the forced settings."""
+    settings = {name: values[:, 0] for name, values in profile.table_settings.items()}
+    row_blocks = np.array([[len(table.position_boundaries) - 1] for table in tables])
+    column_blocks = np.array([[table.column_block_count] for table in tables])
+    is_replicated = np.array([table.is_replicated for table in tables])
+    matches = match_sharding(profile, row_blocks, column_blocks)[:, 0]
+    matches &= (settings["sharding"] == "auto") | (
+        is_replicated == (settings["sharding"] == "replicated")
+    )
+    for name in ("scheme", "route"):
+        values = np.array([getattr(table, name) for table in tables])
+        is_exempt = (settings[name] == "auto") | (is_replicated & (name == "scheme"))
+        matches &= is_exempt | (settings[name] == values)
+    return bool(matches.all())
+
+
+def enumerate_options(profile: AccessProfile, retained: Sequence[TablePlan] = ()) -> Options:
+    """List the options that the job allows. With `retained`, each table keeps that cut."""
     host_count = profile.host_count
     check_row_limits(profile)
     row_choices = {min(base << shift, host_count) for base in (1, 3) for shift in range(20)}
     column_choices = [count for count in COLUMN_BLOCK_COUNTS if count <= max(host_count, 1)]
     choices = itertools.product((0, 1), sorted(row_choices), column_choices, HOT_ROW_COUNTS)
-    pooled, rows, columns, hot = np.tile(
-        np.array(list(choices)).T[:, None], (profile.table_count, 1)
-    )
+    pooled, rows, columns, hot = np.array(list(choices)).T
     row_counts = profile.row_counts[:, None]
     is_valid = (rows * columns <= max(host_count, 4)) & (rows <= row_counts)
     is_valid &= columns <= -(-profile.widths[:, None] // COLUMN_BLOCK_WIDTH)
     rows = np.maximum(rows, -(-row_counts // MAX_SHARD_ROW_COUNT))
-    for table_index, table in enumerate(retained):
-        if table is not None:
-            is_valid[table_index] = rows[table_index] == rows[table_index, 0]
-            is_valid[table_index] &= columns[table_index] == 1
-            rows[table_index] = len(table.position_boundaries) - 1
-            columns[table_index] = table.column_block_count
+    if retained:
+        is_valid = (rows == rows[:, :1]) & (columns == 1)
+        rows = np.array([[len(table.position_boundaries) - 1] for table in retained])
+        columns = np.array([[table.column_block_count] for table in retained])
     is_valid &= match_sharding(profile, rows, columns)
 
-    sharding, scheme = get_settings(profile, "sharding"), get_settings(profile, "scheme")
-    hot_rows = get_settings(profile, "hot_rows")
+    sharding, scheme = profile.table_settings["sharding"], profile.table_settings["scheme"]
+    hot_rows = profile.table_settings["hot_rows"]
     is_replicated, is_hot_forced = sharding == "replicated", hot_rows != "auto"
     is_auto = (sharding == "auto") & (scheme == "auto") & ~is_hot_forced & (host_count > 1)
     known_counts = np.diff(profile.hot_row_starts)[:, None]
@@ -133,18 +140,15 @@ def enumerate_options(profile: AccessProfile, retained: Sequence[TablePlan | Non
         hot == ALL_ROWS,
         (is_replicated | is_auto) & (pooled == 0),
         ~is_replicated
-        & (scheme != np.where(pooled, "dedup", "pooled"))
+        & np.where(pooled, scheme != "dedup", scheme != "pooled")
         & ((hot == 0) | ((hot <= known_counts) & ~is_hot_forced & (host_count > 1))),
     )
     forced_counts = np.minimum(np.where(is_hot_forced, hot_rows, "0").astype(int), known_counts)
     hot = np.where(hot == 0, forced_counts, hot)
-    return Options(
-        np.nonzero(is_valid)[0],
-        pooled[is_valid] == 1,
-        rows[is_valid],
-        columns[is_valid],
-        hot[is_valid],
+    pooled, rows, columns, hot = (
+        np.broadcast_to(values, is_valid.shape)[is_valid] for values in (pooled, rows, columns, hot)
     )
+    return Options(np.nonzero(is_valid)[0], pooled == 1, rows, columns, hot)
 
 
 def check_row_limits(profile: AccessProfile) -> None:
@@ -157,6 +161,23 @@ def check_row_limits(profile: AccessProfile) -> None:
             f"sharding = {get_plan_setting(profile.job, table, 'sharding')!r} it can have at "
             f'most {MAX_SHARD_ROW_COUNT}. Set sharding = "auto".'
         )
+
+
+def compute_link_bytes(profile: AccessProfile, loads: ShardLoads) -> FloatArray:
+    """Return the bytes between hosts for each shard, without relocated rows."""
+    requested_bytes = loads.reply_bytes + loads.gradient_bytes + loads.id_bytes
+    peer_bytes = requested_bytes / profile.host_count + loads.replica_update_bytes
+    return peer_bytes * (profile.host_count - 1) + loads.block_sum_bytes
+
+
+def compute_link_weight(profile: AccessProfile, loads: ShardLoads) -> float:
+    """Return how far the link rather than the workers determines the step time, from 0 to 1."""
+    total_bytes = (compute_link_bytes(profile, loads) + loads.relocated_bytes).sum()
+    link_seconds = total_bytes / profile.host_count / profile.link_rates.mean()
+    work_seconds = (loads.owner_seconds + loads.requester_seconds).sum()
+    work_seconds += compute_dense_seconds(profile).sum() + total_bytes * profile.byte_cpu_seconds
+    weight = 1 / (1 + (work_seconds / profile.worker_counts.sum() / (link_seconds + 1e-30)) ** 2)
+    return float(np.clip(weight, MIN_RESOURCE_WEIGHT, 1 - MIN_RESOURCE_WEIGHT))
 
 
 @dataclass(frozen=True, eq=False)
@@ -196,11 +217,7 @@ class OptionCosts:
 
     @cached_property
     def link_bytes(self) -> FloatArray:
-        """The bytes between hosts for one shard."""
-        loads, host_count = self.loads, self.profile.host_count
-        requested_bytes = loads.reply_bytes + loads.gradient_bytes + loads.id_bytes
-        peer_bytes = requested_bytes / host_count + loads.replica_update_bytes
-        return peer_bytes * (host_count - 1) + loads.block_sum_bytes
+        return compute_link_bytes(self.profile, self.loads)
 
     @cached_property
     def replica_bytes(self) -> FloatArray:
@@ -229,18 +246,7 @@ class OptionCosts:
 
     @cached_property
     def link_weight(self) -> float:
-        """How far the link rather than the workers determines the step time, between 0 and 1."""
-        profile, loads = self.profile, self.baseline_loads
-        total_bytes = (self.link_bytes * self.shard_counts)[self.baseline].sum()
-        link_seconds = total_bytes / profile.host_count / profile.link_rates.mean()
-        work_seconds = (loads.owner_seconds + loads.requester_seconds).sum()
-        work_seconds += (
-            compute_dense_seconds(profile).sum() + total_bytes * profile.byte_cpu_seconds
-        )
-        weight = 1 / (
-            1 + (work_seconds / profile.worker_counts.sum() / (link_seconds + 1e-30)) ** 2
-        )
-        return float(np.clip(weight, MIN_RESOURCE_WEIGHT, 1 - MIN_RESOURCE_WEIGHT))
+        return compute_link_weight(self.profile, self.baseline_loads)
 
     def choose_options(self, strategy: Strategy, work_limits: FloatArray | None = None) -> IntArray:
         """Return each table's option. `work_limits` bounds the owner's time per shard, by table."""

@@ -18,10 +18,12 @@ from shardembed.planner.options import (
     MEMORY_WEIGHT,
     UNASSIGNED,
     allows_row_splits,
-    get_settings,
+    compute_link_weight,
+    divide_range,
 )
 from shardembed.storage.plan import TablePlan
 
+BALANCE_TOLERANCE = 0.001
 # Owners serve relocated rows until those have spread, and unequal owners need larger pools.
 RELOCATION_WEIGHT = 0.05
 # For memory and relocated rows.
@@ -31,26 +33,38 @@ PARTNER_HOST_COUNT = 24
 MIN_GAIN = 1e-9
 MIN_SWAP_COUNT = 200
 SWAPS_PER_HOST = 4
+# A swap is searched among this many shards of each side, so that its cost has a bound.
+MAX_CANDIDATE_COUNT = 256
+# The host that receives the most bytes determines the pause of a recovery.
+RECEIVED_BYTES_WEIGHT = 0.1
+# A shorter transfer is not worth a split or an imbalance.
+MIN_TRANSFER_SECONDS = 0.25
 
 
 class Placement:
-    """The shards of `tables` on their hosts. A shard that is on no host has the host UNASSIGNED."""
+    """The shards of `tables` on their hosts. A shard that is on no host has the host UNASSIGNED.
+
+    With `is_recovery`, the hosts receive the unassigned shards over their links.
+    """
 
     def __init__(
         self,
         profile: AccessProfile,
         tables: Sequence[TablePlan],
-        link_weight: float,
+        link_weight: float | None = None,
         relocation_pool_row_count: int = 0,
-        memory_weight: float = MEMORY_WEIGHT,
+        is_recovery: bool = False,
     ) -> None:
         shapes = build_shard_shapes(profile, tables, relocation_pool_row_count)
         loads = compute_shard_loads(profile, shapes, profile.job.plan.packing is not False)
-        self.tables = tables
+        link_weight = link_weight or compute_link_weight(profile, loads)
+        shard_hosts = get_shard_hosts(tables)
+        self.tables, self.shapes, self.loads = tables, shapes, loads
+        self._random = np.random.default_rng(0)
         self.table_indices = shapes.table_indices
         # Cutting such a shard by rows adds no traffic, wherever the parts go.
         self.is_divisible = ~shapes.is_pooled & (shapes.column_block_counts == 1)
-        self.is_divisible &= get_settings(profile, "sharding")[self.table_indices, 0] == "auto"
+        self.is_divisible &= profile.table_settings["sharding"][self.table_indices, 0] == "auto"
         self.shard_bytes = loads.stored_bytes + memory.compute_owner_buffer_bytes(profile, loads)
         self.free_bytes = memory.compute_shard_capacities(
             profile, loads, memory.compute_copy_bytes(profile, tables, relocation_pool_row_count)
@@ -66,30 +80,38 @@ class Placement:
                 self.shard_bytes,
                 loads.relocated_bytes,
                 shapes.relocated_fractions * trained_rows,
+                loads.value_bytes * (shard_hosts == UNASSIGNED) * is_recovery,
             ],
             axis=1,
         )
         host_means = np.maximum(sizes.sum(axis=0), 1e-30) / profile.host_count
         # The traffic of relocated rows is balanced by itself, but dilutes that of the shards.
         host_means[:2] += loads.relocated_bytes.sum() / 2 / profile.host_count
+        host_means[-1] = max(host_means[-1], MIN_TRANSFER_SECONDS * profile.link_rates.mean())
         self.sizes = sizes / host_means
         self.totals = np.zeros((profile.host_count, sizes.shape[1]))
         requester_seconds = loads.requester_seconds.sum() * profile.sample_shares
         requester_seconds += compute_dense_seconds(profile) * profile.cpu_speeds
         self.totals[:, 2] = requester_seconds / max(host_means[2], 1e-9)
         capacities = np.ones_like(self.totals)
+        capacities[:, :2] = profile.link_shares[:, None]
         capacities[:, 2] = profile.worker_counts * profile.cpu_speeds
         capacities[:, 3] = np.maximum(self.free_bytes, 1)
+        secondary_weights = (MEMORY_WEIGHT, *[RELOCATION_WEIGHT] * 2, RECEIVED_BYTES_WEIGHT)
         self.resource_weights = np.array(
-            [link_weight, link_weight, 1 - link_weight, memory_weight, *[RELOCATION_WEIGHT] * 2]
+            [link_weight, link_weight, 1 - link_weight, *secondary_weights]
         )
         self.weights = self.resource_weights * capacities.mean(axis=0) / capacities
 
         self.hosts = np.full(len(sizes), UNASSIGNED)
         self.table_shard_counts = np.zeros((profile.table_count, profile.host_count), np.int32)
-        for shard, host in enumerate(get_shard_hosts(tables).tolist()):
+        for shard, host in enumerate(shard_hosts.tolist()):
             if host != UNASSIGNED and self.shard_bytes[shard] <= self.free_bytes[host]:
                 self.move_shard(shard, host)
+
+    @property
+    def is_complete(self) -> bool:
+        return bool((self.hosts != UNASSIGNED).all())
 
     def move_shard(self, shard: int, destination: int) -> None:
         for host, sign in ((self.hosts[shard], -1), (destination, 1)):
@@ -122,24 +144,33 @@ class Placement:
         is_movable: BoolArray | bool = True,
         minimizes_movement: bool = False,
         min_swap_count: int = MIN_SWAP_COUNT,
+        swaps_per_host: int = SWAPS_PER_HOST,
+        destinations: IntArray | None = None,
     ) -> None:
         """Move and swap shards until no host exceeds its share of a resource by `tolerance`."""
         host_count = len(self.totals)
+        destinations = np.arange(host_count) if destinations is None else destinations
         targets = self.totals.sum(axis=0) / (1 / self.weights).sum(axis=0) / self.weights
         tolerances = np.full(len(self.resource_weights), tolerance)
         tolerances[3:] = np.inf if minimizes_movement else tolerance * SECONDARY_TOLERANCE_FACTOR
         is_stalled = np.zeros(host_count, bool)
-        for _ in range(min_swap_count + SWAPS_PER_HOST * host_count):
+        for _ in range(min_swap_count + swaps_per_host * host_count):
             deviations = self.totals - targets
             scores = (self.weights * np.maximum(deviations - tolerances, 0) ** 2).sum(axis=1)
             source = int(np.where(is_stalled, -1, scores).argmax())
             if is_stalled[source] or scores[source] == 0:
                 return
-            affinities = (self.weights * deviations) @ deviations[source]
-            partners = np.argsort(affinities, kind="stable")[:PARTNER_HOST_COUNT]
+            affinities = ((self.weights * deviations) @ deviations[source])[destinations]
+            partners = destinations[np.argsort(affinities, kind="stable")[:PARTNER_HOST_COUNT]]
             partners = partners[partners != source]
             partner = self.apply_best_swap(source, partners, is_movable, minimizes_movement)
             is_stalled[source if partner is None else partner] = partner is None
+
+    def sample_shards(self, is_candidate: BoolArray) -> IntArray:
+        shards = np.flatnonzero(is_candidate)
+        if len(shards) <= MAX_CANDIDATE_COUNT:
+            return shards
+        return self._random.choice(shards, MAX_CANDIDATE_COUNT, replace=False)
 
     def apply_best_swap(
         self,
@@ -152,8 +183,8 @@ class Placement:
         allows_swaps = not minimizes_movement
         is_partner = np.zeros(len(self.totals), bool)
         is_partner[partners] = True
-        outgoing = np.flatnonzero((self.hosts == source) & is_movable)
-        incoming = np.flatnonzero(is_partner[self.hosts] & is_movable & allows_swaps)
+        outgoing = self.sample_shards((self.hosts == source) & is_movable)
+        incoming = self.sample_shards(is_partner[self.hosts] & is_movable & allows_swaps)
         if len(outgoing) == 0 or len(partners) == 0:
             return None
         # A move is a swap with an empty shard. Those follow the incoming shards.
@@ -214,23 +245,26 @@ class Placement:
         ]
 
 
-def bisect_shards(
-    profile: AccessProfile, tables: Sequence[TablePlan], is_selected: BoolArray
+def split_row_blocks(
+    profile: AccessProfile, tables: Sequence[TablePlan], part_counts: IntArray
 ) -> list[TablePlan]:
-    """Halve each row block that contains a selected shard, where the table's `sharding` allows."""
+    """Cut each row block into the most parts that one of its shards has in `part_counts`.
+
+    A table whose `sharding` forbids that is unchanged.
+    """
     result = list(tables)
     starts = np.cumsum([0] + [len(table.hosts) for table in tables])
-    has_selection = np.logical_or.reduceat(is_selected, starts[:-1])
-    for table_index in np.flatnonzero(has_selection & allows_row_splits(profile)).tolist():
+    has_split = np.maximum.reduceat(part_counts, starts[:-1]) > 1
+    for table_index in np.flatnonzero(has_split & allows_row_splits(profile)).tolist():
         table = tables[table_index]
         width = table.column_block_count
-        selection = is_selected[starts[table_index] : starts[table_index + 1]].reshape(-1, width)
+        counts = part_counts[starts[table_index] : starts[table_index + 1]].reshape(-1, width)
         boundaries, hosts = [0], list[int]()
-        for row_block, stop in enumerate(table.position_boundaries[1:]):
-            is_split = selection[row_block].any() and stop - boundaries[-1] > 1
-            for boundary in ((boundaries[-1] + stop) // 2, stop) if is_split else (stop,):
-                boundaries.append(boundary)
-                hosts += table.hosts[row_block * width : (row_block + 1) * width]
+        for row_block, count in enumerate(counts.max(axis=1).tolist()):
+            start, stop = table.position_boundaries[row_block : row_block + 2]
+            count = min(count, stop - start)
+            boundaries += [start + offset for offset in divide_range(stop - start, count)[1:]]
+            hosts += table.hosts[row_block * width : (row_block + 1) * width] * count
         result[table_index] = replace(
             table, position_boundaries=tuple(boundaries), hosts=tuple(hosts)
         )
@@ -240,7 +274,7 @@ def bisect_shards(
 def merge_row_blocks(profile: AccessProfile, tables: Sequence[TablePlan]) -> list[TablePlan]:
     """Join neighboring row blocks that have the same owners, unless `sharding` is forced."""
     result = list(tables)
-    for index in np.flatnonzero(get_settings(profile, "sharding")[:, 0] == "auto").tolist():
+    for index in np.flatnonzero(profile.table_settings["sharding"][:, 0] == "auto").tolist():
         table, width = tables[index], tables[index].column_block_count
         boundaries, hosts = [0], tuple[int, ...]()
         for row_block, stop in enumerate(table.position_boundaries[1:]):
@@ -257,12 +291,14 @@ def merge_row_blocks(profile: AccessProfile, tables: Sequence[TablePlan]) -> lis
 def place_shards(
     profile: AccessProfile,
     tables: Sequence[TablePlan],
-    link_weight: float,
-    memory_weight: float = MEMORY_WEIGHT,
+    link_weight: float | None = None,
+    relocation_pool_row_count: int = 0,
+    is_recovery: bool = False,
 ) -> Placement:
     """Assign the unassigned shards, and halve those that fit nowhere. Some may stay unassigned."""
+    arguments = (link_weight, relocation_pool_row_count, is_recovery)
     for by_memory in (False, True):
-        placement = Placement(profile, tables, link_weight, memory_weight=memory_weight)
+        placement = Placement(profile, tables, *arguments)
         while True:
             placement.assign_shards(by_memory)
             is_unassigned = placement.hosts == UNASSIGNED
@@ -271,8 +307,8 @@ def place_shards(
             if placement.shard_bytes[is_unassigned].sum() > placement.free_bytes.clip(0).sum():
                 break
             assigned_tables = placement.get_tables()
-            split_tables = bisect_shards(profile, assigned_tables, is_unassigned)
+            split_tables = split_row_blocks(profile, assigned_tables, 1 + is_unassigned.astype(int))
             if split_tables == assigned_tables or is_unassigned.sum() > 8 * profile.host_count:
                 break
-            placement = Placement(profile, split_tables, link_weight, memory_weight=memory_weight)
+            placement = Placement(profile, split_tables, *arguments)
     return placement

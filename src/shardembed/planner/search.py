@@ -1,7 +1,7 @@
 """The plan search: enumerate options, choose one per table, place the shards, and improve."""
 
+import contextlib
 from collections.abc import Iterator, Sequence
-from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,33 +11,29 @@ from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
 from shardembed.planner.cost.access_profile import AccessProfile, IntArray
 from shardembed.planner.cost.estimate import COUNTER_NAMES, compute_imbalance
-from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings, estimate_plan
+from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings
 from shardembed.planner.feasibility import (
     InfeasiblePlanError,
     check_total_memory,
     create_placement_error,
     find_disk_error,
 )
-from shardembed.planner.migration import REBALANCE_TOLERANCE, iterate_incremental_tables
-from shardembed.planner.options import (
-    MIN_RESOURCE_WEIGHT,
-    UNASSIGNED,
-    OptionCosts,
-    Strategy,
-    enumerate_options,
+from shardembed.planner.migration import repair_plan, retain_plan
+from shardembed.planner.options import OptionCosts, Strategy, enumerate_options
+from shardembed.planner.placement import (
+    BALANCE_TOLERANCE,
+    SWAPS_PER_HOST,
+    Placement,
+    merge_row_blocks,
+    place_shards,
+    split_row_blocks,
 )
-from shardembed.planner.placement import Placement, bisect_shards, merge_row_blocks, place_shards
-from shardembed.planner.relocation import (
-    choose_pool_row_count,
-    is_relocation_promising,
-    mark_relocated_tables,
-)
+from shardembed.planner.relocated_plan import add_relocation
+from shardembed.planner.relocation import can_relocate
 from shardembed.planner.statistics import Statistics
-from shardembed.storage.plan import MAX_RELOCATED_ROW_COUNT, Plan
+from shardembed.storage.plan import Plan, TablePlan
 
 __all__ = ["InfeasiblePlanError", "PlanResult", "create_plan"]
-
-Movement = Literal["none", "minimal", "any"]
 
 STRATEGIES = (
     Strategy(max_shard_fraction=1.0),
@@ -46,10 +42,10 @@ STRATEGIES = (
     Strategy(max_shard_fraction=0.8, allows_column_splits=False),
     Strategy(max_shard_fraction=2.0, allows_column_splits=False),
 )
-BALANCE_TOLERANCE = 0.001
 # The first swaps gain the most, and only the best candidate gets more.
 CANDIDATE_SWAP_COUNT = 20
-# Up to this host count a host has so few large shards that their exact sizes matter.
+# Up to this host count a host has so few large shards that their exact sizes matter. Above it,
+# only the best candidate gets swaps in proportion to the hosts, which take most of the time.
 MAX_REFINED_HOST_COUNT = 128
 MIN_LEFTOVER_FRACTIONS = (0.0, 0.4)
 DIVISION_COUNT = 3
@@ -61,13 +57,8 @@ IMBALANCE_WEIGHT = 0.3
 MAX_IMBALANCE_PENALTY = 0.05
 # Of two plans with nearly the same step time, the one with less traffic disturbs commits less.
 TRAFFIC_EXPONENT = 0.3
-# Relocation must shorten the link time enough to pay for its longer recoveries. That prediction is
-# exact and the one of its CPU time is not, so a step may be predicted to be slightly slower.
-MIN_RELOCATION_LINK_SPEEDUP = 1.04
-MAX_RELOCATION_SLOWDOWN = 1.02
-# Survivors move a few shards only for the first gain, and almost all of them only for the second.
-MAX_UNMOVED_SLOWDOWN = 1.05
-MAX_INCREMENTAL_SLOWDOWN = 1.2
+# When hosts join, almost all shards move only if a repaired plan would be this much slower.
+MAX_REPAIR_SLOWDOWN = 1.2
 
 
 def compute_score(result: PlanResult) -> float:
@@ -90,9 +81,12 @@ def compute_score(result: PlanResult) -> float:
 def place_choices(costs: OptionCosts, choices: IntArray) -> PlanResult | InfeasiblePlanError:
     """Return the plan with the chosen option of each table, or the reason that it does not fit."""
     placement = place_shards(costs.profile, costs.build_tables(choices), costs.link_weight)
-    if (placement.hosts == UNASSIGNED).any():
+    if not placement.is_complete:
         return create_placement_error(costs, placement)
-    placement.balance_loads(BALANCE_TOLERANCE, min_swap_count=CANDIDATE_SWAP_COUNT)
+    if costs.profile.host_count <= MAX_REFINED_HOST_COUNT:
+        placement.balance_loads(BALANCE_TOLERANCE, min_swap_count=CANDIDATE_SWAP_COUNT)
+    else:
+        placement.balance_loads(BALANCE_TOLERANCE, swaps_per_host=0)
     result = choose_exchange_settings(
         costs.profile, merge_row_blocks(costs.profile, placement.get_tables())
     )
@@ -103,55 +97,24 @@ def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:
     """Balance `result` further by more swaps, and by halving deduplicated shards."""
     profile = costs.profile
     placement = Placement(profile, result.plan.embedding_tables, costs.link_weight)
-    for division_index in range(1 + DIVISION_COUNT):
+    is_refined = profile.host_count <= MAX_REFINED_HOST_COUNT
+    for division_index in range(1 + DIVISION_COUNT * is_refined):
         is_selected = placement.select_shards_to_divide(DIVISION_TOLERANCE) & (division_index > 0)
         if division_index and not is_selected.any():
             break
-        tables = bisect_shards(profile, placement.get_tables(), is_selected)
+        tables = split_row_blocks(profile, placement.get_tables(), 1 + is_selected.astype(int))
         placement = Placement(profile, tables, costs.link_weight)
-        if (placement.hosts == UNASSIGNED).any():
+        if not placement.is_complete:
             break
-        placement.balance_loads(BALANCE_TOLERANCE)
+        placement.balance_loads(
+            BALANCE_TOLERANCE, swaps_per_host=SWAPS_PER_HOST if is_refined else 2
+        )
         divided = choose_exchange_settings(
             profile, merge_row_blocks(profile, placement.get_tables())
         )
         if find_disk_error(profile, divided.estimate) is None:
             result = min(result, divided, key=compute_score)
     return result
-
-
-def add_relocation(
-    profile: AccessProfile, result: PlanResult, link_weight: float, movement: Movement = "any"
-) -> PlanResult:
-    """Return `result` with relocation if that is forced or faster.
-
-    Relocated tables no longer balance the others, so shards move as far as `movement` allows.
-    """
-    if not is_relocation_promising(profile, result):
-        return result
-    tables = mark_relocated_tables(profile, result)
-    if not (relocation_pool_row_count := choose_pool_row_count(profile, tables, result)):
-        return result
-    placement = Placement(profile, tables, link_weight, relocation_pool_row_count)
-    if (placement.hosts == UNASSIGNED).any():
-        return result
-    if movement == "any":
-        placement.balance_loads(BALANCE_TOLERANCE)
-    elif movement == "minimal":
-        placement.balance_loads(REBALANCE_TOLERANCE, minimizes_movement=True)
-    tables = placement.get_tables()
-    pool_row_count = min(relocation_pool_row_count, choose_pool_row_count(profile, tables, result))
-    relocated = choose_exchange_settings(profile, tables, pool_row_count)
-    if max(relocated.plan.count_relocated_rows()) > MAX_RELOCATED_ROW_COUNT:
-        return result
-    old, new = result.estimate, relocated.estimate
-    is_preferred = profile.job.plan.relocation is True or (
-        old.link_seconds > MIN_RELOCATION_LINK_SPEEDUP * new.link_seconds
-        and new.step_seconds < MAX_RELOCATION_SLOWDOWN * old.step_seconds
-    )
-    return (
-        relocated if is_preferred and not find_disk_error(profile, relocated.estimate) else result
-    )
 
 
 def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]:
@@ -177,43 +140,43 @@ def search_best_plan(profile: AccessProfile, is_quick: bool = False) -> PlanResu
                 return add_relocation(profile, outcome, costs.link_weight)
     if results := [outcome for outcome in outcomes.values() if isinstance(outcome, PlanResult)]:
         best = min(results, key=compute_score)
-        best = level_traffic(costs, best) if is_thorough else best
+        best = level_traffic(costs, best) if profile.host_count > 1 else best
         return add_relocation(profile, best, costs.link_weight)
     errors = [error for error in outcomes.values() if isinstance(error, InfeasiblePlanError)]
     raise min(errors, key=lambda error: error.shortfall_bytes)
 
 
-def list_incremental_plans(
-    profile: AccessProfile, previous: Plan, previous_host_indices: Sequence[int | None]
-) -> list[PlanResult]:
-    """Return the feasible plans that start from `previous`, by increasing movement."""
-    results = [
-        choose_exchange_settings(profile, tables)
-        for tables in iterate_incremental_tables(
-            profile, previous, previous_host_indices, STRATEGIES[0]
+def revise_schemes(profile: AccessProfile, plan: Plan) -> list[TablePlan]:
+    """Choose each table's scheme and replicas again, which moves no shard."""
+    tables = plan.embedding_tables
+    costs = OptionCosts(profile, enumerate_options(profile, tables))
+    return [
+        replace(
+            old,
+            scheme=new.scheme,
+            is_replicated=new.is_replicated,
+            hot_rows=new.hot_rows,
+            is_relocated=old.is_relocated and can_relocate(profile, index, new),
+        )
+        for index, (old, new) in enumerate(
+            zip(tables, costs.build_tables(costs.choose_options(STRATEGIES[0])), strict=True)
         )
     ]
-    feasible = [result for result in results if find_disk_error(profile, result.estimate) is None]
-    movements: tuple[Movement, ...] = ("none", "minimal")
-    return [
-        add_relocation(profile, result, 1 - MIN_RESOURCE_WEIGHT, movement)
-        for result, movement in zip(feasible, movements, strict=False)
-    ]
 
 
-def count_empty_hosts(result: PlanResult) -> int:
-    return sum(host.shard_count == 0 for host in result.estimate.hosts)
-
-
-def retain_plan(
-    job: Job,
-    layouts: Sequence[TableLayout],
-    statistics: Statistics,
-    cluster: ClusterDescription,
-    plan: Plan,
-) -> PlanResult:
-    profile = AccessProfile(job, tuple(layouts), statistics, cluster)
-    return PlanResult(plan, estimate_plan(profile, plan))
+def search_share_variants(profile: AccessProfile, is_quick: bool = False) -> PlanResult:
+    """Return the best plan of all divisions of the micro-batches."""
+    variants, results, errors = profile.list_share_variants(), {}, []
+    compares_quickly = profile.host_count > MAX_REFINED_HOST_COUNT and len(variants) > 1
+    for variant in variants:
+        try:
+            results[variant] = search_best_plan(variant, is_quick or compares_quickly)
+        except InfeasiblePlanError as error:
+            errors.append(error)
+    if not results:
+        raise errors[-1]
+    best = min(results, key=lambda variant: results[variant].estimate.step_seconds)
+    return search_best_plan(best) if compares_quickly and not is_quick else results[best]
 
 
 def create_plan(
@@ -227,39 +190,26 @@ def create_plan(
     """Return a plan and its predicted cost, or raise InfeasiblePlanError. The result is pure.
 
     `previous_host_indices[i]` is the index that host `i` has in `previous`, or None for a new host.
+    Training waits for the result after a loss, so `previous` is then repaired without a search.
     """
-    profiles = [AccessProfile(job, tuple(layouts), statistics, cluster)]
-    if profiles[0].unequal_micro_batch_counts:
-        equal_cluster = replace(cluster, has_equal_shares=True)
-        profiles.append(AccessProfile(job, tuple(layouts), statistics, equal_cluster))
-    results: list[PlanResult] = []
-    for profile in profiles:
-        try:
-            results.append(search_next_plan(profile, previous, previous_host_indices))
-        except InfeasiblePlanError:
-            if profile is profiles[-1] and not results:
-                raise
-    return min(results, key=lambda result: result.estimate.step_seconds)
-
-
-def search_next_plan(
-    profile: AccessProfile, previous: Plan | None, previous_host_indices: Sequence[int | None]
-) -> PlanResult:
+    profile = AccessProfile(job, tuple(layouts), statistics, cluster)
     if previous is None or all(index is None for index in previous_host_indices):
-        return search_best_plan(profile)
-    results = list_incremental_plans(profile, previous, previous_host_indices)
-    try:
-        # Training is paused during this search, whose result is mostly needed for comparison.
-        fresh = search_best_plan(profile, is_quick=bool(results))
-    except InfeasiblePlanError:
-        if not results:
-            raise
-        return results[0]
-    best_seconds = min((result.estimate.step_seconds for result in results), default=np.inf)
-    if best_seconds > MAX_INCREMENTAL_SLOWDOWN * fresh.estimate.step_seconds:
-        return fresh
-    # A new host also takes shards for the sake of the commits and restores of the others.
-    if count_empty_hosts(results[0]) > count_empty_hosts(results[-1]):
-        return results[-1]
-    limit = MAX_UNMOVED_SLOWDOWN * best_seconds
-    return next(result for result in results if result.estimate.step_seconds <= limit)
+        return search_share_variants(profile)
+    if retained := retain_plan(profile, previous, previous_host_indices):
+        return retained
+    variants = profile.list_share_variants()
+    if not previous.micro_batch_counts and cluster.host_count <= previous.host_count:
+        variants = [profile.replace_cluster(micro_batch_counts=())]
+    repaired = min(
+        filter(None, (repair_plan(each, previous, previous_host_indices) for each in variants)),
+        key=lambda result: result.estimate.step_seconds,
+        default=None,
+    )
+    if repaired is None:
+        return search_share_variants(profile)
+    if cluster.host_count > previous.host_count:
+        with contextlib.suppress(InfeasiblePlanError):
+            fresh = search_share_variants(profile, is_quick=True)
+            if repaired.estimate.step_seconds > MAX_REPAIR_SLOWDOWN * fresh.estimate.step_seconds:
+                return fresh
+    return repaired

@@ -83,7 +83,7 @@ class PlanReviewedEvent(Event, frozen=True):
     is_changed: bool
     cpu_factor: float
     byte_factor: float
-    message_factor: float
+    min_link_factor: float  # The rate of the slowest link, relative to the median.
 
 
 class FilesHandedOverEvent(Event, frozen=True):

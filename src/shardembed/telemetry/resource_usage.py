@@ -6,6 +6,8 @@ from msgspec import Struct
 
 Resource = Literal["cpu", "link", "disk", "input"]
 
+# Packet loss stalls one connection at a time, and the median must include several stalls.
+LINK_AVERAGE_SECONDS = 4.0
 # Healthy machines of one type differ by less than this. Such a host only gets less work.
 MIN_DEGRADED_SLOWDOWN = 2.0
 MIN_SPEED_FACTOR = 0.1
@@ -27,6 +29,9 @@ class ResourceUsage(Struct, frozen=True, array_like=True):
     slowest_bytes_per_second: float = 0.0
     slowest_fraction: float = 0.0
     slowest_peer: int = 0  # A host index.
+    peers: tuple[int, ...] = ()
+    peer_bytes_per_second: tuple[int, ...] = ()  # To each of `peers`.
+    peer_count: int = 0  # With the connections that are not sampled.
 
 
 class Straggler(Struct, frozen=True, kw_only=True):

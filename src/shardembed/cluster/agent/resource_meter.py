@@ -7,13 +7,11 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from shardembed.system.disk_meter import disk_meter
-from shardembed.telemetry.resource_usage import ResourceUsage
+from shardembed.telemetry.resource_usage import LINK_AVERAGE_SECONDS, ResourceUsage
 from shardembed.transport.mesh import Mesh
 
 SAMPLE_INTERVAL_SECONDS = 0.35
 HOST_AVERAGE_SECONDS = 1.0
-# Packet loss stalls one connection at a time, and the median must include several stalls.
-LINK_AVERAGE_SECONDS = 4.0
 MAX_CONNECTION_COUNT = 16
 # With small messages, delayed acknowledgements make healthy connections look almost as slow as one
 # that waits for retransmissions. The rate of a connection therefore also falls with its loss.
@@ -41,7 +39,7 @@ class ResourceMeter:
     def __init__(self, mesh: Mesh, worker_count: int) -> None:
         self._mesh, self._worker_count = mesh, worker_count
         send_counters = mesh.read_send_counters(MAX_CONNECTION_COUNT)
-        self._peers = list(send_counters)
+        self._peers, self._peer_count = list(send_counters), len(mesh.get_descriptors())
         self._sample_time, self._usage = time.monotonic(), ResourceUsage()
         self._host_rates = RateAverage(HOST_AVERAGE_SECONDS, self._read_host_counters(0.0))
         self._link_rates = RateAverage(LINK_AVERAGE_SECONDS, list(send_counters.values()))
@@ -61,6 +59,7 @@ class ResourceMeter:
         link_rates = self._link_rates.update_rates(send_counters, elapsed_seconds)
         busy_fractions, sent_bytes, tcp_segment_counts, retransmission_counts = link_rates.T
         send_rates = sent_bytes / np.maximum(busy_fractions, MIN_BUSY_FRACTION)
+        peer_rates = tuple(np.where(busy_fractions > 0, send_rates, 0).astype(int).tolist())
         send_rates /= 1 + LOSS_PENALTY * retransmission_counts / np.maximum(tcp_segment_counts, 1)
         *_, total_disk_seconds, total_written_bytes = host_counters
         self._usage = ResourceUsage(
@@ -75,6 +74,9 @@ class ResourceMeter:
             slowest_bytes_per_second=float(send_rates.min()),
             slowest_fraction=float(busy_fractions[send_rates.argmin()]),
             slowest_peer=self._peers[send_rates.argmin()],
+            peers=tuple(self._peers),
+            peer_bytes_per_second=peer_rates,
+            peer_count=self._peer_count,
         )
         return self._usage
 

@@ -82,10 +82,6 @@ class AgentRegistry:
     def get_heartbeats(self, agent_ids: Iterable[str]) -> tuple[Heartbeat, ...]:
         return tuple(map(self.get_heartbeat, agent_ids))
 
-    def describe_members(self, agent_ids: Iterable[str]) -> tuple[Heartbeat, ...]:
-        """Return heartbeats whose descriptions have the speed to plan with."""
-        return tuple(map(self.stragglers.add_speed_factor, self.get_heartbeats(agent_ids)))
-
     def has_any_head(self) -> bool:
         return any(contact.heartbeat.has_head for contact in self._contacts.values())
 

@@ -257,7 +257,7 @@ class Coordinator:
 
     def _search_plan(self, agent_ids: tuple[str, ...]) -> None:
         monitor = self._state.monitor
-        search = self._planning.start_search(self._state.registry.describe_members(agent_ids))
+        search = self._planning.start_search(self._state.registry.get_heartbeats(agent_ids))
         if search and search.done() and isinstance(search.exception(), InfeasiblePlanError):
             self._stragglers.mark_required()
         elif monitor and (search is None or search.done()):
@@ -293,7 +293,7 @@ class Coordinator:
         self, decision: decisions.Start, connected: tuple[Heartbeat, ...], policy: Policy
     ) -> None:
         state, registry = self._state, self._state.registry
-        members, member_ids = registry.describe_members(decision.agent_ids), set(decision.agent_ids)
+        members, member_ids = registry.get_heartbeats(decision.agent_ids), set(decision.agent_ids)
         previous = state.last_monitor
         if state.hand_over:
             state.hand_over.cancel()

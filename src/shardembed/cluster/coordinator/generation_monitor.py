@@ -29,7 +29,7 @@ class GenerationMonitor:
     ) -> None:
         self._host = host
         self._registry = registry
-        self._planning = planning
+        self.planning = planning
         self._start_time = host.clock.get_time()
         self._activity: object = None
         self._commit_activity: object = None
@@ -58,7 +58,7 @@ class GenerationMonitor:
     def advance_preload(self, agent_ids: tuple[str, ...]) -> None:
         """Start the plan search or the next preload round for `agent_ids`, unless one runs."""
         members = self._registry.get_heartbeats(agent_ids)
-        search, head = self._planning.start_search(members), self.state.confirmed_head
+        search, head = self.planning.start_search(members), self.state.confirmed_head
         previous = self._preload if self._preload and self._preload.agent_ids == agent_ids else None
         if (search and not search.done()) or (previous and not previous.task.done()):
             return
@@ -110,11 +110,8 @@ class GenerationMonitor:
             store_seconds=self.state.store_seconds,
             stopping_seconds=max(self._host.clock.get_time() - self._stop_time, 0.0),
             uncommitted_seconds=self._estimate_uncommitted_seconds() if self.is_stopping else 0.0,
-            has_outdated_speeds=self._registry.stragglers.has_other_speeds(
-                self.driver.request.members
-            ),
             is_repairing=self.state.requires_commit and not self.state.commit_count,
-            has_proposal=self.state.phase == "training" and self._planning.has_proposal(),
+            has_proposal=self.state.phase == "training" and self.planning.has_proposal(),
             age_seconds=self._host.clock.get_time() - self._start_time,
             preloaded_ids=self._preloaded_ids,
             is_deadline_due=self._is_deadline_due(heartbeats),

@@ -66,8 +66,6 @@ class GenerationView:
     stopping_seconds: float = 0.0
     # The predicted time of the steps after the last commit.
     uncommitted_seconds: float = 0.0
-    # Whether the speed of a member differs from the one that the plan assumes.
-    has_outdated_speeds: bool = False
     is_deadline_due: bool = False
     # Whether the commit that restores redundancy after a change of members is running.
     is_repairing: bool = False

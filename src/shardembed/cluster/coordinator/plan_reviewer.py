@@ -1,6 +1,11 @@
-"""Compares the steps of each commit with their prediction, and then reviews the running plan."""
+"""Measures the running plan from heartbeats and commits, and passes that to its review."""
 
+import contextlib
+import dataclasses
 import functools
+import math
+import threading
+import time
 from collections.abc import Sequence
 from concurrent.futures import Future
 from typing import NamedTuple
@@ -9,130 +14,178 @@ import msgspec
 import numpy as np
 
 from shardembed.cluster.common.host import Host
-from shardembed.cluster.common.messages import CommitPart
+from shardembed.cluster.common.messages import CommitPart, Heartbeat
+from shardembed.cluster.coordinator.link_rates import estimate_link_rates
 from shardembed.cluster.coordinator.plan_search import (
     PlanSearch,
-    needs_process,
     release_heap_memory,
 )
-from shardembed.planner.cluster import ClusterDescription
-from shardembed.planner.correction import Correction, Measurement
-from shardembed.planner.cost.access_profile import AccessProfile
-from shardembed.planner.drift import TrafficCounters, describe_imbalance, has_traffic_drifted
-from shardembed.planner.review import Review, review_plan
+from shardembed.errors import ShardembedError
+from shardembed.planner.correction import Conditions, Correction, predict_task_seconds
+from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
+from shardembed.planner.drift import DriftDetector, TrafficCounters, describe_imbalance
+from shardembed.planner.review import ChangeHistory, PlanReview, Window, search_candidate
 from shardembed.planner.search import PlanResult
-from shardembed.planner.statistics import SAMPLE_COUNT, Statistics, collect_statistics
+from shardembed.planner.statistics import Statistics, collect_statistics
+from shardembed.storage.plan import Plan
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import LoadMeasuredEvent, PlanReviewedEvent
+from shardembed.telemetry.resource_usage import LINK_AVERAGE_SECONDS
 
-MIN_STEP_COUNT = 8
-# The training time in the first measurement of a plan, and in each later one.
-FIRST_WINDOW_SECONDS = 4.0
-LATER_WINDOW_SECONDS = 300.0
-# A step time that has changed by this factor invalidates the measurements of the other plans.
-CHANGE_FACTOR = 1.25
-# A new plan waits for a commit. It is postponed while a commit takes longer than both of these.
-MAX_COMMIT_SECONDS = 15.0
-MAX_COMMIT_INTERVAL_FRACTION = 0.4
+# A window has both.
+WINDOW_SECONDS, WINDOW_STEP_COUNT = 5.0, 4
+# With fewer bytes per step, the rate of a connection is that of its round trips, not of its links.
+MIN_CONNECTION_BYTES = 2**18
+MIN_SPEED_FACTOR = 0.01
+# A commit slows all links and cores, so its steps count only after this time without a window.
+MAX_COMMIT_SKIP_SECONDS = 30.0
+
+
+class Sample(NamedTuple):
+    """The reports of all hosts at one time."""
+
+    time: float
+    step: int
+    link_rates: FloatArray
 
 
 class Proposal(NamedTuple):
+    result: PlanResult
     statistics: Statistics
-    measurements: tuple[Measurement, ...]
-    review: Review
+    conditions: Conditions
 
 
 class PlanReviewer:
-    """Serves one plan in one generation. `earlier` has the measurements on the same hosts."""
+    """Serves one plan on the same hosts, in all of its generations."""
 
     def __init__(
         self,
         host: Host,
-        cluster: ClusterDescription,
-        statistics: Statistics,
+        profile: AccessProfile,
         result: PlanResult,
-        earlier: tuple[Measurement, ...],
         correction: Correction,
+        history: ChangeHistory,
     ) -> None:
-        self._host, self._cluster, self._statistics = host, cluster, statistics
-        self._result, self._earlier = result, earlier
+        self._host, self._profile, self._result = host, profile, result
         self._correction = correction
-        self._traffic = [TrafficCounters() for _ in cluster.hosts]
-        # Per commit: the step count, and the two times of a Measurement.
-        self._window: list[tuple[int, float, float]] = []
-        self.proposal: Future[Proposal] | None = None
+        self._review = PlanReview(profile, result, correction, history, self._search_candidate)
+        self._drift = DriftDetector(result.estimate)
+        self._traffic = [TrafficCounters() for _ in profile.cluster.hosts]
+        self._has_drifted = threading.Event()
+        self._commit_seconds, self._commit_time = 0.0, -math.inf
+        self._samples: list[Sample] = []
+        self._quiet_window_time, self._has_commit = time.monotonic(), False
+        self._has_searched = False
+        self._task: Future[Proposal | None] | None = None
+
+    def get_proposal(self) -> Proposal | None:
+        task = self._task
+        # The steps report invalid input when they reach it, and a killed search is repeated later.
+        with contextlib.suppress(ShardembedError):
+            return task.result() if task and task.done() else None
+        return None
+
+    def begin_generation(self) -> None:
+        self._samples, self._quiet_window_time = [], time.monotonic()
 
     def add_commit(self, parts: Sequence[CommitPart], step: int) -> None:
-        """Set `proposal` if the plan is unmeasured, or its traffic or step time has changed."""
-        timings = [part.timing for part in parts]
-        if not (step_count := timings[0].step_count):
-            return
-        # The other hosts cannot subtract the time for which one host waited for its input.
-        step_seconds = min(timing.step_seconds for timing in timings)
-        compute_seconds = float(np.mean([timing.compute_seconds for timing in timings]))
-        self._window.append((step_count, step_seconds, compute_seconds))
-        has_drifted = self._check_traffic(parts, step)
-        commit_seconds = max(part.commit_seconds for part in parts)
-        max_seconds = MAX_COMMIT_INTERVAL_FRACTION * step_count * step_seconds
-        if (
-            self.proposal
-            or commit_seconds > max(MAX_COMMIT_SECONDS, max_seconds)
-            or step >= self._host.get_prepared_job().step_count
-        ):
-            return
-        if measurements := self._take_measurements(has_drifted):
-            arguments = (measurements, step, commit_seconds, has_drifted)
-            self.proposal = start_thread("plan review", self._review_plan, *arguments)
-
-    def _check_traffic(self, parts: Sequence[CommitPart], step: int) -> bool:
-        """Return whether the hosts' counters differ from the estimate."""
+        self._commit_seconds = max(part.commit_seconds for part in parts)
         totals = self._traffic
         for total, part in zip(totals, parts, strict=True):
             total.add(*msgspec.structs.astuple(part.traffic))
-        if totals[0].sample_count < SAMPLE_COUNT:  # Frequent commits each have too few samples.
-            return False
+        if totals[0].sample_count < self._drift.min_sample_count:
+            return
         self._traffic = [TrafficCounters() for _ in parts]
-        has_drifted = has_traffic_drifted(self._result.estimate, totals)
+        if has_drifted := self._drift.check_counters(totals):
+            self._has_drifted.set()
         event = LoadMeasuredEvent(step=step, has_drifted=has_drifted)
         self._host.events.append(event, describe_imbalance(totals))
-        return has_drifted
 
-    def _take_measurements(self, has_drifted: bool) -> tuple[Measurement, ...]:
-        """Return the input of a review, or nothing if none is due."""
-        step_counts, *times = np.transpose(self._window)
-        latest = Measurement(self._result.plan, *np.average(times, 1, step_counts).tolist())
-        if has_drifted:
-            return (latest,)
-        previous = [each.step_seconds for each in self._earlier if each.plan == latest.plan]
-        min_seconds = LATER_WINDOW_SECONDS if previous else FIRST_WINDOW_SECONDS
-        if step_counts.sum() < max(MIN_STEP_COUNT, min_seconds / latest.step_seconds):
-            return ()
-        self._window.clear()
-        if not previous:
-            return (*self._earlier, latest) if self._cluster.host_count > 1 else ()
-        has_changed = abs(np.log(latest.step_seconds / previous[0])) > np.log(CHANGE_FACTOR)
-        return (latest,) if has_changed else ()
+    def add_heartbeats(
+        self, heartbeats: Sequence[Heartbeat], speed_factors: Sequence[float], now: float
+    ) -> None:
+        """Call this when steps have finished. `speed_factors` are those of penalized hosts."""
+        if len(heartbeats) == 1 or (self._task and not self._task.done()) or self.get_proposal():
+            return
+        step = max(beat.progress.step for beat in heartbeats if beat.progress)
+        if any(beat.is_commit_running for beat in heartbeats):
+            self._commit_time = now
+        is_committing = now - self._commit_time < LINK_AVERAGE_SECONDS
+        if is_committing and now - self._quiet_window_time < MAX_COMMIT_SKIP_SECONDS:
+            self._samples = []
+            return
+        samples = self._samples
+        samples.append(Sample(now, step, estimate_link_rates([beat.usage for beat in heartbeats])))
+        self._has_commit |= is_committing
+        if now - samples[0].time >= WINDOW_SECONDS and step - samples[0].step >= WINDOW_STEP_COUNT:
+            self._samples = samples[-1:]
+            if not self._has_commit:
+                self._quiet_window_time = now
+            self._has_commit = False
+            arguments = (samples, heartbeats, np.array(speed_factors))
+            self._task = start_thread("plan review", self._review_window, *arguments)
 
-    def _review_plan(
-        self,
-        measurements: tuple[Measurement, ...],
-        step: int,
-        commit_seconds: float,
-        has_drifted: bool,
-    ) -> Proposal:
-        job, prepared, statistics = self._host.job, self._host.get_prepared_job(), self._statistics
-        if has_drifted:
-            statistics = collect_statistics(job, prepared.listing, start_step=step)
-        profile = AccessProfile(job, tuple(prepared.layouts), statistics, self._cluster)
-        arguments = (measurements, prepared.step_count - step, commit_seconds, has_drifted)
-        search = functools.partial(review_plan, profile, *arguments)
-        review = PlanSearch(search, needs_process(profile.host_count)).task.result()
-        release_heap_memory()
-        event = PlanReviewedEvent(
-            step=step,
-            step_seconds=measurements[-1].step_seconds,
-            is_changed=review.result.plan != self._result.plan,
-            **msgspec.structs.asdict(review.correction),
+    @functools.cached_property
+    def _predicted_task_seconds(self) -> FloatArray:
+        return predict_task_seconds(self._profile, self._result.plan)
+
+    def _measure_conditions(
+        self, samples: Sequence[Sample], heartbeats: Sequence[Heartbeat], speed_factors: FloatArray
+    ) -> Conditions:
+        cluster = self._profile.cluster
+        task_seconds = np.array([beat.times.compute_seconds for beat in heartbeats])
+        cpu_factors = np.maximum(task_seconds / self._predicted_task_seconds, 1e-3)
+        cpu_factor = float(np.median(cpu_factors))
+        # A host has its measured speed from its penalty until it is as fast as the others.
+        planned_speeds = np.array([host.speed_factor for host in cluster.hosts])
+        speeds = np.clip(planned_speeds * cpu_factor / cpu_factors, MIN_SPEED_FACTOR, speed_factors)
+        speeds = np.where(np.minimum(planned_speeds, speed_factors) < 1, speeds, 1.0)
+
+        rates = np.mean([sample.link_rates for sample in samples], axis=0)
+        sent_bytes = np.array([host.sent_bytes for host in self._result.estimate.hosts])
+        peer_counts = [beat.usage.peer_count for beat in heartbeats]
+        if not rates.all() or np.median(sent_bytes / peer_counts) < MIN_CONNECTION_BYTES:
+            link_factors = np.array([host.link_factor for host in cluster.hosts])
+            return Conditions(
+                Correction(cpu_factor, self._correction.byte_factor), speeds, link_factors
+            )
+        median_rate = float(np.median(rates))
+        correction = Correction(cpu_factor, cluster.link.bytes_per_second / median_rate)
+        return Conditions(correction, speeds, rates / median_rate)
+
+    def _review_window(
+        self, samples: Sequence[Sample], heartbeats: Sequence[Heartbeat], speed_factors: FloatArray
+    ) -> Proposal | None:
+        first, last, prepared = samples[0], samples[-1], self._host.get_prepared_job()
+        seconds = last.time - first.time
+        step_seconds = seconds / (last.step - first.step)
+        conditions = self._measure_conditions(samples[1:], heartbeats, speed_factors)
+        if self._has_drifted.is_set():
+            self._has_drifted.clear()
+            statistics = collect_statistics(self._host.job, prepared.listing, start_step=last.step)
+            release_heap_memory()
+            self._review.replace_profile(dataclasses.replace(self._profile, statistics=statistics))
+        remaining_step_count = prepared.step_count - last.step
+        self._has_searched = False
+        result = self._review.add_window(
+            Window(seconds, step_seconds, conditions, remaining_step_count, self._commit_seconds)
         )
-        self._host.events.append(event)
-        return Proposal(statistics, measurements, review)
+        if result or self._has_searched:
+            event = PlanReviewedEvent(
+                step=last.step,
+                step_seconds=step_seconds,
+                is_changed=result is not None,
+                **msgspec.structs.asdict(conditions.correction),
+                min_link_factor=float(conditions.link_factors.min()),
+            )
+            self._host.events.append(event)
+        return result and Proposal(result, self._review.profile.statistics, conditions)
+
+    def _search_candidate(
+        self, profile: AccessProfile, running: Plan, step_count: float, has_new_statistics: bool
+    ) -> PlanResult | None:
+        arguments = (profile, running, step_count, has_new_statistics)
+        search = functools.partial(search_candidate, *arguments)
+        result = PlanSearch(search, uses_process=True).task.result()
+        self._has_searched = True
+        return result

@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import threading
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -24,9 +25,16 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.coordinator.plan_reviewer import PlanReviewer
 from shardembed.cluster.coordinator.plan_search import PlanSearch, needs_process
-from shardembed.planner.cluster import ClusterDescription, KernelTimes, LinkDescription
-from shardembed.planner.correction import Correction, Measurement, correct_cluster
-from shardembed.planner.search import PlanResult, create_plan, retain_plan
+from shardembed.planner.cluster import (
+    ClusterDescription,
+    HostDescription,
+    KernelTimes,
+    LinkDescription,
+)
+from shardembed.planner.correction import Correction, correct_cluster
+from shardembed.planner.cost.access_profile import AccessProfile
+from shardembed.planner.review import ChangeHistory
+from shardembed.planner.search import PlanResult, create_plan
 from shardembed.planner.statistics import (
     Statistics,
     collect_statistics,
@@ -55,17 +63,11 @@ class MemberKey(NamedTuple):
     disk_id: str
     worker_count: int
     memory_bytes: int
-    speed_factor: float
 
 
 def list_member_keys(members: Sequence[Heartbeat]) -> tuple[MemberKey, ...]:
     return tuple(
-        MemberKey(
-            beat.member.disk_id,
-            beat.worker_count,
-            beat.description.memory_bytes,
-            beat.description.speed_factor,
-        )
+        MemberKey(beat.member.disk_id, beat.worker_count, beat.description.memory_bytes)
         for beat in members
         if beat.description
     )
@@ -84,7 +86,10 @@ class MemberPlacement:
     hardware: Hardware
     statistics: Statistics
     result: PlanResult
-    measurements: tuple[Measurement, ...] = ()  # Of the plans that these members have run.
+
+    @property
+    def disk_ids(self) -> list[str]:
+        return [key.disk_id for key in self.member_keys]
 
     def describe_prediction(self) -> dict[str, object]:
         plan, estimate = self.result
@@ -111,6 +116,11 @@ class Planning:
         self._reviewer: PlanReviewer | None = None
         self._placement: MemberPlacement | None = None
         self._pending: PendingSearch | None = None
+        # The placements before each loss of hosts that have not been replaced, by host count.
+        self._larger_placements: dict[int, MemberPlacement] = {}
+        self._history = ChangeHistory()
+        # Set from a proposal until the first step of its plan.
+        self._proposal_time: float | None = None
         self._has_proposal = False
         # The control loop and the scripts of generations share the cache.
         self._lock = threading.Lock()
@@ -161,9 +171,9 @@ class Planning:
             if base is None or base.member_keys == keys:
                 return None
             if self._pending is None or self._pending.member_keys != keys:
-                disk_ids = [key.disk_id for key in base.member_keys]
+                base = self._select_base(base, keys)
                 self._replace_search(
-                    members, base.hardware, base.statistics, base.result.plan, disk_ids
+                    members, base.hardware, base.statistics, base.result.plan, base.disk_ids
                 )
             assert self._pending
             return self._pending.search.task
@@ -179,7 +189,7 @@ class Planning:
         keys, statistics = list_member_keys(members), self._get_statistics(cluster_state)
         with self._lock:
             cancellation.raise_if_canceled()
-            self._reviewer, self._has_proposal = None, False
+            self._has_proposal = False
             placement = self._placement
             if placement and placement.member_keys == keys:
                 self._cancel_search()
@@ -205,38 +215,71 @@ class Planning:
             self._set_placement(placement)
         return placement
 
+    def adopt_placement(self, placement: MemberPlacement) -> None:
+        """Continue with the placement of a generation that another coordinator has started."""
+        with self._lock:
+            self._set_placement(placement)
+
+    def get_descriptions(self) -> tuple[HostDescription, ...]:
+        """Return the hosts of the latest placement, with the speeds that its estimate assumes."""
+        assert self._placement
+        return self._placement.cluster.hosts
+
     def review_commit(self, parts: Sequence[CommitPart], step: int) -> None:
-        if (reviewer := self._reviewer) and not self._has_proposal:
+        if reviewer := self._reviewer:
             reviewer.add_commit(parts, step)
 
-    def has_proposal(self) -> bool:
-        """Return whether a finished review has changed the plan of the next generation."""
+    def review_steps(self, heartbeats: Sequence[Heartbeat], speed_factors: Sequence[float]) -> None:
+        """Call this when the members with `heartbeats` have finished further steps."""
         with self._lock:
-            task, placement = self._reviewer and self._reviewer.proposal, self._placement
-            if task and placement and task.done():
-                if not task.exception():  # The steps report invalid input when they reach it.
-                    statistics, measurements, (result, correction) = task.result()
-                    self._has_proposal |= result.plan != placement.result.plan
-                    placement = dataclasses.replace(
-                        placement,
-                        hardware=placement.hardware._replace(correction=correction),
-                        statistics=statistics,
-                        result=result,
-                        measurements=measurements,
-                    )
-                self._set_placement(placement)
+            if self._has_proposal or not self._reviewer:
+                return
+            if self._proposal_time is not None:
+                self._history.record_pause(time.monotonic() - self._proposal_time)
+                self._proposal_time = None
+            self._reviewer.add_heartbeats(heartbeats, speed_factors, time.monotonic())
+
+    def has_proposal(self) -> bool:
+        """Return whether a review has changed the plan of the next generation."""
+        with self._lock:
+            placement = self._placement
+            if placement and self._reviewer and (proposal := self._reviewer.get_proposal()):
+                self._placement = dataclasses.replace(
+                    placement,
+                    cluster=proposal.conditions.apply_factors(placement.cluster),
+                    hardware=placement.hardware._replace(correction=proposal.conditions.correction),
+                    statistics=proposal.statistics,
+                    result=proposal.result,
+                )
+                self._cancel_search()
+                self._reviewer, self._larger_placements = None, {}
+                self._has_proposal, self._proposal_time = True, time.monotonic()
             return self._has_proposal
 
     def _set_placement(self, placement: MemberPlacement) -> None:
-        inputs = (
-            placement.cluster,
-            placement.statistics,
-            placement.result,
-            placement.measurements,
-            placement.hardware.correction,
-        )
-        self._placement = placement
-        self._reviewer = PlanReviewer(self._host, *inputs)
+        previous, self._placement = self._placement, placement
+        if previous and previous is not placement:
+            self._reviewer = self._history.latest = self._proposal_time = None
+            larger = {previous.cluster.host_count: previous} | self._larger_placements
+            self._larger_placements = {
+                count: each
+                for count, each in larger.items()
+                if count > placement.cluster.host_count
+            }
+        if self._reviewer is None:
+            layouts = tuple(self._host.get_prepared_job().layouts)
+            profile = AccessProfile(
+                self._host.job, layouts, placement.statistics, placement.cluster
+            )
+            arguments = (profile, placement.result, placement.hardware.correction, self._history)
+            self._reviewer = PlanReviewer(self._host, *arguments)
+        self._reviewer.begin_generation()
+
+    def _select_base(self, latest: MemberPlacement, keys: Sequence[MemberKey]) -> MemberPlacement:
+        """When lost hosts return or are replaced, the survivors only drop what they took over."""
+        larger = self._larger_placements.get(len(keys))
+        survivor_ids = {key.disk_id for key in keys}.intersection(latest.disk_ids)
+        return larger if larger and survivor_ids.issubset(larger.disk_ids) else latest
 
     def _cancel_search(self) -> None:
         if self._pending:
@@ -251,8 +294,16 @@ class Planning:
         previous_plan: Plan | None,
         previous_disk_ids: Sequence[str],
     ) -> None:
+        # A host keeps the speeds that a review has measured.
+        latest = self._placement
+        planned = dict(zip(latest.disk_ids, latest.cluster.hosts, strict=True)) if latest else {}
         descriptions = tuple(
-            replace(beat.description, kernel_times=hardware.kernel_times.get(beat.member.disk_id))
+            replace(
+                beat.description,
+                kernel_times=hardware.kernel_times.get(beat.member.disk_id),
+                speed_factor=planned.get(beat.member.disk_id, beat.description).speed_factor,
+                link_factor=planned.get(beat.member.disk_id, beat.description).link_factor,
+            )
             for beat in members
             if beat.description
         )
@@ -263,19 +314,11 @@ class Planning:
         layouts = tuple(self._host.get_prepared_job().layouts)
         inputs = (self._host.job, layouts, statistics, corrected)
         search = functools.partial(create_plan, *inputs, previous_plan, previous_indices)
-        # Only the coordinator has changed. A restarted agent may have other resources.
-        has_same_members = previous_indices == list(indices.values())
-        if (
-            previous_plan
-            and has_same_members
-            and all(beat.progress for beat in members)
-            and all(host.speed_factor == 1 for host in descriptions)
-            and not previous_plan.micro_batch_counts
-        ):
-            search = functools.partial(retain_plan, *inputs, previous_plan)
-        uses_process = search.func is create_plan and needs_process(len(members))
         self._cancel_search()
         keys = list_member_keys(members)
+        # A repair takes less time than the imports of a process.
+        is_repair = previous_plan is not None and len(members) <= previous_plan.host_count
+        uses_process = needs_process(len(members)) and not is_repair
         self._pending = PendingSearch(keys, cluster, PlanSearch(search, uses_process))
 
     def _get_statistics(self, cluster_state: ClusterState | None) -> Statistics:

@@ -1,20 +1,25 @@
 """Finds the hosts that delay the others at one moment, as pure functions of their reports.
 
-A resource is suspect only if it is saturated and also slower than that of the median host for the
+A resource is suspect only if it is saturated and also slower than that of a reference host for the
 same work. A host that merely has more work is not suspect. See journal/stragglers.md.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
-from statistics import median_high, median_low
+from collections.abc import Iterable, Sequence
+from statistics import median_low
 from typing import NamedTuple
 
 from shardembed.telemetry.resource_usage import Resource, ResourceUsage
 
 MAX_SLOWDOWN = 1000.0
+# The reference is the median host, but it has at most this many slower ones. The ratio of the
+# slowest of many healthy hosts to the median grows with their number, and this ratio does not.
+MAX_SUSPECT_COUNT = 8
 # The fraction of the time from which a resource is saturated, and the least suspect slowdown.
 MIN_TASK_FRACTION, MIN_CPU_SLOWDOWN = 0.5, 1.45
 MIN_LINK_FRACTION, MIN_LINK_SLOWDOWN = 0.7, 3.0
+# Commits share the links with the steps, and some hosts send and store more than others.
+MIN_COMMITTING_LINK_SLOWDOWN = 6.0
 MIN_DISK_FRACTION, MIN_DISK_SLOWDOWN = 0.8, 4.0
 MIN_READ_FRACTION, MIN_READ_SLOWDOWN = 0.3, 4.0
 MAX_LINK_BOUND_TASK_FRACTION = 0.6
@@ -32,6 +37,7 @@ class HostLoad(NamedTuple):
     worker_count: int = 1
     core_count: float = 1.0
     read_fraction: float = 0.0  # The part of recent steps that waited for this host's reader.
+    is_committing: bool = False
 
 
 class Suspicion(NamedTuple):
@@ -43,14 +49,23 @@ def compute_ratio(numerator: float, denominator: float) -> float:
     return numerator / max(denominator, numerator / MAX_SLOWDOWN, 1e-30)
 
 
+def select_reference(loads: Iterable[float]) -> float:
+    descending = sorted(loads, reverse=True)
+    return descending[min(len(descending) // 2, MAX_SUSPECT_COUNT)]
+
+
+def select_reference_rate(rates: Iterable[float]) -> float:
+    return -select_reference(-rate for rate in rates)
+
+
 def find_slow_cpus(hosts: Sequence[HostLoad]) -> dict[int, float]:
     """Return the slowdown relative to the speed that the plan assumes, by host index."""
     training = [host for host in hosts if host.dense_seconds] or hosts
     task_fraction = median_low(host.usage.task_fraction for host in training)
     embedding_seconds = median_low(host.embedding_seconds for host in training)
     dense_seconds = median_low(host.dense_seconds for host in training)
-    slowdowns = {}
-    for index, host in enumerate(hosts):
+    ratios = []
+    for host in hosts:
         work_ratio = max(
             compute_ratio(host.embedding_seconds, embedding_seconds),
             compute_ratio(host.dense_seconds, dense_seconds),
@@ -59,7 +74,12 @@ def find_slow_cpus(hosts: Sequence[HostLoad]) -> dict[int, float]:
         # An agent that decodes, commits or plans takes cores from its own workers.
         free_core_count = host.core_count - host.usage.agent_cpu_fraction
         core_share = min(free_core_count / min(host.worker_count, host.core_count), 1.0)
-        slowdown = compute_ratio(host.usage.task_fraction * core_share, task_fraction * work_ratio)
+        ratios.append(
+            compute_ratio(host.usage.task_fraction * core_share, task_fraction * work_ratio)
+        )
+    reference, slowdowns = max(select_reference(ratios), 1.0), {}
+    for index, (host, ratio) in enumerate(zip(hosts, ratios, strict=True)):
+        slowdown = ratio / reference
         min_fraction = (
             SEVERE_TASK_FRACTION if slowdown >= SEVERE_CPU_SLOWDOWN else MIN_TASK_FRACTION
         )
@@ -73,30 +93,35 @@ def find_slow_links(hosts: Sequence[HostLoad]) -> dict[int, float]:
     usages = [host.usage for host in hosts]
     if median_low(usage.task_fraction for usage in usages) > MAX_LINK_BOUND_TASK_FRACTION:
         return {}
-    send_rate = median_high(usage.median_bytes_per_second for usage in usages)
+    send_rate = select_reference_rate(usage.median_bytes_per_second for usage in usages)
     slowdowns, senders_by_peer = {}, defaultdict(list)
     for index, usage in enumerate(usages):
         senders_by_peer[usage.slowest_peer].append(usage)
         # One connection does not show which of its two hosts is at fault.
         if usage.link_fraction >= MIN_LINK_FRACTION and usage.connection_count > 1:
             slowdowns[index] = compute_ratio(send_rate, usage.median_bytes_per_second)
+    incoming_slowdowns = [1.0] * len(usages)
     for index, senders in senders_by_peer.items():
         # Packet loss stalls the senders one at a time, so their fractions add up.
         is_saturated = sum(usage.slowest_fraction for usage in senders) >= MIN_LINK_FRACTION
         if is_saturated and len(senders) > max(usages[index].connection_count // 2, 1):
-            incoming_slowdown = median_low(
+            incoming_slowdowns[index] = median_low(
                 compute_ratio(usage.median_bytes_per_second, usage.slowest_bytes_per_second)
                 for usage in senders
             )
-            slowdowns[index] = max(slowdowns.get(index, 0.0), incoming_slowdown)
-    return {index: value for index, value in slowdowns.items() if value >= MIN_LINK_SLOWDOWN}
+    reference = select_reference(incoming_slowdowns)
+    for index, slowdown in enumerate(incoming_slowdowns):
+        slowdowns[index] = max(slowdowns.get(index, 0.0), slowdown / reference)
+    is_committing = any(host.is_committing for host in hosts)
+    min_slowdown = MIN_COMMITTING_LINK_SLOWDOWN if is_committing else MIN_LINK_SLOWDOWN
+    return {index: value for index, value in slowdowns.items() if value >= min_slowdown}
 
 
 def find_slow_disks(hosts: Sequence[HostLoad]) -> dict[int, float]:
     usages = [host.usage for host in hosts]
     if median_low(usage.disk_fraction for usage in usages) > MIN_DISK_FRACTION / 2:
         return {}
-    write_rate = median_high(usage.usual_disk_bytes_per_second for usage in usages)
+    write_rate = select_reference_rate(usage.usual_disk_bytes_per_second for usage in usages)
     slowdowns = {
         index: compute_ratio(write_rate, usage.disk_bytes_per_second)
         for index, usage in enumerate(usages)
@@ -106,7 +131,7 @@ def find_slow_disks(hosts: Sequence[HostLoad]) -> dict[int, float]:
 
 
 def find_slow_readers(hosts: Sequence[HostLoad]) -> dict[int, float]:
-    read_fraction = median_low(host.read_fraction for host in hosts)
+    read_fraction = select_reference(host.read_fraction for host in hosts)
     slowdowns = {
         index: compute_ratio(host.read_fraction, read_fraction)
         for index, host in enumerate(hosts)

@@ -65,18 +65,6 @@ class StragglerTracker:
     def get_speed_factor(self, agent_id: str) -> float:
         return straggler.speed_factor if (straggler := self.penalized.get(agent_id)) else 1.0
 
-    def has_other_speeds(self, heartbeats: Iterable[Heartbeat]) -> bool:
-        return any(
-            beat.description.speed_factor != self.get_speed_factor(beat.member.agent_id)
-            for beat in heartbeats
-            if beat.description
-        )
-
-    def add_speed_factor(self, beat: Heartbeat) -> Heartbeat:
-        speed_factor = self.get_speed_factor(beat.member.agent_id)
-        description = beat.description and replace(beat.description, speed_factor=speed_factor)
-        return replace(beat, description=description)
-
     def clear_evidence(self) -> None:
         """The next generation has another plan, to which slowdowns are relative."""
         self._evidence, self._reported = {}, {}
@@ -86,7 +74,7 @@ class StragglerTracker:
     ) -> list[Straggler]:
         """Record `seconds` of training, and return the hosts that are newly reported or penalized.
 
-        Each heartbeat is the one with which the running generation was planned.
+        Each heartbeat has the description with which the running generation was planned.
         """
         previous, changed = self._evidence, []
         decrease = seconds * SCORE_DECREASE_PER_SECOND

@@ -7,6 +7,7 @@ from functools import cached_property
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job, TableConfig
@@ -19,7 +20,7 @@ from shardembed.planner.cluster import (
     KernelTimes,
     RowTimes,
 )
-from shardembed.planner.cost.micro_batches import divide_micro_batches
+from shardembed.planner.cost.micro_batches import divide_by_link_rates, divide_micro_batches
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import TablePlan
 
@@ -38,6 +39,11 @@ COMMIT_INTERVAL_SECONDS = (10, 15, 20, 30, 45, 60, 90, 120, 180, 300, 450, 600)
 # A short measurement finds a core up to this much slower than an equal one, for example while its
 # sibling thread is busy. The difference shrinks with the root of the worker count.
 CORE_SPEED_NOISE = 1.1
+# Speeds are measured in tasks. Those can also stall, for example in page faults, so a lower speed
+# than this is not assumed for the host's other work.
+MIN_OVERHEAD_SPEED = 1 / 3
+# The bytes of a dense parameter and its gradient, relative to those of an embedding value.
+DENSE_VALUE_FACTOR = 1.4
 
 
 def get_plan_setting(job: Job, table: TableConfig, name: str) -> Any:
@@ -102,10 +108,26 @@ class AccessProfile:
 
     @cached_property
     def host_micro_batch_counts(self) -> IntArray:
-        capacities = np.minimum(self.worker_counts, self.core_counts) * self.cpu_speeds
-        if self.cluster.has_equal_shares:
-            capacities = np.ones(self.host_count)
+        if counts := self.cluster.micro_batch_counts:
+            return np.array(counts)
+        capacities = self.cpu_capacities if counts is None else np.ones(self.host_count)
         return divide_micro_batches(self.micro_batch_count, capacities)
+
+    def replace_cluster(self, **changes: Any) -> "AccessProfile":
+        cluster = replace(self.cluster, **changes)
+        return AccessProfile(self.job, self.layouts, self.statistics, cluster)
+
+    def list_share_variants(self) -> list["AccessProfile"]:
+        """Return one profile for each division of the micro-batches that may be the fastest.
+
+        Which of the cores and the links limit a step is known only when the plan is.
+        """
+        cpus, links = (each / np.median(each) for each in (self.cpu_capacities, self.link_shares))
+        variants = {}
+        for capacities in (cpus, np.ones(self.host_count), links, np.minimum(cpus, links)):
+            counts = tuple(divide_micro_batches(self.micro_batch_count, capacities).tolist())
+            variants[counts] = self.replace_cluster(micro_batch_counts=counts)
+        return list(variants.values())
 
     @cached_property
     def unequal_micro_batch_counts(self) -> tuple[int, ...]:
@@ -129,6 +151,10 @@ class AccessProfile:
         return np.array(
             [host.core_count or host.worker_count for host in self.cluster.hosts], float
         )
+
+    @cached_property
+    def cpu_capacities(self) -> FloatArray:
+        return np.minimum(self.worker_counts, self.core_counts) * self.cpu_speeds
 
     @cached_property
     def kernel_times(self) -> KernelTimes:
@@ -157,6 +183,11 @@ class AccessProfile:
         is_slow = -log_speeds > np.log1p(CORE_SPEED_NOISE / np.sqrt(self.worker_counts))
         return np.exp(log_speeds * is_slow) * [host.speed_factor for host in self.cluster.hosts]
 
+    @cached_property
+    def overhead_speeds(self) -> FloatArray:
+        """`cpu_speeds` for sockets, wake-ups and the agent."""
+        return np.maximum(self.cpu_speeds, MIN_OVERHEAD_SPEED)
+
     def get_row_times(self, widths: FloatArray) -> FloatArray:
         """Return [field of RowTimes, entry of `widths`], linear in the width."""
         wide, narrow = np.array(self.kernel_times.wide), np.array(self.kernel_times.narrow)
@@ -174,7 +205,18 @@ class AccessProfile:
     def link_rates(self) -> FloatArray:
         """The bytes per second and direction that each host's link and workers can carry."""
         link = self.cluster.link
-        return np.minimum(link.bytes_per_second, self.worker_counts / (2 * link.byte_cpu_seconds))
+        rates = link.bytes_per_second * np.array([host.link_factor for host in self.cluster.hosts])
+        return np.minimum(rates, self.worker_counts / (2 * link.byte_cpu_seconds))
+
+    @cached_property
+    def link_shares(self) -> FloatArray:
+        """The part of the traffic that suits each host's link."""
+        vector_counts = np.minimum(self.vector_counts, self.access_counts[:, REQUESTS])
+        dense_count = self.layouts[-1].row_count * self.layouts[-1].width
+        fixed_fraction = (
+            DENSE_VALUE_FACTOR * dense_count / max(float(vector_counts @ self.widths), 1)
+        )
+        return divide_by_link_rates(self.link_rates, fixed_fraction * self.remote_share)
 
     @cached_property
     def row_counts(self) -> IntArray:
@@ -189,9 +231,17 @@ class AccessProfile:
         return np.array([layout.is_frozen for layout in self.layouts[:-1]])
 
     @cached_property
+    def table_settings(self) -> dict[str, NDArray[np.str_]]:
+        """By name, each table's value of a plan setting, as a column of strings."""
+        job = self.job
+        return {
+            name: np.array([[str(get_plan_setting(job, table, name))] for table in job.tables])
+            for name in ("sharding", "scheme", "route", "hot_rows")
+        }
+
+    @cached_property
     def is_direct(self) -> BoolArray:
-        routes = [get_plan_setting(self.job, table, "route") for table in self.job.tables]
-        return np.array(routes) == "direct"
+        return self.table_settings["route"][:, 0] == "direct"
 
     @cached_property
     def per_id_fractions(self) -> FloatArray:
@@ -236,6 +286,18 @@ class AccessProfile:
     @cached_property
     def hot_row_starts(self) -> IntArray:
         return np.cumsum([0] + [len(table.hot_rows) for table in self.statistics.tables])
+
+    @cached_property
+    def hot_rows(self) -> IntArray:
+        return np.array(
+            [row for table in self.statistics.tables for row in table.hot_rows], np.int64
+        )
+
+    @cached_property
+    def cold_access_counts(self) -> FloatArray:
+        """`access_counts` without the hot rows."""
+        sums = np.pad(self.hot_access_counts.cumsum(axis=0), ((1, 0), (0, 0)))
+        return np.maximum(self.access_counts - np.diff(sums[self.hot_row_starts], axis=0), 0)
 
     @cached_property
     def hot_access_counts(self) -> FloatArray:

@@ -244,25 +244,33 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     )
 
 
-def split_access_counts(profile: AccessProfile, table_index: int, table: TablePlan) -> FloatArray:
-    """Return [sharded or replicated, row block, access count column].
+def split_access_counts(
+    profile: AccessProfile,
+    tables: Sequence[TablePlan],
+    block_tables: IntArray,
+    row_counts: IntArray,
+) -> FloatArray:
+    """Return [sharded or replicated, row block, access count column] for all tables in order.
 
     Each hot row counts for the block that contains it. The rest is spread evenly over the rows.
     """
-    counts = np.zeros((2, len(table.position_boundaries) - 1, UPDATES + 1))
-    if counts.shape[1] == 1 and not table.hot_rows:
-        counts[int(table.is_replicated), 0] = profile.access_counts[table_index]
-        return counts
-    row_count = table.position_boundaries[-1]
-    hot_rows = np.array(profile.statistics.tables[table_index].hot_rows, np.int64)
-    hot_counts = profile.hot_access_counts[slice(*profile.hot_row_starts[table_index:][:2])]
-    remainder = np.maximum(profile.access_counts[table_index] - hot_counts.sum(axis=0), 0)
-    fractions = np.diff(table.position_boundaries) / row_count
-    counts[int(table.is_replicated)] = fractions[:, None] * remainder
-    positions = permute_rows(hot_rows, table.row_multiplier, row_count)
-    row_blocks = np.searchsorted(table.position_boundaries, positions, side="right") - 1
-    has_replica = np.isin(hot_rows, table.hot_rows) | table.is_replicated
-    np.add.at(counts, (has_replica.astype(np.int64), row_blocks), hot_counts)
+    hot_tables = np.repeat(np.arange(len(tables)), np.diff(profile.hot_row_starts))
+    is_replicated = np.array([table.is_replicated for table in tables], np.int64)
+    positions, has_replica = profile.hot_rows.copy(), is_replicated[hot_tables]
+    for index, table in enumerate(tables):
+        if len(table.position_boundaries) > 2 or table.hot_rows:
+            rows = slice(*profile.hot_row_starts[index : index + 2])
+            if table.hot_rows:
+                has_replica[rows] |= np.isin(positions[rows], table.hot_rows)
+            row_count = table.position_boundaries[-1]
+            positions[rows] = permute_rows(positions[rows], table.row_multiplier, row_count)
+    positions += (profile.row_counts.cumsum() - profile.row_counts)[hot_tables]
+    hot_blocks = np.searchsorted(row_counts.cumsum(), positions, side="right")
+    counts = np.zeros((2, len(row_counts), UPDATES + 1))
+    fractions = row_counts / profile.row_counts[block_tables]
+    cold_counts = fractions[:, None] * profile.cold_access_counts[block_tables]
+    counts[is_replicated[block_tables], np.arange(len(row_counts))] = cold_counts
+    np.add.at(counts, (has_replica, hot_blocks), profile.hot_access_counts)
     return counts
 
 
@@ -270,18 +278,18 @@ def build_shard_shapes(
     profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int = 0
 ) -> ShardShapes:
     """Describe the shards of the embedding tables, in the order of `Plan.iterate_shards`."""
-    row_counts: list[int] = []
+    block_row_counts: list[int] = []
     column_counts: list[int] = []
-    access_counts = []
-    for table_index, table in enumerate(tables):
+    for table in tables:
         rows, columns = table.position_boundaries, table.column_boundaries
-        for row_block in range(len(rows) - 1):
-            row_counts += [rows[row_block + 1] - rows[row_block]] * table.column_block_count
-            column_counts += map(int.__sub__, columns[1:], columns)
-        counts = split_access_counts(profile, table_index, table)
-        access_counts.append(counts.repeat(table.column_block_count, axis=1))
-    table_indices = np.repeat(np.arange(len(tables)), [len(table.hosts) for table in tables])
-    sharded_counts, replicated_counts = np.concatenate(access_counts, axis=1)
+        block_row_counts += map(int.__sub__, rows[1:], rows)
+        column_counts += [*map(int.__sub__, columns[1:], columns)] * (len(rows) - 1)
+    block_counts = [len(table.position_boundaries) - 1 for table in tables]
+    block_tables = np.repeat(np.arange(len(tables)), block_counts)
+    widths = np.array([table.column_block_count for table in tables])[block_tables]
+    table_indices, row_counts = block_tables.repeat(widths), np.repeat(block_row_counts, widths)
+    counts = split_access_counts(profile, tables, block_tables, np.array(block_row_counts))
+    sharded_counts, replicated_counts = counts.repeat(widths, axis=1)
     is_relocated = np.array([table.is_relocated for table in tables])
     pool_fraction = relocation_pool_row_count and relocation_pool_row_count / max(
         SLOT_REUSE_STEP_COUNT * profile.count_moved_rows(tables), 1
@@ -291,7 +299,7 @@ def build_shard_shapes(
         is_pooled=np.array([table.scheme == "pooled" for table in tables])[table_indices],
         row_counts=np.array(row_counts, np.float64),
         column_counts=np.array(column_counts, np.float64),
-        column_block_counts=np.array([table.column_block_count for table in tables])[table_indices],
+        column_block_counts=widths.repeat(widths),
         sharded_counts=sharded_counts,
         replicated_counts=replicated_counts,
         relocated_fractions=is_relocated[table_indices] * min(pool_fraction, 1.0),

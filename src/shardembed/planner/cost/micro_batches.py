@@ -7,6 +7,8 @@ from numpy.typing import NDArray
 
 # Smaller differences between hosts are not worth unequal traffic.
 MIN_CAPACITY_RATIO = 1.1
+MIN_SHARE_FRACTION = 0.05
+BISECTION_COUNT = 40
 
 
 def divide_micro_batches(count: int, capacities: NDArray[np.float64]) -> NDArray[np.int64]:
@@ -21,3 +23,19 @@ def divide_micro_batches(count: int, capacities: NDArray[np.float64]) -> NDArray
         counts[host] += 1
         heapq.heapreplace(finish_times, ((counts[host] + 1) / capacities[host], host))
     return counts
+
+
+def divide_by_link_rates(rates: NDArray[np.float64], fixed_fraction: float) -> NDArray[np.float64]:
+    """Return the shares of the samples and shards with which all links take the same time.
+
+    A host with the share s sends s * (1 - s) of a step's vectors, and `fixed_fraction` of their
+    size for the dense model.
+    """
+    if rates.max() < MIN_CAPACITY_RATIO * rates.min():
+        return np.full(len(rates), 1 / len(rates))
+    low, high = 0.0, (0.25 + fixed_fraction) / rates.min()
+    for _ in range(BISECTION_COUNT):
+        seconds = (low + high) / 2
+        shares = 0.5 - np.sqrt(0.25 - np.clip(seconds * rates - fixed_fraction, 0, 0.25))
+        low, high = (seconds, high) if shares.sum() < 1 else (low, seconds)
+    return np.maximum(shares, MIN_SHARE_FRACTION / len(rates))

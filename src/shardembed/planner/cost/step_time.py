@@ -153,7 +153,7 @@ class TimeModel(TrafficModel):
             self.get_host_seconds(loads.update_seconds, loads.relocated_row_update_seconds),
             (dense_seconds + owner_seconds) / profile.cpu_speeds,
             self.get_host_seconds(loads.owner_index_seconds, loads.requester_index_seconds),
-            agent_operations * profile.kernel_times.operation_seconds / profile.cpu_speeds,
+            agent_operations * profile.kernel_times.operation_seconds / profile.overhead_speeds,
         )
 
     @cached_property
@@ -171,7 +171,7 @@ class TimeModel(TrafficModel):
             byte_counts = np.add(*self.compute_link_bytes(phase, round_count))
             seconds += byte_counts * profile.byte_cpu_seconds / 2
             seconds += message_seconds * self.count_messages(phase, round_count)
-        return seconds / profile.cpu_speeds
+        return seconds / profile.overhead_speeds
 
     def compute_step_costs(self, round_count: int) -> StepCosts:
         profile, link, work = self.profile, self.profile.cluster.link, self.host_work
@@ -196,7 +196,7 @@ class TimeModel(TrafficModel):
         # A micro-batch runs on one worker, so the last ones leave other workers idle.
         batch_counts = np.maximum(profile.host_micro_batch_counts, 1)
         model_seconds = work.model / batch_counts * np.ceil(batch_counts / parallel_counts)
-        operation_seconds = profile.kernel_times.operation_seconds / profile.cpu_speeds.min()
+        operation_seconds = profile.kernel_times.operation_seconds / profile.overhead_speeds.min()
         return StepCosts(
             constants=constants,
             round_count=round_count,

@@ -23,17 +23,18 @@ from shardembed.cluster.coordinator.straggler_policy import is_commit_overdue
 def handle_stragglers(
     observation: Observation, generation: GenerationView, policy: Policy, ready: Sequence[AgentView]
 ) -> SearchPlan | Stop | Pause | None:
-    """Training continues until the plan without the stragglers, or with their speeds, is known."""
-    if not generation.has_outdated_speeds and not any(agent.straggler for agent in ready):
+    """Training continues until the plan without the stragglers is known.
+
+    A straggler that stays gets less work if the review of the plan finds that this pays.
+    """
+    if not any(agent.straggler for agent in ready):
         return None
     agent_ids = select_members(observation, policy, ready)
     removed_ids = set(generation.agent_ids) - set(agent_ids)
     removed = [a.straggler for a in ready if a.straggler and a.agent_id in removed_ids]
-    description = "the speed of a host has changed"
-    if removed:
-        description = f"{removed[0].describe_slowdown()} is degraded"
-    elif not generation.has_outdated_speeds:
+    if not removed:
         return None
+    description = f"{removed[0].describe_slowdown()} is degraded"
     if not generation.is_stopping:
         return Stop(description) if generation.planned_ids == agent_ids else SearchPlan(agent_ids)
     is_overdue = is_commit_overdue(generation.stopping_seconds, generation.uncommitted_seconds)

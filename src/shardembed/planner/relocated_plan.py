@@ -1,0 +1,63 @@
+"""The variant of a plan in which rows move to the hosts that use them."""
+
+from collections.abc import Sequence
+
+from shardembed.planner.cost.access_profile import AccessProfile
+from shardembed.planner.exchange_settings import PlanResult, choose_exchange_settings
+from shardembed.planner.feasibility import find_disk_error
+from shardembed.planner.placement import BALANCE_TOLERANCE, Placement
+from shardembed.planner.relocation import (
+    choose_pool_row_count,
+    is_relocation_promising,
+    mark_relocated_tables,
+)
+from shardembed.storage.plan import MAX_RELOCATED_ROW_COUNT, TablePlan
+
+# Relocation must shorten the link time enough to pay for its longer recoveries. That prediction is
+# exact and the one of its CPU time is not, so a step may be predicted to be slightly slower.
+MIN_RELOCATION_LINK_SPEEDUP = 1.04
+MAX_RELOCATION_SLOWDOWN = 1.02
+
+
+def build_relocated_plan(
+    profile: AccessProfile,
+    stationary: PlanResult,
+    tables: Sequence[TablePlan],
+    link_weight: float | None = None,
+) -> PlanResult | None:
+    """Return the plan of `tables`, which are those of `stationary` with relocation, if it fits.
+
+    Relocated tables no longer balance the others. With `link_weight`, shards move to correct that.
+    """
+    if profile.host_count == 1:
+        return None
+    if not (pool_row_count := choose_pool_row_count(profile, tables, stationary)):
+        return None
+    placement = Placement(profile, tables, link_weight, pool_row_count)
+    if not placement.is_complete:
+        return None
+    if link_weight:
+        placement.balance_loads(BALANCE_TOLERANCE)
+        tables = placement.get_tables()
+        pool_row_count = min(pool_row_count, choose_pool_row_count(profile, tables, stationary))
+    relocated = choose_exchange_settings(profile, tables, pool_row_count)
+    if max(relocated.plan.count_relocated_rows()) > MAX_RELOCATED_ROW_COUNT:
+        return None
+    return None if find_disk_error(profile, relocated.estimate) else relocated
+
+
+def add_relocation(
+    profile: AccessProfile, stationary: PlanResult, link_weight: float | None = None
+) -> PlanResult:
+    """Return `stationary` with relocation if that is forced or faster."""
+    if not is_relocation_promising(profile, stationary):
+        return stationary
+    tables = mark_relocated_tables(profile, stationary)
+    if not (relocated := build_relocated_plan(profile, stationary, tables, link_weight)):
+        return stationary
+    old, new = stationary.estimate, relocated.estimate
+    is_preferred = profile.job.plan.relocation is True or (
+        old.link_seconds > MIN_RELOCATION_LINK_SPEEDUP * new.link_seconds
+        and new.step_seconds < MAX_RELOCATION_SLOWDOWN * old.step_seconds
+    )
+    return relocated if is_preferred else stationary
