@@ -1,5 +1,6 @@
 """When every host's memory survives a fault, the job commits the last step that all finished."""
 
+import contextlib
 import os
 import signal
 
@@ -139,3 +140,16 @@ def test_interrupted_evaluation_is_repeated_and_skipped_rows_count_once(harness)
     assert {event["step"] for event in harness.read_events("evaluated")} == {20, 40, 48}
     assert summary["skipped_sample_count"] == expected["skipped_sample_count"] == 5
     assert summary["skipped_rows"] == expected["skipped_rows"]
+
+
+def test_stopped_worker_loses_no_finished_step(harness):
+    write_job(harness)
+    rule_names = block_worker_before_updates(harness)
+    command = harness.start_train(HOST_COUNT, "--host-timeout", 6, worker_count=2)
+    harness.wait_for_event("step_committed", step=0)
+    for name in rule_names:
+        harness.wait_for_fault(name)
+    with contextlib.suppress(ProcessLookupError):  # Its blocked task may have been noticed first.
+        os.kill(harness.wait_for_fault("worker"), signal.SIGSTOP)
+    harness.check_result(command)
+    assert list_start_steps(harness)[:2] == [0, FAULT_STEP]

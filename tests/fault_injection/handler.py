@@ -6,6 +6,7 @@ the action. The first process of the host that reaches the point claims the file
 
 import errno
 import os
+import resource
 import signal
 import socket
 import threading
@@ -23,6 +24,10 @@ SMALL_BUFFER_BYTES = 4096
 FIRED_NAME = "fired"
 POLL_SECONDS = 0.02
 FLIP_DELAY_SECONDS = 0.01
+TASK_POINT = "worker.task"
+
+# In a worker, the latest engine's flag that makes compiled tasks reach TASK_POINT.
+engine_flags = {}
 
 
 def get_trigger_name(point, context):
@@ -37,6 +42,9 @@ def flip_bit(words, seed):
 def run_action(action, fired_path, context):
     if action == "kill":
         os.kill(os.getpid(), signal.SIGKILL)
+    elif action == "crash":
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        signal.raise_signal(signal.SIGSEGV)
     elif action == "pause":
         os.kill(os.getpid(), signal.SIGSTOP)
     elif action == "block":  # Only this thread hangs, until the trigger is disarmed.
@@ -52,8 +60,20 @@ def run_action(action, fired_path, context):
         raise ValueError(f"unknown action {action!r}")
 
 
+def select_loop_mode(directory):
+    """Keep the worker loop in its production mode, except while a trigger waits for a task."""
+    is_armed = any(name.startswith(TASK_POINT) for name in os.listdir(directory))
+    engine_flags["returns_every_task"][0] = is_armed or "task_delays" in feature_names
+
+
 def handle_fault(point, **context):
     directory = os.environ[TRIGGER_DIRECTORY_VARIABLE]
+    if point == "worker.engine":
+        engine_flags.update(context)
+    elif point == TASK_POINT and context.get("is_call"):
+        engine_flags.clear()  # The previous engine's memory has been freed.
+    elif point == TASK_POINT and engine_flags:
+        select_loop_mode(directory)
     for name in {point, get_trigger_name(point, context)}:
         if os.access(f"{directory}/{name}", os.F_OK):
             fired_path = Path(directory, FIRED_NAME)

@@ -71,9 +71,17 @@ def resume_from_prefetch_position():
         setattr(SampleLoader, name, shift_step(getattr(SampleLoader, name)))
 
 
+def skip_undo():
+    """Commit after a failure without undoing the updates of the unfinished step."""
+    from shardembed.storage.pre_images import PreImageLog
+
+    PreImageLog.undo_step = lambda log, step: log.clear_steps()
+
+
 INJECTED_BUGS = {
     "no_fsync": remove_fsync,
     "no_fence": remove_worker_fence,
+    "no_undo": skip_undo,
     "doubled_gradient": double_gradient,
     "prefetch_position": resume_from_prefetch_position,
 }

@@ -91,6 +91,8 @@ def check_restored_steps(record):
         step = max((c["step"] for c in commits if c["time"] < first["time"]), default=0)
         if first["step"] < step:
             yield Violation("P1", f"step {step} was reported as committed before {first}")
+        elif first["step"] > step:
+            yield Violation("P5", f"only step {step} was reported as committed before {first}")
 
 
 def check_generations(record):

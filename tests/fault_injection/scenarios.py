@@ -34,6 +34,12 @@ RECOVERY_POINTS = (
     "commit.read",
 )
 TASK_POINTS = ("worker.task:train_micro_batch", "worker.task")
+# The tasks that write rows, and those that follow the first writes of a step.
+WRITE_POINTS = tuple(
+    f"worker.task:{name}"
+    for name in ("update_rows", "install_rows", "publish_replicas", "install_replicas")
+)
+UNDO_POINTS = ("undo.started", "undo.block", "undo.finished")
 
 # The relative frequency of each method of Scenarios, by name.
 SCENARIO_WEIGHTS = {}
@@ -75,6 +81,46 @@ class Scenarios(FaultInjector):
     @register_scenario(2)
     def hang_worker_in_update(self):
         self.hang_worker(["worker.task:update_rows"])
+
+    @register_scenario(4)
+    def kill_worker_in_task(self, points=WRITE_POINTS + TASK_POINTS, actions=("kill", "crash")):
+        (host,) = self.choose_members(1)
+        point, action = self.rng.choice(points), self.rng.choice(actions)
+        start_time = time.time()
+        host.arm_trigger(point, action)
+        self.wait_for_trigger(host)
+        if host.disarm_trigger():
+            self.record_fault(f"{action}_worker_in_task", host, point=point)
+            self.testbed.wait_for_recovery(start_time)
+
+    def kill_worker_after_first_update(self):
+        self.kill_worker_in_task(["worker.task:publish_replicas"], ["kill"])
+
+    @register_scenario(4)
+    def fail_during_commit_on_failure(self):
+        """Kill a worker, and then a second worker or a whole host while the first is handled."""
+        testbed = self.testbed
+        first, second = self.choose_members(1)[0], self.choose_members(1)[0]
+        point, kills_host = self.rng.choice(UNDO_POINTS), self.rng.random() < 0.5
+        workers = testbed.wait_until(lambda: testbed.list_workers(first), "workers")
+        second.arm_trigger(point, "block")
+        fault_time = self.record_fault("kill_worker", first)
+        send_signal([self.rng.choice(workers)], signal.SIGKILL)
+        if self.wait_for_trigger(second):
+            if point == "undo.finished":  # The host continues until its commit's next point.
+                second.disarm_trigger()
+                second.arm_trigger(point := self.rng.choice(COMMIT_POINTS), "block")
+                self.wait_for_trigger(second)
+            if kills_host:
+                fault_time = self.kill_hosts("kill_host_in_undo", [second], point=point)
+            else:
+                self.record_fault("kill_worker_in_undo", second, point=point)
+                send_signal(testbed.list_workers(second)[:1], signal.SIGKILL)
+        second.disarm_trigger()
+        if second.process:
+            testbed.wait_for_recovery(fault_time)
+        else:
+            self.restart_hosts([second], fault_time)
 
     @register_scenario(1)
     def kill_worker_template(self):

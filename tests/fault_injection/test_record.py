@@ -34,6 +34,7 @@ def create_events():
         (4, {"model_digest": "aa"}, {"P4"}),
         (4, {"sample_count": 79}, {"P2"}),
         (5, {"generation": 3, "step": 4}, {"P1"}),
+        (5, {"generation": 3, "step": 9}, {"P5"}),
         (5, {"generation": 2, "step": 8}, {"fencing"}),
         (2, {"generation": 1, "step": 0}, {"P1", "fencing"}),
         (3, {"host_index": 0}, {"P5"}),

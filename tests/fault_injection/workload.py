@@ -45,6 +45,7 @@ FEATURES = {
     "exchange_bits": ("training.exchange_bits=12",),
     "pytorch_model": ("model.name=dcn_v2", "model.cross_layer_count=1", "model.cross_rank=4"),
     "small_snapshot_buffer": ("commit.buffer_fraction=0",),
+    "no_pre_images": ("commit.pre_images=false",),
     "small_socket_buffers": (),
     "task_delays": (),
 }

@@ -17,7 +17,9 @@ def create_generator(worker_index):
 
 
 def delay_task(point, **context):
-    if point == "worker.task":
+    if point == "worker.engine":
+        context["returns_every_task"][0] = True
+    elif point == "worker.task":
         rng = create_generator(context["worker_index"])
         for probability, max_seconds in DELAY_DISTRIBUTION:
             if rng.random() < probability:

@@ -124,6 +124,17 @@ class CrashingRun:
         return format_digest(sum(hooks.snapshots[step] for hooks in self.hooks) % 2**64)
 
 
+@pytest.fixture
+def trigger_directory(tmp_path, monkeypatch):
+    (directory := tmp_path / "triggers").mkdir()
+    faults.load_environment_handlers()  # It is cached, so only the workers get the handler.
+    monkeypatch.setenv(faults.FAULT_HANDLER_VARIABLE, f"{handler.__name__}:handle_fault")
+    monkeypatch.setenv(handler.TRIGGER_DIRECTORY_VARIABLE, str(directory))
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
+    gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
+    return directory
+
+
 def draw_plan(rng, layouts, is_relocating):
     plan = hosts.draw_plan(rng, layouts, HOST_COUNT)
     if not is_relocating:
@@ -137,15 +148,10 @@ def draw_plan(rng, layouts, is_relocating):
 
 
 @pytest.mark.parametrize(("seed", "pre_images"), [(0, True), (1, True), (2, True), (4, False)])
-def test_crash_in_each_task_is_undone(tmp_path, monkeypatch, seed, pre_images):
+def test_crash_in_each_task_is_undone(tmp_path, trigger_directory, seed, pre_images):
     job, rng = create_job_with_redone_steps(tmp_path, seed), np.random.default_rng(seed)
     job = replace(job, commit=replace(job.commit, pre_images=pre_images))
     expected_digests, expected_evaluations = compute_reference(job)
-    (trigger_directory := tmp_path / "triggers").mkdir()
-    faults.load_environment_handlers()  # It is cached, so only the workers get the handler.
-    monkeypatch.setenv(faults.FAULT_HANDLER_VARIABLE, f"{handler.__name__}:handle_fault")
-    monkeypatch.setenv(handler.TRIGGER_DIRECTORY_VARIABLE, str(trigger_directory))
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     known_names, used_names, outcomes = {""}, {""}, []
 
     def choose_task(names):
@@ -154,7 +160,6 @@ def test_crash_in_each_task_is_undone(tmp_path, monkeypatch, seed, pre_images):
         used_names.add(name)
         return name
 
-    gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     with hosts.ThreadCluster(job, worker_counts=[2, 3, 1]) as cluster:
         while len(outcomes) < 20 or known_names - used_names:
             plan = draw_plan(rng, cluster.layouts, is_relocating=rng.random() < 0.7)
@@ -169,3 +174,19 @@ def test_crash_in_each_task_is_undone(tmp_path, monkeypatch, seed, pre_images):
             assert run.evaluations.items() <= expected_evaluations.items(), plan
             assert run.evaluations == expected_evaluations or not outcomes[-1], plan
     assert set(outcomes) == {True, pre_images}
+
+
+def test_failed_generations_return_their_arena_memory(tmp_path, trigger_directory):
+    job, rng = create_job_with_redone_steps(tmp_path, 0), np.random.default_rng(0)
+    allocated_counts, resident_bytes = [], []
+    with hosts.ThreadCluster(job, worker_counts=[2] * HOST_COUNT) as cluster:
+        plan, arena = draw_plan(rng, cluster.layouts, True), cluster.pools[0].arena
+        for _ in range(12):
+            run = CrashingRun(cluster, plan, trigger_directory, random.Random(0))
+            assert run.undo_steps(run.run_generation(lambda names: "update_rows"))
+            free_count = sum(map(len, arena._free_blocks.values()))
+            allocated_counts.append(len(arena._block_sizes) - free_count)
+            resident_bytes.append(512 * os.fstat(arena.descriptor).st_blocks)
+    assert len(set(allocated_counts)) == 1
+    # Generations may use the blocks of one size in different roles, until each has had the largest.
+    assert resident_bytes[-1] - resident_bytes[5] < resident_bytes[0] / 2, resident_bytes

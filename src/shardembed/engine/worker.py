@@ -19,7 +19,7 @@ from shardembed.engine.kernels.tasks import request_agent, retire_iteration
 from shardembed.engine.layout import RETIRE_NODE_NAME
 from shardembed.engine.task import Task
 from shardembed.errors import PeerError, WorkerError
-from shardembed.faults import has_fault_handlers, reach_fault_point
+from shardembed.faults import reach_fault_point
 from shardembed.jit.compilation import load_kernel
 from shardembed.jit.records import get_function_address
 from shardembed.system.arena import Address
@@ -115,7 +115,8 @@ def run_engine(context: Any, descriptors: list[int], setup: WorkerSetup) -> None
         worker_loop.run_standby_poller(bind_record(setup.workers[-1]))
 
     link_kernels(setup)
-    setup.engine["returns_every_task"] = has_fault_handlers()
+    # Compiled tasks reach the point "worker.task" only while a handler sets this flag.
+    reach_fault_point("worker.engine", returns_every_task=setup.engine["returns_every_task"])
     worker = setup.workers[context.worker_index]
     address, task_result = bind_record(worker), worker["task_result"]
     task = Task(context, address, Address(setup.instances.ctypes.data))

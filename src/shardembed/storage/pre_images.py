@@ -72,9 +72,12 @@ class PreImageLog:
         self._filled_flags[self._filled_slots] = 0
         self._filled_slots = filled_slots.copy()
         self._filled_flags[filled_slots] = 1
-        if row_count := int(row_counts.sum()):
-            saved_fraction = 1 - len(filled_slots) / row_count
-            self._arena.populate(self._start, int(saved_fraction * (self._row_bytes @ row_counts)))
+        self._arena.populate(self._start, self.estimate_bytes(row_counts, filled_slots))
+
+    def estimate_bytes(self, row_counts: NDArray[np.int64], filled_slots: NDArray[np.int32]) -> int:
+        """Return the size of the rows that a step would save."""
+        saved_fraction = 1 - len(filled_slots) / max(1, row_counts.sum())
+        return int(saved_fraction * (self._row_bytes @ row_counts))
 
     def begin_step(self, step: int) -> None:
         """Discard the rows of the previous step, which all hosts have finished."""

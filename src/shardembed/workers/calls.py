@@ -106,7 +106,10 @@ def serve_calls(context: Any, connection: socket.socket) -> None:
                 raise WorkerError(f"a worker cannot open {descriptor_count} more files")
             function, arguments = deserialize_value(context.arena, context.arena.memory[start:stop])
             reach_fault_point(
-                "worker.task", task=function.__name__, worker_index=context.worker_index
+                "worker.task",
+                task=function.__name__,
+                worker_index=context.worker_index,
+                is_call=True,
             )
             connection.send(pickle.dumps(function(context, descriptors, *arguments)))
         except Exception as error:
