@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.support.clusters import wait_until
+
 
 def start_agents(harness, etcd, names, coordinator_host_count):
     harness.write_job(300)
@@ -29,17 +31,33 @@ def finish_job(harness, agents):
     return summaries[0]
 
 
+def kill_coordinator(harness, agents):
+    """Return the name of the successor, once it has committed a step."""
+    previous_name = harness.get_coordinator_name()
+    adoption_count = len(harness.read_events("generation_adopted"))
+    agents.pop(previous_name).kill()
+    (adoption,) = wait_until(
+        lambda: harness.read_events("generation_adopted")[adoption_count:], "the adoption"
+    )
+    step = harness.read_events("step_committed")[-1]["step"]
+    harness.wait_for_event("step_committed", lambda event: event["step"] > step)
+    return adoption["host"]
+
+
 def test_coordinator_is_replaced_by_its_standby_and_then_by_a_member(harness, etcd):
-    agents = start_agents(harness, etcd, "abcdef", 2)
+    agents = start_agents(harness, etcd, "abcdefg", 2)
     generation, members = wait_for_members(harness, 0)
-    agents.pop(harness.get_coordinator_name()).kill()
-    (standby,) = agents.keys() - members
-    generation, next_members = wait_for_members(harness, generation)
-    assert (harness.get_coordinator_name(), next_members) == (standby, members)
-    agents.pop(standby).kill()
+    assert kill_coordinator(harness, agents) not in members
+    coordinator_name = kill_coordinator(harness, agents)
+    assert coordinator_name in members
+    assert {event["generation"] for event in harness.read_events("training_started")} == {
+        generation
+    }
+    lost_name = min(members - {coordinator_name})
+    agents.pop(lost_name).kill()
     _, next_members = wait_for_members(harness, generation)
-    assert members - next_members == {harness.get_coordinator_name()}
-    assert finish_job(harness, agents)["recovery_count"] == 2
+    assert members - next_members == {coordinator_name, lost_name}
+    assert finish_job(harness, agents)["recovery_count"] == 1
 
 
 @pytest.mark.parametrize(

@@ -48,6 +48,7 @@ from shardembed.checkpoint.redundancy.writer import RateLimit
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
 from shardembed.errors import PeerError
+from shardembed.faults import reach_fault_point
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.digest import format_digest
 from shardembed.storage.plan import Plan
@@ -220,6 +221,7 @@ class CommitCoordinator:
         self.head, self.manifest, assignments = self._proposal
         self._manifest_file = head.manifest
         self._complete_head(head, self._call_agents(HEAD_METHOD, lambda address: head))
+        reach_fault_point("commit.confirmation")
         self._send_views(assignments)
 
     def list_files(self) -> list[StoredFile]:

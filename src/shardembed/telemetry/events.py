@@ -52,6 +52,10 @@ class CoordinatorElectedEvent(Event, frozen=True):
     pass
 
 
+class GenerationAdoptedEvent(Event, frozen=True):
+    generation: int
+
+
 class CoordinatorResignedEvent(Event, frozen=True):
     reason: str
 

@@ -1,9 +1,9 @@
 """One host's part in one generation: it runs the coordinator's commands in order."""
 
 import contextlib
+import functools
 import gc
 import queue
-import sys
 import threading
 import time
 from collections.abc import Callable
@@ -15,10 +15,12 @@ from shardembed.calibration.links import measure_link
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
 from shardembed.cluster.agent.live_rows import LiveRows
 from shardembed.cluster.agent.resource_meter import ResourceMeter
+from shardembed.cluster.agent.result_sender import ResultSender
 from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host, PreparedJob
 from shardembed.cluster.common.live_state import LiveStateOffer
 from shardembed.cluster.common.messages import (
+    Adopt,
     Begin,
     Command,
     CommitPart,
@@ -37,11 +39,10 @@ from shardembed.cluster.common.messages import (
     TrainResult,
     get_commit_key,
 )
-from shardembed.cluster.coordinator.agent_registry import lengthen_switch_interval
 from shardembed.config.job import Route
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSampleQueue
-from shardembed.errors import AbortedError, WorkerError
+from shardembed.errors import AbortedError, PeerError, WorkerError
 from shardembed.exchange.routing import list_routes
 from shardembed.export.rows import build_array_source
 from shardembed.export.warm_start import WarmStart
@@ -59,10 +60,14 @@ from shardembed.telemetry.events import (
 )
 from shardembed.telemetry.resource_usage import ResourceUsage
 from shardembed.training.host_trainer import HostTrainer
+from shardembed.transport.event_loop import shorten_switch_interval
 from shardembed.transport.mesh import Mesh
 
-# The thread that marks rows shares the interpreter with reader, commit and control threads.
-SWITCH_INTERVAL_SECONDS = 0.0005
+
+@functools.cache
+def freeze_objects() -> None:
+    """Once, exempt the objects of the start from garbage collections."""
+    gc.freeze()
 
 
 class GenerationExecutor:
@@ -94,6 +99,10 @@ class GenerationExecutor:
         self.generation = begin.generation
         self.addresses = begin.addresses
         self.host_index = begin.addresses.index(host.member.address)
+        self._results = ResultSender(
+            host, self.host_index, begin.generation.generation_id, begin.coordinator_address
+        )
+        self._last_command: Command = begin
         self.failure: Failure | None = None
         self.mesh: Mesh | None = None
         self.trainer: HostTrainer | None = None
@@ -129,7 +138,20 @@ class GenerationExecutor:
         is_ahead = live_rows.history.get_finished_step_count() > checkpointer.confirmed_head.step
         return is_ahead and bool(checkpointer.list_resumable_commits())
 
+    @property
+    def is_adoptable(self) -> bool:
+        return isinstance(self._last_command, Train) and not self.is_aborted
+
+    def follow_successor(self, command: Adopt) -> None:
+        """From now on, the commands of earlier terms have another `generation_id`."""
+        own, adopted = self.generation, command.generation
+        if not self.is_adoptable or adopted.nonce != own.nonce or adopted.term <= own.term:
+            raise PeerError(f"{self._host.member.name} cannot continue in {adopted.generation_id}")
+        self.generation, self._coordinator_address = adopted, command.coordinator_address
+        self._results.redirect_results(adopted.generation_id, command.coordinator_address)
+
     def enqueue_command(self, command: Command) -> None:
+        self._last_command = command
         self._commands.put(command)
 
     def request_stop(self) -> None:
@@ -187,6 +209,7 @@ class GenerationExecutor:
                 )
             if failure:
                 self._on_failure()
+            self._results.close()
             if self.trainer:
                 self.trainer.abort()
             if self._owns_resources:
@@ -396,11 +419,8 @@ class GenerationExecutor:
     def _train_steps(self, command: Train) -> TrainResult:
         host, trainer = self._host, self.trainer
         assert trainer
-        if not gc.get_freeze_count():
-            gc.freeze()
-        sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
-        if self._coordinator_address == host.member.address:
-            lengthen_switch_interval(len(self.addresses))
+        freeze_objects()
+        shorten_switch_interval()  # For the thread that marks rows.
         assert self.mesh and self._plan
         self._live_rows = LiveRows(
             self.generation.generation_id,
@@ -482,7 +502,8 @@ class GenerationExecutor:
                 part = wait_for_part()
                 samples = self._skipped_samples.take_samples(part.commit.progress.step)
                 part = msgspec.structs.replace(part, skipped_samples=samples)
-                self._submit_result(get_commit_key(index), part)
+                self._record_work()
+                self._results.submit_result(get_commit_key(index), part)
             except Exception as error:
                 self.abort_with_error(error)
 
@@ -490,6 +511,8 @@ class GenerationExecutor:
 
     def _submit_result(self, key: str, result: object) -> None:
         self._record_work()
+        if key == Train.__name__:
+            return self._results.submit_result(key, result)
         header = ResultHeader(self.generation.generation_id, key, self.host_index)
         request = (header, msgspec.msgpack.encode(result))
         arguments = (self._coordinator_address, "result", request, None)

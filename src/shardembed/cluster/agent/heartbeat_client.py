@@ -16,6 +16,7 @@ from shardembed.cluster.common.identity import JobIdentity, check_same_identity
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import (
+    Adopt,
     AgedHeartbeat,
     Begin,
     Command,
@@ -52,7 +53,7 @@ class HeartbeatClient:
         self.leave_time: float | None = None
         self.needs_release = True
         host.control_rpc.register_command_handler(
-            self._handle_command, host.timeouts.progress_seconds
+            self._handle_command, host.timeouts.command_seconds
         )
         host.control_rpc.register_method(
             "relay", tuple[str, Heartbeat], lambda request: self._relay.handle_heartbeat(*request)
@@ -94,6 +95,10 @@ class HeartbeatClient:
         host = self._host
         with self._lock:
             executor = self.executor
+            if executor and isinstance(command, Adopt):
+                executor.follow_successor(command)
+                self.request_heartbeat()
+                return
             if not isinstance(command, Begin):
                 if executor is None or executor.generation.generation_id != generation_id:
                     raise PeerError(f"{host.member.name} is not in generation {generation_id}")
@@ -138,6 +143,7 @@ class HeartbeatClient:
             fingerprint=None if is_stuck else heartbeat.fingerprint,
             generation=executor.generation,
             failure=executor.failure,
+            training_index=executor.host_index if executor.is_adoptable else None,
             activity_counter=executor.get_activity_counter(),
             commit_activity_counter=host.checkpointer.get_activity_counter(),
             is_commit_running=executor.hooks.commit_count > 0
@@ -187,17 +193,17 @@ class HeartbeatClient:
     def _send_heartbeat(
         self, coordinator: MemberRecord, relayed: list[AgedHeartbeat], timeouts: Timeouts
     ) -> HeartbeatResponse:
-        heartbeat, call = self._build_heartbeat(), self._host.control_rpc.call
+        heartbeat, control_rpc = self._build_heartbeat(), self._host.control_rpc
         relay_address = state.relay_address if (state := self.recipient_state) else None
         is_direct = relayed or self.is_leaving or heartbeat.sequence % DIRECT_HEARTBEAT_PERIOD == 0
         if relay_address and not is_direct:
             with contextlib.suppress(PeerError):
                 request = (coordinator.agent_id, heartbeat)
-                return call(
+                return control_rpc.call_directly(
                     relay_address, "relay", request, HeartbeatResponse, timeouts.relay_seconds
                 )
         beats = [AgedHeartbeat(heartbeat, 0.0), *relayed]
-        response = call(
+        response = control_rpc.call(
             coordinator.address, "heartbeat", beats, HeartbeatResponse, timeouts.probe_seconds
         )
         self._relay.set_response(coordinator.agent_id, response, 2 * timeouts.relay_seconds)
@@ -208,6 +214,7 @@ class HeartbeatClient:
         self.contact_time = self._host.clock.get_time()
         self._membership.report_heartbeat(is_answered=True, has_lease=heartbeat_response.has_lease)
         standby_ids, agent_id = heartbeat_response.standby_ids, self._host.member.agent_id
+        self._membership.is_standby = agent_id in standby_ids
         self._membership.defers_to_standby = bool(standby_ids) and agent_id not in standby_ids
         if recipient := heartbeat_response.recipient:
             self.recipient_state = recipient

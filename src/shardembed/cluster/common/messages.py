@@ -50,6 +50,8 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     # The newest generation that this process took part in. The fields below belong to it.
     generation: GenerationRecord | None = None
     failure: Failure | None = None
+    # The host index, while a new coordinator can adopt the generation.
+    training_index: int | None = None
     activity_counter: int = 0
     commit_activity_counter: int = 0
     is_commit_running: bool = False
@@ -110,6 +112,13 @@ class Begin(Struct, frozen=True, tag=True):
     addresses: tuple[str, ...]
     # Why the previous generation ended.
     pause_reason: str
+
+
+class Adopt(Struct, frozen=True, tag=True):
+    """Continue to train, as a later term of the generation. It is not queued and has no result."""
+
+    generation: GenerationRecord
+    coordinator_address: str
 
 
 class MeasureLink(Struct, frozen=True, tag=True):
@@ -202,6 +211,7 @@ class ReportTotals(Struct, frozen=True, tag=True):
 
 Command = (
     Begin
+    | Adopt
     | MeasureLink
     | MeasureKernels
     | Restore

@@ -1,7 +1,6 @@
 """The coordinator's view of the agents: heartbeats and counted failures."""
 
 import itertools
-import sys
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
@@ -16,7 +15,6 @@ MAX_BACKOFF_SECONDS = 30.0
 FAILURE_EXPIRY_SECONDS = 600.0
 # An excluded agent with fewer broken links still serves its commit files.
 MIN_UNREACHABLE_FRACTION = 1 / 32
-SWITCH_SECONDS_PER_AGENT = 20e-6
 
 
 @dataclass
@@ -31,15 +29,6 @@ class FailureCount:
     count: int = 0
     time: float = 0.0
     backoff_seconds: float = 0.0
-
-
-def lengthen_switch_interval(agent_count: int) -> None:
-    """Set the switch interval of a coordinator, which it keeps while it trains.
-
-    Every thread that waits for the GIL wakes once per interval, and a coordinator has one thread
-    per agent. See journal/coordination.md.
-    """
-    sys.setswitchinterval(max(sys.getswitchinterval(), SWITCH_SECONDS_PER_AGENT * agent_count))
 
 
 class AgentRegistry:
@@ -73,7 +62,7 @@ class AgentRegistry:
             self._suspect_pair(heartbeat.member.address, heartbeat.failure.peer_address)
         return previous is None or any(
             getattr(heartbeat, name) != getattr(previous.heartbeat, name)
-            for name in ("fingerprint", "is_leaving", "failure")
+            for name in ("fingerprint", "is_leaving", "failure", "training_index")
         )
 
     def get_heartbeat(self, agent_id: str) -> Heartbeat:

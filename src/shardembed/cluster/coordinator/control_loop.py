@@ -23,6 +23,7 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator import decisions
+from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver, GenerationRequest
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor, is_recovery
@@ -38,6 +39,7 @@ from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.probes import probe_agents
 from shardembed.cluster.coordinator.responses import ResponseTable, assign_relays
 from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.adoption import Adoption, decide_adoption
 from shardembed.cluster.coordinator.rules.leaving import select_released_ids
 from shardembed.cluster.coordinator.rules.members import select_standby_ids
 from shardembed.cluster.coordinator.state import (
@@ -182,10 +184,13 @@ class Coordinator:
         # Heartbeats that arrived after `tick_time` are still in the queue.
         observation = state.observe_cluster(host.member.agent_id, self.tick_time)
         policy = build_policy(host.job, host.settings, observation)
-        decision = decide_action(observation, policy)
         connected = state.registry.get_heartbeats(
             agent.agent_id for agent in select_connected(observation, policy)
         )
+        generation = None if state.last_monitor else state.snapshot.state.generation
+        decision: decisions.Decision | None
+        decision = decide_adoption(observation, policy, generation, connected)
+        decision = decision or decide_action(observation, policy)
         self._apply_decision(decision, connected, policy)
         released_ids = select_released_ids(observation, policy, decision)
         standby_ids = select_standby_ids(observation, policy)
@@ -316,14 +321,17 @@ class Coordinator:
             min_number=1
             + max(beat.generation.number if beat.generation else 0 for beat in members),
             is_restart=decision.is_restart,
-            is_recovery=is_recovery(previous.state if previous else None, connected),
+            is_recovery=not isinstance(decision, Adoption)
+            and is_recovery(previous.state if previous else None, connected),
             is_full_restore=state.history.needs_full_restore,
             requires_commit=state.history.is_storage_blocked,
             pause_reason=state.pause_reason,
             is_coordinator_dedicated=policy.coordinator_host_count > 0
             and self._host.member.agent_id not in member_ids,
         )
-        driver: GenerationDriver = GenerationDriver(
+        driver: GenerationDriver = (
+            AdoptingDriver if isinstance(decision, Adoption) else GenerationDriver
+        )(
             self._host,
             self._metadata,
             self._planning,

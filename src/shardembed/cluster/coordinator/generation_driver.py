@@ -1,4 +1,4 @@
-"""The coordinator's script for one generation: fence, plan, restore, train, evaluate, export."""
+"""Drives one generation from the coordinator: fence, plan, restore, train, evaluate, export."""
 
 import threading
 import time
@@ -33,11 +33,10 @@ from shardembed.cluster.common.messages import (
     get_commit_key,
 )
 from shardembed.cluster.common.resume import check_commit
-from shardembed.cluster.common.rpc import MAX_CONCURRENT_CALLS
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.model_publisher import ModelPublisher
 from shardembed.cluster.coordinator.plan_search import release_heap_memory
-from shardembed.cluster.coordinator.planning import Planning
+from shardembed.cluster.coordinator.planning import MemberPlacement, Planning
 from shardembed.cluster.coordinator.result_collector import ResultCollector
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
@@ -45,7 +44,6 @@ from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
-from shardembed.system.threads import map_in_threads
 from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
@@ -65,6 +63,14 @@ class GenerationRequest:
     requires_commit: bool
     pause_reason: str
     is_coordinator_dedicated: bool
+
+
+class TrainingRecord(msgspec.Struct, frozen=True):
+    """What a driver knows when training begins. Host 0 keeps it for a successor."""
+
+    state: GenerationState
+    placement: MemberPlacement
+    cluster_state: ClusterState
 
 
 class GenerationDriver:
@@ -207,7 +213,17 @@ class GenerationDriver:
             histories, self._get_generation().number, progress.step, time.time()
         )
         self._enter_phase("training")
+        state = msgspec.structs.replace(self._state, confirmed_manifest=None)
+        record = msgspec.msgpack.encode(TrainingRecord(state, placement, cluster_state))
+        self._host.training_records.store_record(self.addresses[0], self._get_generation(), record)
         self._broadcast_command(Train(progress, starts_with_commit, not is_unchanged, history))
+        return self._follow_training(commits, cluster_state)
+
+    def _follow_training(
+        self, commits: CommitCoordinator, cluster_state: ClusterState
+    ) -> Outcome | None:
+        """An adopting driver continues here, with only the `TrainingRecord` of this one."""
+        prepared = self._host.get_prepared_job()
         progress = self._commit_snapshots(commits, cluster_state)
         self._update_state(progress=progress)
         self._update_state(totals=tuple(self._run_command(ReportTotals(), HostTotals)))
@@ -238,7 +254,7 @@ class GenerationDriver:
         self._cancellation.raise_if_canceled()
         header = CommandHeader(self._get_generation().generation_id, self.addresses)
         self._host.control_rpc.broadcast_command(
-            header, command, self._host.timeouts.progress_seconds
+            header, command, self._host.timeouts.command_seconds
         )
 
     def _run_command(self, command: Command, result_type: Any) -> list[Any]:
@@ -285,28 +301,16 @@ class GenerationDriver:
         return commits, live_state
 
     def _collect_inventories(self) -> list[Inventory]:
-        member_addresses = set(self.addresses)
-
-        def fetch_inventory(address: str) -> Inventory | None:
-            is_member = address in member_addresses
-            timeout = (
-                self._host.timeouts.progress_seconds
-                if is_member
-                else self._host.timeouts.host_seconds
-            )
-            try:
-                return self._host.control_rpc.call(address, "inventory", None, Inventory, timeout)
-            except PeerError:
-                if is_member:
-                    raise
-                return None
-
-        addresses = (*self.addresses, *(spare.member.address for spare in self.request.spares))
-        return [
-            inventory
-            for inventory in map_in_threads(fetch_inventory, addresses, MAX_CONCURRENT_CALLS)
-            if inventory
-        ]
+        start_calls, timeouts = self._host.control_rpc.start_calls, self._host.timeouts
+        members = dict.fromkeys(self.addresses)
+        spares = dict.fromkeys(beat.member.address for beat in self.request.spares)
+        member_calls = start_calls("inventory", members, Inventory, timeouts.progress_seconds)
+        spare_calls = start_calls("inventory", spares, Inventory, timeouts.host_seconds)
+        inventories = list(self._cancellation.get_result(member_calls).values())
+        if error := next((each for each in inventories if isinstance(each, PeerError)), None):
+            raise error
+        inventories += self._cancellation.get_result(spare_calls).values()
+        return [each for each in inventories if isinstance(each, Inventory)]
 
     def _publish_head(self, head: CommitHead) -> None:
         self._update_state(store_call_time=time.monotonic(), proposed_head=head)

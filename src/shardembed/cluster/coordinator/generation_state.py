@@ -1,4 +1,4 @@
-"""What the script of a generation reports to the control loop."""
+"""What the driver of a generation reports to the control loop."""
 
 import math
 import time

@@ -1,0 +1,98 @@
+"""A successor of the coordinator continues the running generation. See journal/adoption.md."""
+
+import os
+import signal
+
+import pytest
+
+from tests.support.clusters import wait_until
+
+STEP_COUNT = 300
+# The points of one commit at which its coordinator is lost.
+COMMIT_POINTS = {
+    "before the head": ("metadata.before_write", {"operation": "head", "skip_count": 2}),
+    "after the head": ("metadata.after_write", {"operation": "head", "skip_count": 2}),
+    "before the views": ("commit.confirmation", {"skip_count": 2}),
+    "before the first commit": ("metadata.before_write", {"operation": "head"}),
+}
+
+
+def start_agents(harness, etcd, coordinator_host_count=2, **job_options):
+    """Start three members. Each of their steps is slow until `finish_job`."""
+    harness.write_job(STEP_COUNT, **job_options)
+    harness.add_step_delay()
+    names = "abcdef"[: 3 + coordinator_host_count]
+    options = ("--coordinator-hosts", coordinator_host_count, "--host-timeout", 4)
+    return {name: harness.start_agent(name, etcd, len(names), *options) for name in names}
+
+
+def remove_agent(harness, agents, fault_name):
+    pid = harness.wait_for_fault(fault_name)
+    (name,) = (name for name in agents if harness.get_agent_pid(name) == pid)
+    return agents.pop(name)
+
+
+def wait_for_adopted_commit(harness):
+    adoption = harness.wait_for_event("generation_adopted")
+    steps = [event["step"] for event in harness.read_events("step_committed")]
+    harness.wait_for_event("step_committed", lambda event: event["step"] > max(steps, default=0))
+    return adoption
+
+
+def finish_job(harness, agents, generation_count=1):
+    harness.faults.release("delay")
+    summaries = [harness.check_result(agent) for agent in agents.values()]
+    generations = {event["generation"] for event in harness.read_events("training_started")}
+    assert len(generations) == generation_count
+    assert summaries[0]["recovery_count"] == generation_count - 1
+
+
+@pytest.mark.parametrize("point_name", COMMIT_POINTS)
+def test_successor_finishes_the_commit_of_a_killed_coordinator(harness, etcd, point_name):
+    point, context = COMMIT_POINTS[point_name]
+    harness.faults.add_rule("fault", point, "kill", **context)
+    agents = start_agents(harness, etcd, plan={"relocation": True})
+    remove_agent(harness, agents, "fault").kill()
+    wait_for_adopted_commit(harness)
+    finish_job(harness, agents)
+    for name in {event["host"] for event in harness.read_events("training_started")}:
+        steps = [event["step"] for event in harness.read_events("step_committed", host=name)]
+        assert steps == list(range(0, STEP_COUNT + 1, 4))
+
+
+@pytest.mark.parametrize("point_name", ["before the head", "after the head"])
+def test_coordinator_that_wakes_in_a_commit_is_fenced(harness, etcd, point_name):
+    point, context = COMMIT_POINTS[point_name]
+    harness.faults.add_rule("fault", point, "pause", **context)
+    agents = start_agents(harness, etcd)
+    pid = harness.wait_for_fault("fault")
+    wait_for_adopted_commit(harness)
+    os.kill(pid, signal.SIGCONT)
+    wait_for_adopted_commit(harness)
+    finish_job(harness, agents)
+
+
+@pytest.mark.parametrize("stage", ["fenced", "announced"])
+def test_second_successor_completes_an_interrupted_adoption(harness, etcd, stage):
+    point, context = COMMIT_POINTS["after the head"]
+    harness.faults.add_rule("first", point, "kill", **context)
+    harness.faults.add_rule("second", "cluster.adoption", "kill", stage=stage)
+    agents = start_agents(harness, etcd, coordinator_host_count=3)
+    for fault_name in ("first", "second"):
+        remove_agent(harness, agents, fault_name).kill()
+    wait_for_adopted_commit(harness)
+    finish_job(harness, agents)
+
+
+def test_member_that_is_lost_during_an_adoption_causes_a_recovery(harness, etcd):
+    point, context = COMMIT_POINTS["after the head"]
+    harness.faults.add_rule("first", point, "kill", **context)
+    harness.faults.add_rule("barrier", "cluster.adoption", "block", stage="fenced")
+    agents = start_agents(harness, etcd, coordinator_host_count=3)
+    remove_agent(harness, agents, "first").kill()
+    harness.wait_for_fault("barrier")
+    agents.pop(harness.wait_for_event("training_started", host_index=1)["host"]).kill()
+    harness.faults.release("barrier")
+    wait_until(lambda: len(harness.read_events("training_started")) > 3, "the next generation")
+    finish_job(harness, agents, generation_count=2)
+    assert not harness.read_events("generation_adopted")
