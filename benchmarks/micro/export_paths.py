@@ -22,6 +22,7 @@ import numpy as np
 import psutil
 import pyarrow.parquet as pq
 
+from shardembed.cluster.agent.warm_start_loader import load_warm_start
 from shardembed.config.job import WarmStartConfig
 from shardembed.config.loader import load_job
 from shardembed.config.progress import TrainingProgress
@@ -32,6 +33,8 @@ from shardembed.export.model import load_model
 from shardembed.export.rows import build_array_source, get_table_region
 from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import write_export
+from shardembed.storage.plan import Shard
+from shardembed.storage.shards import LocalShard
 from shardembed.telemetry.summary import Summary
 
 SAMPLES_PER_FILE = 16384
@@ -79,12 +82,15 @@ def prepare_warm_start(directory):
     job, layouts, runner = build_layouts(directory)
     job = msgspec.structs.replace(job, warm_start=WarmStartConfig(path=str(directory / "model")))
 
-    def read_chunks():
-        warm_start = WarmStart(job, layouts, runner.layout)
-        for index, layout in enumerate(layouts):
-            sum(1 for _ in warm_start.iterate_chunks(get_table_region(index, layout)))
-
-    return read_chunks
+    shards = []
+    for index, layout in enumerate(layouts[:-1]):
+        widths = (layout.width, layout.get_state_width(layout.width))
+        arrays = (np.empty((layout.row_count, width), np.float32) for width in widths)
+        shards.append(LocalShard(Shard(*get_table_region(index, layout)), layout, *arrays))
+        shards[-1].initialize_range(0, layout.row_count)
+    return lambda: load_warm_start(
+        WarmStart(job, layouts, runner.layout), shards, lambda local, rows: None, lambda: None
+    )
 
 
 def prepare_command(*arguments):

@@ -253,18 +253,21 @@ class HostCheckpointer:
         self._preloaded = RetainedState(tracker, sequence)
         return tracker.digest
 
+    def mark_loaded_rows(self, local: LocalShard, rows: NDArray[np.int64]) -> None:
+        """Call it, from any thread, before overwriting local rows of one of the store's shards."""
+        tracker = self._get_committer().tracker
+        tracker.mark_rows(build_row_keys(tracker.shards.index(local), rows))
+        self._count_activity()
+
     def load_rows(self, local: LocalShard, chunks: Iterable[RowChunk]) -> None:
         """Overwrite rows of one of the store's shards, as changes for the next commit."""
-        tracker = self._get_committer().tracker
-        shard_index = tracker.shards.index(local)
         for chunk in chunks:
             rows = local.get_local_rows(chunk.row_ids)
             if ((rows < 0) | (rows >= local.shard.row_count)).any():
                 raise ValueError(f"a row of the chunk is outside {local.shard}")
-            tracker.mark_rows(build_row_keys(shard_index, rows))
+            self.mark_loaded_rows(local, rows)
             local.weights[rows] = chunk.weights
             local.state[rows] = chunk.state
-            self._count_activity()
 
     def load_dense_values(self, values: NDArray[np.float32]) -> None:
         """Overwrite this host's rows of the dense table, and reset their optimizer state."""

@@ -13,6 +13,8 @@ from shardembed.checkpoint.relocation.slot_loader import copy_rows_to_slots
 from shardembed.checkpoint.snapshot.tracker import RowTracker, hash_local_rows
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
+from shardembed.export.rounding import round_chunk
+from shardembed.export.rows import RowChunk
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.storage.plan import Shard
 from shardembed.storage.row_keys import build_row_keys
@@ -22,7 +24,7 @@ from shardembed.system.cancellation import Cancellation
 
 @functools.cache
 def load_checkpoint_kernels() -> None:
-    """Snapshot, encode and decode one row."""
+    """Snapshot, encode, decode and warm-start one row."""
     table = TableConfig(name="table", num_embeddings=1, embedding_dim=LANE_COUNT)
     layout = build_table_layouts(Job(data=DataConfig(train=""), tables=(table,)), 1)[0]
     weights, state = np.zeros((1, LANE_COUNT), np.float32), np.zeros((1, 1), np.float32)
@@ -39,5 +41,6 @@ def load_checkpoint_kernels() -> None:
         chunk = decode_chunk(layout, entry, output[: entry.byte_count].data, "")
         place_rows(chunk, target, 0, False)
         copy_rows_to_slots(chunk, tracker.arrays.shards, rows, rows.astype(np.int32))
+    round_chunk(layout, RowChunk(0, 0, rows, weights, state), "")
     hash_local_rows(local, rows, weights, state)
     encode_groups(np.zeros(2, np.uint8), 2, True)

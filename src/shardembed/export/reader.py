@@ -76,9 +76,18 @@ class TableReader:
         return permute_rows(np.arange(start, stop), inverse, self.layout.row_count)
 
     def read_range(
-        self, start: int, stop: int, column_start: int, column_stop: int, is_state: bool = False
+        self,
+        start: int,
+        stop: int,
+        column_start: int,
+        column_stop: int,
+        is_state: bool = False,
+        allows_view: bool = False,
     ) -> Rows:
-        """Return the weights or the optimizer state of the positions `[start, stop)`."""
+        """Return the weights or the optimizer state of the positions `[start, stop)`.
+
+        With `allows_view`, a range within one block is not copied, and may be read-only.
+        """
         column_count = column_stop - column_start
         slot_count = self.layout.get_state_width(1) if is_state else 1
         is_row_wise = is_state and self.layout.optimizer.name == "rowwise_adagrad"
@@ -94,6 +103,9 @@ class TableReader:
             if is_row_wise:
                 source = target = slice(None)
             for position, rows in self._iterate_blocks(tensor_slices, start, stop, is_state):
+                is_whole = (group_start, group_stop) == (column_start, column_stop)
+                if allows_view and is_whole and len(rows) == len(output):
+                    return rows
                 values = rows.reshape(len(rows), slot_count, -1)[:, :, source]
                 output[position - start : position - start + len(rows), :, target] = values
         return output.reshape(shape[0], shape[1] * shape[2])

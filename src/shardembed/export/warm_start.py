@@ -16,7 +16,7 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.input_mapping import InputMapping, find_input_mapping
 from shardembed.export.input_order import check_input_order
-from shardembed.export.reader import TableReader, create_table_readers
+from shardembed.export.reader import create_table_readers
 from shardembed.export.rounding import round_chunk
 from shardembed.export.rows import Region, RowChunk
 from shardembed.models.layout import DenseLayout, DenseTensor
@@ -134,6 +134,7 @@ class WarmStart:
         self._dense_layout = dense_layout
         self._dense_mode = job.warm_start.dense_tensors
         self._directory = ExportDirectory(job.warm_start.path)
+        self.url = self._directory.url
         self._index = index or read_warm_start_index(job)
         readers = create_table_readers(self._directory, self._index.tables, self._index.parts)
         self._readers = {reader.layout.name: reader for reader in readers}
@@ -170,20 +171,47 @@ class WarmStart:
 
         Only blocks that contain a row and a column of `region` are read. Thread-safe.
         """
+
+        def read_changed_rows(bounds: tuple[int, int]) -> RowChunk | None:
+            if (chunk := self.read_block(region, *bounds)) is None:
+                return None
+            chunk = chunk._replace(weights=np.require(chunk.weights, requirements=["C", "W"]))
+            is_changed = round_chunk(self._layouts[region.table_index], chunk, self.url)
+            return filter_chunk(chunk, is_changed) if is_changed.any() else None
+
+        chunks = map_lazily(read_changed_rows, self.iterate_block_ranges(region))
+        yield from (chunk for chunk in chunks if chunk is not None)
+        yield from self.iterate_dense_chunks(region)
+
+    def iterate_block_ranges(self, region: Region) -> Iterator[tuple[int, int]]:
+        """Yield the export's positions of each block that may have embedding rows of `region`."""
         layout = self._layouts[region.table_index]
-        if region.table_index == len(self._layouts) - 1:
-            yield from self._iterate_dense_chunks(region)
-        elif reader := self._readers.get(layout.name):
-            ranges = reader.iterate_block_ranges()
-            permutation = (layout.row_count, region.row_multiplier)
-            if permutation == (reader.layout.row_count, reader.row_multiplier):
-                ranges = (
-                    (start, stop)
-                    for start, stop in ranges
-                    if start < region.position_stop and region.position_start < stop
-                )
-            chunks = map_lazily(lambda bounds: self._read_chunk(reader, region, *bounds), ranges)
-            yield from (chunk for chunk in chunks if chunk is not None)
+        if layout is self._layouts[-1] or (reader := self._readers.get(layout.name)) is None:
+            return
+        permutation = (layout.row_count, region.row_multiplier)
+        has_same_order = permutation == (reader.layout.row_count, reader.row_multiplier)
+        for start, stop in reader.iterate_block_ranges():
+            if has_same_order:
+                start, stop = max(start, region.position_start), min(stop, region.position_stop)
+            if start < stop:
+                yield start, stop
+
+    def read_block(self, region: Region, start: int, stop: int) -> RowChunk | None:
+        """Return the rows of `region` in a block, not rounded and maybe read-only. Thread-safe."""
+        layout = self._layouts[region.table_index]
+        reader = self._readers[layout.name]
+        row_ids = reader.get_row_ids(start, stop)
+        is_selected = select_rows(region, layout, row_ids)
+        if not is_selected.any():
+            return None
+        bounds = (start, stop, region.column_start, region.column_stop)
+        weights = reader.read_range(*bounds, allows_view=True)
+        if self._has_state[region.table_index]:
+            state = reader.read_range(*bounds, is_state=True, allows_view=True)
+        else:
+            state = np.zeros((stop - start, layout.get_state_width(weights.shape[1])), np.float32)
+        chunk = RowChunk(region.table_index, region.column_start, row_ids, weights, state)
+        return filter_chunk(chunk, is_selected)
 
     def _match_tables(self, job: Job) -> Iterator[WarmStartEntry]:
         stored_tables = {table.name: table for table in self._index.job.tables}
@@ -237,26 +265,10 @@ class WarmStart:
             return
         yield WarmStartEntry("optimizer state", "dense", "initialized", detail)
 
-    def _read_chunk(
-        self, reader: TableReader, region: Region, start: int, stop: int
-    ) -> RowChunk | None:
-        layout = self._layouts[region.table_index]
-        row_ids = reader.get_row_ids(start, stop)
-        is_selected = select_rows(region, layout, row_ids)
-        if not is_selected.any():
-            return None
-        columns = (region.column_start, region.column_stop)
-        weights = reader.read_range(start, stop, *columns)
-        if self._has_state[region.table_index]:
-            state = reader.read_range(start, stop, *columns, is_state=True)
-        else:
-            state = np.zeros((stop - start, layout.get_state_width(weights.shape[1])), np.float32)
-        chunk = RowChunk(region.table_index, region.column_start, row_ids, weights, state)
-        chunk = filter_chunk(chunk, is_selected)
-        is_changed = round_chunk(layout, chunk, self._directory.url)
-        return filter_chunk(chunk, is_changed) if is_changed.any() else None
-
-    def _iterate_dense_chunks(self, region: Region) -> Iterator[RowChunk]:
+    def iterate_dense_chunks(self, region: Region) -> Iterator[RowChunk]:
+        """Yield the loaded rows of `region` if it belongs to the dense table."""
+        if region.table_index != len(self._layouts) - 1:
+            return
         layout = self._layouts[-1]
         reader = self._readers[layout.name]
         stored_values = reader.read_table()

@@ -4,7 +4,7 @@ import contextlib
 import os
 import threading
 from collections import deque
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import TypeVar
 
@@ -80,7 +80,9 @@ def map_bounded(
             future.cancel()
 
 
-def map_lazily(function: Callable[[Item], Result], items: Iterable[Item]) -> Iterator[Result]:
+def map_lazily(
+    function: Callable[[Item], Result], items: Iterable[Item]
+) -> Generator[Result, None, None]:
     """Like `map_in_threads`, for items or results that do not fit in memory together."""
     thread_count = min(MAX_LAZY_THREAD_COUNT, get_core_count())
     with ThreadPoolExecutor(thread_count) as executor:
