@@ -54,3 +54,17 @@ listing and one footer per start, for jobs with dense features.
 
 Training still refuses an ID outside its table, because skipping it would hide a table that is too
 small. Evaluation and prediction remove it before `max_length`, exactly like a null.
+
+## `NA`, and the rules of earlier releases
+
+Dropping `NA` was a silent loss under default settings, and `verbatim_ids` helped only users who knew.
+Keeping it costs little when it does mean null: the missing value gets a row of its own. So new jobs
+read it as an ID of a hashed table, and `data.na_is_null` restores the old rule for files from R.
+
+0.3.0 let a commit of 0.2.0 resume with either value of `verbatim_ids`, and then decoded by the job
+file, so `True` moved to another row in the middle of a job. Refusing such a resume would have stopped
+every job with a hashed table. The coordinator instead sends the commit's unrecorded settings with
+`Restore`, and later commits keep them. The rules of 0.2.0 are now exact: 552 combinations of value,
+type, separator and format select the same rows as that release's source.
+
+A warm start does not inherit the rules. A nightly chain would then never get the fix.

@@ -107,3 +107,9 @@ Packing costs 0.9 to 1.5 us per `marketplace` sample and unpacking 0.5 to 0.7. A
 - Arrow's jemalloc pool was worse than its default, mimalloc: 1.3 faults per sample against 0.12.
 - Permuting rows cost about 6 us per `marketplace` sample. Always copying one ID, instead of
   branching between 0 and 1, made it about 4.
+
+## Naming the column in Arrow's errors
+
+After a read fails, each column is read by itself. If Arrow refuses the schema, it opens nothing, so
+each column's schema elements are copied into a footer of their own. The first attempt parsed the
+footer with the function that unpickles `FileMetaData`, which crashed the process on a corrupt one.

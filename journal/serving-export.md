@@ -1,4 +1,4 @@
-# A model that needs only PyTorch
+# A model that runs without shardembed
 
 Scoring an export needed shardembed, Numba and the user's source files.
 
@@ -22,5 +22,52 @@ An update compares the stored values, so an int8 update plus its base equals the
 Symmetric int8 with one scale per row changed the AUC on MovieLens by -2e-6 to +9e-6 over the four
 built-in models, so no offset or finer scale was tried.
 
-The loader repeats the ID rules in Python, and a test compares both. It takes 35 to 75 us per row
-with five features. It refuses the rare forms, such as scientific notation, instead of parsing them.
+## One decoder
+
+The loader of 0.3.0 repeated the ID rules in Python, so that it needed only PyTorch. A test compared
+both decoders on the forms that its author thought of. A review found ten differences, some silent:
+float32 IDs, bytes with a separator, a dense vector that was too long.
+
+| Option | Outcome |
+|---|---|
+| Fix the ten, and keep two decoders | Rejected. Each later rule must be written twice, and Python takes 6 to 15 times as long as `predict` |
+| One scalar definition, compiled in training and interpreted in serving | Rejected by reasoning. It is as slow, and the list rules are regular expressions, which Numba lacks |
+| A second, vectorized decoder in Arrow and NumPy | Rejected by reasoning. It would avoid Numba, but is still a second definition of `parse_id` |
+| Copy the trainer's modules into the export (chosen) | A server also needs NumPy, PyArrow, Numba, msgspec and xxhash, and compiles for 12 s once |
+
+The writer copies the import closure of `serving_model.py`, which the kernel cache already computes,
+and renames the package after its contents. Pooling, weights and `exchange_bits` are shared too.
+
+Median milliseconds on one thread, at a load of 22 on 32 cores. `predict` is from the same run.
+
+| Workload, 500 rows | 0.3.0 (`predict`) | Calls of 64 samples | Calls of up to 512 (chosen) |
+|---|---|---|---|
+| `demo` | 39 (4.9) | 13.5 (6.7) | 3.8 (3.7) |
+| `multihot` | 195 (20) | 46 (27) | 43 (32) |
+| `marketplace` | 1,247 (84) | 168 (94) | 113 (68) |
+
+A call of the program costs about 0.5 ms, so built-in models get larger calls. A factory's model keeps
+the micro-batch size: the padded length of a sequence depends on it. The guess that 16 samples would
+suit `marketplace`, whose padded input then fits the cache, was wrong: 195 ms (90). What remains there
+is writing 20 MB of mostly zeros per call. Passing bags would change the program's documented arguments.
+
+The property test found a bug that both sides now shared: a date in a weight column raised Arrow's
+own exception.
+
+## Updates
+
+Copying each changed table would double a server's memory, since most rows change in a night. An
+update is instead read and verified beside the requests, and written in place under a readers-writer
+lock. The program, the index and the decoder are swapped under the same lock.
+
+## Guards
+
+`torch.export` traces one path, and records the sizes that select it as guards. 0.3.0 dropped the
+example inputs to save space, which also dropped the guards: `vectors[:, :5]` was off by 0.05.
+
+Refusing every guard would refuse `positions[:length]`, whose guard is the limit of the module itself.
+Comparing at fixed lengths alone would miss `[:, :300]`. The writer therefore compares the saved
+program with the module at small sizes and on both sides of each constant in a guard, and skips sizes
+that the module refuses too. Lengths 0 and 1 matter most: PyTorch assumes 2 or more, and records no
+guard for `if length > 1`. A few harmless guards, such as that of `[:, 1:]`, are refused as well. Running
+without guards would accept them, but then an untested length could be wrong instead of an error.

@@ -39,10 +39,33 @@ a module that the factory loads with `importlib`; the test of two exports in one
 | Raw whenever `model.loss` is set | Focal loss, and `examples/two_labels` |
 | Raw if a label is outside [0, 1] | Squared error on a watch ratio. It also needs state in commits |
 | A required setting | Breaks every job with a custom loss |
-| The sign of the loss's gradient at outputs -0.25 and 1.25 (chosen) | Squared error on a 0/1 label that the loss standardizes; `model.raw_outputs` covers it |
+| The sign of the loss's gradient at outputs -0.25 and 1.25 (0.3.0) | A loss that is masked for labels below 2, a clamped probability, a standardized label, a label that the loss thresholds |
+| The operations between the output and the loss, then the gradient (chosen) | None known that is silent. A `softplus` with a thresholded label is refused |
 
-The chosen rule classifies all 13 losses of `tests/export/test_regression.py`. It needs only the
-code, so it also corrects exports of earlier releases.
+Any probe of values needs labels in the range of the data, and reads a zero gradient as evidence. The
+autograd graph has neither problem: a mask is a multiplication, whatever its values. The chosen rule
+classifies the 25 losses of `tests/export/test_regression.py`, and refuses three more. Its first
+version refused every output that the loss does not read, which included the score of two towers.
+
+## Attention
+
+In evaluation mode, `nn.TransformerEncoder` takes a fast path that writes zeros to padded positions,
+so an unmasked mean differed from training by 0.24. Clearing `use_nested_tensor` would miss the layer's
+own fast path, which reads a float mask as a boolean one. Scoring therefore turns off the global
+switch for each call. The model fingerprint still runs with it: existing commits contain those bits.
+
+## Constants outside the `state_dict`
+
+| Option | Outcome |
+|---|---|
+| Store non-persistent buffers in the dense table | Rejected: it changes digests, and misses plain attributes |
+| Refuse if a hash differs | Rejected: `sin` differs between CPUs, and a file that changes nightly would make yesterday's model unusable as a baseline |
+| Compare outputs on the initial values | Rejected: initial values may come from a file that the trained ones replace |
+| Restore small attributes, compare projections of large ones, then compare outputs on a fixed dense table (chosen) | It also sees globals and closures, if the fixed samples reach them |
+
+A probe whose logits move by more than the tolerance when its inputs change by 2^-20 is not recorded,
+so another CPU causes no refusal. Restoring in place was the first version. It would have overwritten a
+module-level tensor that a training model in the same process shares.
 
 ## Warm starts
 
@@ -78,3 +101,9 @@ and doubles the part size every 500 parts after the first 5,000. Commit segments
 | `S3Upload` | 1.2 to 1.3 | 0.41 to 0.50, and 0.25 once for the import and the client |
 
 No file above 5 GiB was uploaded: the tests lower the threshold at which parts grow.
+
+Exports, deletions and renames use boto3 too. Arrow's uploads have no checksum, which Object Lock
+requires, and each of its deletions writes the directory's key, which some stores limit to one write
+per second. The checksum is Content-MD5, at 0.61 CPU seconds per 256 MiB against 0.05 for CRC-32,
+because several S3-compatible stores are reported to refuse the newer headers. Only SeaweedFS and moto
+were tested. If commits to S3 become limited by CPU, CRC-32 is the next thing to try.

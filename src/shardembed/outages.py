@@ -17,6 +17,8 @@ S3_OUTAGE_PATTERN = re.compile(
     r"AWS Error (NETWORK_CONNECTION|REQUEST_TIMEOUT|SLOW_DOWN|THROTTLING|SERVICE_UNAVAILABLE"
     r"|INTERNAL_FAILURE|UNKNOWN \(HTTP status (5\d\d|429)\))"
 )
+# Arrow reports these as network errors: curl cannot verify the certificate, or read the CA file.
+CERTIFICATE_ERROR_PATTERN = re.compile(r"curlCode: (60|77)\b")
 # These describe the state of one machine, not the job.
 RESOURCE_ERROR_NUMBERS = (
     errno.ENOSPC,
@@ -44,7 +46,10 @@ def is_outage(error: BaseException) -> bool:
     """Return whether `error` was caused by storage that is unreachable or overloaded."""
     return any(
         getattr(cause, "errno", None) in OUTAGE_ERROR_NUMBERS
-        or S3_OUTAGE_PATTERN.search(str(cause))
+        or (
+            S3_OUTAGE_PATTERN.search(str(cause))
+            and not CERTIFICATE_ERROR_PATTERN.search(str(cause))
+        )
         for cause in iterate_causes(error)
         if isinstance(cause, OSError | RecoverableError)
     )

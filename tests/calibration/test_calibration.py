@@ -31,6 +31,8 @@ def test_all_hosts_measure_the_same_link_and_keep_their_workers(host_count):
     [
         ("0::/job/step", {"job/memory.max": "1000", "job/step/memory.max": "max"}, 1000),
         ("0::/", {"memory.max": "2000"}, 2000),
+        ("0::/job", {"memory.high": "1500", "job/memory.max": "2000"}, 1500),
+        ("0::/", {"memory.high": "max", "memory.max": "2000"}, 2000),
         ("5:cpu,cpuacct:/a\n4:memory:/a", {"memory/memory.limit_in_bytes": "3000"}, 3000),
         ("0::/job", {"job/memory.max": "max"}, psutil.virtual_memory().total),
     ],

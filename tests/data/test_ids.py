@@ -18,9 +18,9 @@ from tests.support.samples import list_bags, read_split
 UUIDS = [uuid.UUID(int=3**80), uuid.UUID(int=7)]
 
 
-def create_job(directory="/", train="a", separator=None, **table_settings):
+def create_job(directory="/", train="a", separator=None, na_is_null=False, **table_settings):
     table = {"name": "item", "num_embeddings": 2**40, "embedding_dim": 4, "hash": True}
-    data = {"train": train, "list_separator": separator}
+    data = {"train": train, "list_separator": separator, "na_is_null": na_is_null}
     return build_job({"data": data, "tables": [table | table_settings]}, str(directory))
 
 
@@ -36,7 +36,7 @@ def decode_bags(values, **settings):
         (["7.000000", "0.00", "100.0", " 7 ", "7\u00a0"], [7, 0, 100, 7, 7]),
         (["7.000000000000000000e+00", "1.2345678E7", "1.20e+02", "3E+0"], [7, 12345678, 120, 3]),
         (["True", "false", "TRUE"], [True, False, True]),
-        (["3", "", " ", "\\N", "NULL", "NA", "nan", "None", "<NA>"], [3, *[None] * 8]),
+        (["3", "", " ", "\\N", "NULL", "N/A", "nan", "None", "<NA>"], [3, *[None] * 8]),
         ([["3", "", "null"], ["4.00"]], [[3], [4]]),
         (np.float32([2**24 - 1]), [2**24 - 1]),
         (pa.array([b"7", b""]), [7, None]),
@@ -115,6 +115,30 @@ def test_row_does_not_depend_on_other_values(is_verbatim):
             except InvalidInputError as error:
                 results.append(str(error))
         assert results[0] == results[1], text
+
+
+def test_na_is_an_id_of_a_hashed_table():
+    assert decode_bags(["NA", " NA", "NULL"]) == decode_bags([b"NA", b"NA", None])
+    assert decode_bags(["NA|7"], separator="|") == decode_bags([[b"NA", b"7"]])
+    for settings in ({"hash": False}, {"na_is_null": True}, {"padding_idx": "NA"}):
+        assert decode_bags(["NA"], **settings) == [[]]
+
+
+@pytest.mark.parametrize(
+    ("separator", "texts", "expected"),
+    [
+        (
+            None,
+            [" a", "NA", "True", "7.0", "7.00", None],
+            [b" a", b"NA", b"True", b"7", b"7.00", None],
+        ),
+        (",", ["['a', 'b']", " a ,", "(1)"], [[b"'a'", b"'b'"], [b"a"], [b"(1)"]]),
+    ],
+)
+def test_unrecorded_rules_are_those_of_release_0_2(separator, texts, expected):
+    settings = {"verbatim_ids": "unrecorded"}
+    assert decode_bags(texts, separator=separator, **settings) == decode_bags(expected)
+    assert len(decode_bags([""], separator=separator, **settings)[0]) == (separator is None)
 
 
 def test_verbatim_ids_are_not_interpreted():

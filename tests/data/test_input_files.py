@@ -12,6 +12,7 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 import pytest
 
+import shardembed
 from shardembed.config.loader import load_job
 from shardembed.data.description import FileDescriber
 from shardembed.data.listing import (
@@ -24,6 +25,8 @@ from shardembed.data.listing import (
 )
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidInputError
+from shardembed.reference.preflight import run_checks
+from shardembed.reference.trainer import run_reference
 from tests.support.samples import convert_to_lists, read_split
 
 JOB_TEXT = """
@@ -97,6 +100,46 @@ def test_table_with_a_transaction_log_is_refused(tmp_path, pattern, log_file, fo
         list_dataset(create_job(tmp_path, files, f"data.train={pattern}"), "train")
     job = create_job(tmp_path, {}, "data.train=['input/t/data/day=1/a.parquet']")
     assert read_split(job).sample_count == 3
+
+
+@pytest.mark.parametrize(
+    ("link", "target", "pattern"),
+    [
+        ("latest", "input/t/day=1", "latest"),
+        ("latest", "input/t/day=1", "latest/*.parquet"),
+        ("days/1", "input/t/day=1", "days"),
+        ("files/a.parquet", "input/t/day=1/a.parquet", "files"),
+    ],
+)
+def test_symbolic_link_into_a_table_is_refused(tmp_path, link, target, pattern):
+    files = {"t/day=1/a.parquet": PARQUET, "t/_delta_log/0.json": b"{}"}
+    job = create_job(tmp_path, files, f"data.train={pattern}")
+    (tmp_path / link).parent.mkdir(exist_ok=True)
+    (tmp_path / link).symlink_to(tmp_path / target)
+    with pytest.raises(InvalidInputError, match="Delta Lake table"):
+        list_dataset(job, "train")
+    shutil.rmtree(tmp_path / "input/t/_delta_log")
+    assert read_split(job).sample_count == 3
+
+
+@pytest.mark.parametrize("name", ["price", "item"])
+def test_unreadable_page_names_its_column(tmp_path, name):
+    group = pq.read_metadata(pa.BufferReader(PARQUET)).row_group(0)
+    chunk = next(each for each in map(group.column, range(3)) if each.path_in_schema == name)
+    start = chunk.data_page_offset
+    content = PARQUET[:start] + b"\xff" * 8 + PARQUET[start + 8 :]
+    with pytest.raises(InvalidInputError, match=f"a.parquet, column '{name}'"):
+        read_split(create_job(tmp_path, {"a.parquet": content}))
+
+
+def test_unsupported_type_names_its_column(tmp_path):
+    table = pq.read_table(pa.BufferReader(PARQUET)).append_column("tags", [[[1]] * 3])
+    table = table.append_column("extra (old)", pa.nulls(3, pa.map_("int64", "int64")))
+    pq.write_table(table, stream := pa.BufferOutputStream(), store_schema=False)
+    # Presto declared the keys of maps as optional.
+    content = stream.getvalue().to_pybytes().replace(b"\x00\x18\x03key", b"\x02\x18\x03key")
+    with pytest.raises(InvalidInputError, match=r"column 'extra \(old\)': Map keys"):
+        list_dataset(create_job(tmp_path, {"a.parquet": content}), "train")
 
 
 def test_directories_named_like_a_log_are_read(tmp_path):
@@ -230,3 +273,13 @@ def test_footers_are_released_without_garbage_collection(tmp_path):
         assert count_footers() <= initial_count
     finally:
         gc.enable()
+
+
+def test_empty_files_are_counted(tmp_path):
+    job = create_job(
+        tmp_path, {"a.parquet": PARQUET, "b.parquet": b"", "c.csv": b"label,price,item\n"}
+    )
+    (check,) = (check for check in run_checks(job, None, False) if check.name == "empty files")
+    assert check.is_warning and check.result.startswith("2 have no rows")
+    assert run_reference(job, None)["empty_file_count"] == 2
+    assert shardembed.train(job, state_dir=tmp_path / "state")["empty_file_count"] == 2

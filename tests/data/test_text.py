@@ -1,5 +1,6 @@
 import csv
 import io
+import json
 
 import numpy as np
 import pyarrow as pa
@@ -143,3 +144,14 @@ def test_known_text_file_is_scanned_again_only_if_it_was_written(tmp_path, monke
         assert list_dataset(job, "eval", known=train) == expected
     create_text_job(tmp_path, CLEAN + BODY)
     assert list_dataset(job, "eval", known=train).sample_count == 2
+
+
+@pytest.mark.parametrize("delimiter", [";", "\t", "|", "\x01", " "])
+@pytest.mark.parametrize("quote", ["", '"'])
+def test_wrong_delimiter_without_a_header_is_named(tmp_path, delimiter, quote):
+    rows = [[f"{quote}{field}{quote}" for field in line.split(",")] for line in BODY.split()]
+    content = "".join(delimiter.join(row) + "\n" for row in rows)
+    job = create_text_job(tmp_path, content, max_invalid_rows=10, **COLUMN_NAMES)
+    with pytest.raises(InvalidInputError) as raised:
+        list_dataset(job, "train")
+    assert str(raised.value).endswith(f"Set data.delimiter = {json.dumps(delimiter)}.")

@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import shardembed
+from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.stored_job import migrate_job
@@ -108,7 +109,7 @@ def test_read_rows_selects_the_rows_of_training(directory):
             model.read_rows("brand", ids)
 
 
-def test_job_of_an_earlier_release_is_verbatim_and_resumes_either_way(tmp_path):
+def test_job_of_an_earlier_release_keeps_its_id_rules_when_it_resumes(tmp_path):
     (tmp_path / "job.toml").write_text(JOB_TEXT)
     jobs = [
         shardembed.load_job(tmp_path / "job.toml", [f"tables.*.verbatim_ids={value}"])
@@ -117,10 +118,13 @@ def test_job_of_an_earlier_release_is_verbatim_and_resumes_either_way(tmp_path):
     record = {"job": json.loads(msgspec.json.encode(jobs[0]))}
     for table in record["job"]["tables"]:
         del table["verbatim_ids"]
+    del record["job"]["data"]["na_is_null"]
     migrate_job(record)
     stored_job = msgspec.convert(record["job"], Job)
     assert all(table.verbatim_ids for table in stored_job.tables)
     for job in jobs:
         check_same_arithmetic(describe_arithmetic(stored_job), describe_arithmetic(job))
+        assert adopt_unrecorded_settings(job, list_unrecorded_settings(stored_job)) == stored_job
+        assert list_unrecorded_settings(job) == ()
     with pytest.raises(InvalidJobError, match="verbatim_ids"):
         check_same_arithmetic(*map(describe_arithmetic, jobs))

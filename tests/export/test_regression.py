@@ -10,6 +10,7 @@ import shardembed
 from shardembed.errors import InvalidJobError
 from shardembed.models.description import describe_model
 from shardembed.models.runner import DenseRunner
+from shardembed.reference.preflight import run_checks
 from shardembed.reference.trainer import run_reference
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job
@@ -107,6 +108,8 @@ def test_output_derived_from_the_trained_one_is_refused(tmp_path):
 def test_setting_overrides_the_inference(tmp_path):
     job = create_two_label_job(tmp_path / "valid", "(output - label) ** 2", raw_outputs=["click"])
     assert describe_model(DenseRunner(job)).layout.raw_labels == ("click",)
+    (check,) = (check for check in run_checks(job, None, False) if check.name == "outputs")
+    assert check.result.startswith("click is a raw value, seconds is a logit")
     with pytest.raises(InvalidJobError, match=r"model\.raw_outputs.*'second'"):
         create_two_label_job(tmp_path / "misspelled", "0", raw_outputs=["second"])
     with pytest.raises(InvalidJobError, match=r"requires model\.loss"):

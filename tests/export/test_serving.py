@@ -223,3 +223,20 @@ def test_corrupt_update_changes_nothing(tmp_path):
     with pytest.raises(ValueError, match="is corrupt"):
         served.apply_update(tmp_path / "update")
     assert served.predict(samples).equal(expected)
+
+
+def test_first_format_keeps_its_id_rules_until_an_update(tmp_path):
+    table = {"name": "country", "num_embeddings": 97, "embedding_dim": 4, "hash": True}
+    write_sharded_export(
+        tmp_path / "model", create_job(tmp_path, tables=[table], dense_feature_count=0)
+    )
+    write_serving_export(tmp_path / "model", tmp_path / "old")
+    index = json.loads((tmp_path / "old/serving.json").read_text())
+    del index["na_is_null"], index["data_format"]
+    index |= {"format": "shardembed-serving-1", "null_texts": ["NA"]}
+    (tmp_path / "old/serving.json").write_text(json.dumps(index))
+    write_serving_export(tmp_path / "model", tmp_path / "update", base_url=tmp_path / "old")
+    served, request = ServingModel(tmp_path / "old"), {"country": ["NA", None]}
+    assert len(served.predict(request).unique()) == 1
+    served.apply_update(tmp_path / "update")
+    assert len(served.predict(request).unique()) == 2

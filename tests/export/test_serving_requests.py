@@ -104,6 +104,7 @@ def test_scores_and_errors_equal_those_of_predict(models, changes):
         ("price", [True, "2.5"], [1.0, 2.5]),
         ("x", np.array([[1, 2], [3, 4]], np.float32), [[1, 2], [3, 4]]),
         ("x", [[], None], [[0, 0], [0, 0]]),
+        ("user", [None, None], [{"age": 0}, {"age": 0}]),
         ("unused", [object()], [0, 0]),
     ],
 )

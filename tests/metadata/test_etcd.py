@@ -120,3 +120,25 @@ def test_mutual_tls(tmp_path):
 def test_invalid_settings_are_refused_before_any_request(urls, tls):
     with pytest.raises(InvalidJobError, match="etcd"):
         EtcdStore(urls, tls)
+
+
+@pytest.mark.parametrize(("status_code", "grpc_code"), [(503, 14), (400, 9)])
+def test_learner_is_skipped(tmp_path, monkeypatch, status_code, grpc_code):
+    handle_request = httpx.HTTPTransport.handle_request
+    refusal = {"code": grpc_code, "message": "etcdserver: rpc not supported for learner"}
+
+    def refuse_as_learner(transport, request):
+        if request.url.host == "learner.invalid":
+            return httpx.Response(status_code, stream=httpx.Response(200, json=refusal).stream)
+        return handle_request(transport, request)
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", refuse_as_learner)
+    with start_etcd(tmp_path) as cluster:
+        for call in (
+            lambda store: store.transact({"key": 0}, {"key": b"value"}),
+            lambda store: store.get("key").value == b"value",
+            lambda store: store.grant_lease(600),
+            lambda store: any(store.wait_for_change("key", 0, 30) for _ in range(2)),
+        ):
+            with open_store(["http://learner.invalid:2379", *cluster.urls]) as store:
+                assert call(store)

@@ -35,6 +35,8 @@ def report_outcome(outcome: Outcome, resume_advice: str = RESTART_ADVICE) -> int
         error_console.print(line)
     if skipped_count := summary.skipped_sample_count:
         error_console.print(f"Invalid samples skipped: {skipped_count:,}. See skipped_rows below.")
+    if empty_count := summary.empty_file_count:
+        error_console.print(f"Empty input files skipped: {empty_count:,}. `validate` names one.")
     if outcome.message and outcome.has_finished_training:
         error_console.print(outcome.message)
     elif outcome.message:

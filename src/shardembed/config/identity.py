@@ -87,7 +87,8 @@ def check_same_arithmetic(stored: Mapping[str, str], current: Mapping[str, str])
     """Raise InvalidJobError with the first setting that differs between two descriptions."""
     for key in {**stored, **current}:
         old, new = stored.get(key, "unset"), current.get(key, "unset")
-        if old == new:
+        # A resumed job takes over an unrecorded value. See `id_rules`.
+        if old == new or (key, old) == ("data.na_is_null", '"unrecorded"'):
             continue
         if key.startswith("tables.") and key in stored and key in current:
             old_table, new_table = msgspec.json.decode(old), msgspec.json.decode(new)

@@ -60,6 +60,10 @@ class DataConfig(Section, frozen=True, kw_only=True):
     check_quotes: bool = True
     column_names: tuple[str, ...] = ()
     list_separator: str | None = None
+    # Reads `NA` as null in hashed tables too. It is off because `NA` is a common ID, such as a
+    # country code. Turn it on for files that R has written. See journal/id-decoding.md.
+    # Jobs stored before 0.4.0 have "unrecorded", which decodes as true.
+    na_is_null: bool | Literal["unrecorded"] = False
     # Lets a job pass a few corrupt rows. 0 by default, because an invalid row usually means a wrong
     # job file; raise it after reading the error. See journal/invalid-rows.md.
     max_invalid_rows: NonNegativeInt = 0
@@ -195,10 +199,10 @@ class TableConfig(Section, frozen=True, kw_only=True):
     hash: bool = False
     # An ID, before hashing, that means no lookup. A negative value is not counted from the end.
     padding_idx: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] | str | None = None
-    # Makes `NA`, `true`, `7.00` and `[1, 2]` ordinary string IDs. It is off because one value then
+    # Makes `None`, `true`, `7.00` and `[1, 2]` ordinary string IDs. Off because one value then
     # selects different rows from different file formats. Turn it on for a table whose real IDs have
     # these forms. See journal/id-decoding.md.
-    # Tables stored before 0.3.0 have "unrecorded": it decodes as true, and resumes as either value.
+    # Tables stored before 0.3.0 have "unrecorded", which selects the rules of those releases.
     verbatim_ids: bool | Literal["unrecorded"] = False
     lr: NonNegativeFloat | None = None
     frozen: bool = False

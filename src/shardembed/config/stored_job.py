@@ -15,6 +15,7 @@ from shardembed.config.job import CommitConfig, EvaluationConfig, ExportConfig, 
 RENAMED_SETTINGS: dict[str, str] = {}
 # The value that selects the earlier behavior, for a setting that was added with another default.
 ADDED_SETTINGS: dict[str, Any] = {
+    "data.na_is_null": "unrecorded",
     "tables.*.verbatim_ids": "unrecorded",
 }
 # The stored values that this release still implements. None if the value never affected the model.

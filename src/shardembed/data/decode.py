@@ -21,7 +21,14 @@ from shardembed.data.batch import (
     create_empty_batch,
 )
 from shardembed.data.columns import InvalidValueError, format_value
-from shardembed.data.ids import compute_padding_key, convert_ids, describe_out_of_range_id
+from shardembed.data.ids import (
+    compute_padding_key,
+    convert_ids,
+    convert_unrecorded_ids,
+    describe_out_of_range_id,
+    has_unrecorded_rules,
+    split_unrecorded_text,
+)
 from shardembed.data.kernels import arrow_bags
 from shardembed.data.kernels.keys import apply_signed_log1p
 from shardembed.data.list_text import split_text
@@ -88,6 +95,11 @@ def append_nested_columns(job: Job, names: Sequence[str], rows: RawRows) -> RawR
         return rows
     rows = rows._replace(batch=nested.append_struct_fields(rows.batch))
     arrays, array_names = rows.batch.columns, rows.batch.schema.names
+    # Arrow infers the null type for a struct that is None in every row of a request.
+    nulls = tuple(f"{field.name}." for field in rows.batch.schema if pa.types.is_null(field.type))
+    null_names = [name for name in names if name.startswith(nulls) and name not in array_names]
+    arrays += [pa.nulls(rows.batch.num_rows)] * len(null_names)
+    array_names += null_names
     vectors = nested.find_vector_elements(job.data.dense_features, set(array_names))
     check_columns(list(vectors), array_names, rows.source)
     for name, indices in vectors.items():
@@ -205,7 +217,8 @@ class SampleDecoder:
     def plan_schema(self, schema: pa.Schema, is_text: bool, source: str) -> SchemaPlan:
         check_schema(self.job, schema, source, self.has_labels)
         plan = SchemaPlan(schema, is_text, [], [])
-        separator = self.job.data.list_separator
+        data = self.job.data
+        separator = data.list_separator
 
         def select_column(name: str, conversion: Conversion | None) -> int:
             if conversion is None:
@@ -213,13 +226,15 @@ class SampleDecoder:
             plan.conversions.append((name, conversion))
             return len(schema) + len(plan.conversions) - 1
 
-        def split_strings(values: pa.Array) -> pa.Array:
-            return split_text(columns.convert_text(values) if is_text else values, separator)
+        def split_strings(values: pa.Array, table: TableConfig) -> pa.Array:
+            return self.split_cells(columns.convert_text(values) if is_text else values, table)
 
         def convert_bags(values: pa.Array, table: TableConfig) -> pa.Array:
-            return columns.convert_elements(
-                split_strings(values), partial(convert_ids, table=table)
-            )
+            convert = partial(convert_ids, table=table, na_is_null=bool(data.na_is_null))
+            if has_unrecorded_rules(table):
+                is_delimited = is_text or separator is not None or data.format in ("csv", "tsv")
+                convert = partial(convert_unrecorded_ids, table=table, is_text=is_delimited)
+            return columns.convert_elements(split_strings(values, table), convert)
 
         for feature in self.job.features:
             data_type = schema.field(feature.name).type
@@ -230,11 +245,15 @@ class SampleDecoder:
                 conversion = None
             elif feature.name not in self.converted_names:
                 if is_text or (separator and columns.is_any_string(data_type)):
-                    conversion = split_strings
+                    conversion = partial(split_strings, table=table)
                 elif element_type in (pa.string(), pa.large_string()):
                     conversion = None
             plan.feature_indices.append(select_column(feature.name, conversion))
         return plan
+
+    def split_cells(self, values: pa.Array, table: TableConfig) -> pa.Array:
+        split = split_unrecorded_text if has_unrecorded_rules(table) else split_text
+        return split(values, self.job.data.list_separator)
 
     def describe_features(self, schema: pa.Schema, column_indices: list[int]) -> NDArray:
         descriptors = []
@@ -242,7 +261,7 @@ class SampleDecoder:
             table = self.job.tables[feature.table_index]
             data_type = schema.field(column_index).type
             element_type = columns.get_element_type(data_type)
-            padding_key = compute_padding_key(table)
+            padding_key = compute_padding_key(table, self.job.data)
             descriptors.append(
                 (
                     column_index,
@@ -348,15 +367,15 @@ class SampleDecoder:
         self, rows: RawRows, feature: Feature, bag_lengths: NDArray, weights: NDArray[np.float32]
     ) -> None:
         """Replace each entry of `weights`, the index of an ID in its list, by the ID's weight."""
-        name, separator = str(feature.weight_column), self.job.data.list_separator
+        name, table = str(feature.weight_column), self.job.tables[feature.table_index]
 
         def convert(values: pa.Array) -> pa.Array:
-            values = split_text(values, separator)
+            values = self.split_cells(values, table)
             return columns.convert_elements(values, columns.convert_numbers)
 
         values = convert_column(rows, name, convert)
         counts = count_list_elements(values)
-        id_counts = count_list_elements(split_text(rows.batch[feature.name], separator))
+        id_counts = count_list_elements(self.split_cells(rows.batch[feature.name], table))
         if len(mismatches := np.flatnonzero((counts != id_counts) & (bag_lengths > 0))):
             index = int(mismatches[0])
             problem = f"{counts[index]} weights for {id_counts[index]} IDs of {feature.name!r}"

@@ -1,6 +1,7 @@
 """The operations that commits, exports and predictions share on a PyArrow file system."""
 
 import contextlib
+import io
 from collections.abc import Iterator
 from typing import IO, TypeAlias
 
@@ -9,7 +10,7 @@ from pyarrow import fs
 
 from shardembed.system.durability import fsync_file
 
-OutputStream: TypeAlias = IO[bytes] | pa.NativeFile
+OutputStream: TypeAlias = IO[bytes] | io.RawIOBase | pa.NativeFile
 
 FLUSH_INTERVAL_BYTES = 2**25
 
@@ -21,6 +22,12 @@ def create_durable_file(filesystem: fs.FileSystem, path: str) -> Iterator[Output
         with open(path, "xb") as file:
             yield file
             fsync_file(file)
+    elif isinstance(filesystem, fs.S3FileSystem):
+        from shardembed.data.s3_upload import S3Upload  # boto3 is slow to import.
+
+        with S3Upload(filesystem, path) as upload:
+            yield upload
+            upload.complete()
     else:
         with filesystem.open_output_stream(path) as stream:
             yield stream
@@ -29,7 +36,7 @@ def create_durable_file(filesystem: fs.FileSystem, path: str) -> Iterator[Output
 def write_with_backpressure(stream: OutputStream, content: bytes | memoryview) -> None:
     """Arrow uploads in the background from an unbounded queue. A flush waits for that queue."""
     stream.write(content)
-    if stream.tell() % FLUSH_INTERVAL_BYTES < len(content):
+    if isinstance(stream, pa.NativeFile) and stream.tell() % FLUSH_INTERVAL_BYTES < len(content):
         stream.flush()
 
 
@@ -40,4 +47,20 @@ def list_file_sizes(filesystem: fs.FileSystem, directory: str) -> dict[str, int]
 
 def delete_if_exists(filesystem: fs.FileSystem, path: str) -> None:
     with contextlib.suppress(FileNotFoundError):
-        filesystem.delete_file(path)
+        if isinstance(filesystem, fs.S3FileSystem):
+            from shardembed.data.s3_upload import delete_object
+
+            delete_object(filesystem, path)
+        else:
+            filesystem.delete_file(path)
+
+
+def move_file(filesystem: fs.FileSystem, source_path: str, target_path: str) -> None:
+    """Replace the target atomically. On an object store this is a copy and a deletion."""
+    if isinstance(filesystem, fs.S3FileSystem):
+        from shardembed.data.s3_upload import copy_object
+
+        copy_object(filesystem, source_path, target_path)
+        delete_if_exists(filesystem, source_path)
+    else:
+        filesystem.move(source_path, target_path)

@@ -31,22 +31,35 @@ def resolve_filesystem(url: str | os.PathLike[str]) -> tuple[fs.FileSystem, str]
     try:
         if scheme != "s3":
             return fs.FileSystem.from_uri(os.fspath(url))
-        endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
+        ca_file = os.environ.get("AWS_CA_BUNDLE") or None
+        if ca_file and not os.path.isfile(ca_file):
+            raise OSError(f"AWS_CA_BUNDLE is {ca_file}, which is not a file")
         region = os.environ.get("AWS_REGION") or os.environ.get("AWS_DEFAULT_REGION")
         bucket, access_key = path.partition("/")[0], os.environ.get("AWS_ACCESS_KEY_ID")
-        return connect_s3(bucket, endpoint, region, access_key), path.rstrip("/")
+        return connect_s3(bucket, get_s3_endpoint(), region, ca_file, access_key), path.rstrip("/")
     except (pa.ArrowException, OSError) as error:
         raise InvalidJobError(redact_text(f"Cannot open {url}: {error}")) from None
 
 
+def get_s3_endpoint() -> str | None:
+    """An endpoint without a scheme uses HTTPS."""
+    endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
+    return f"https://{endpoint}" if endpoint and "://" not in endpoint else endpoint or None
+
+
 @functools.cache
 def connect_s3(
-    bucket: str, endpoint: str | None, region: str | None, access_key: str | None
+    bucket: str,
+    endpoint: str | None,
+    region: str | None,
+    ca_file: str | None,
+    access_key: str | None,
 ) -> fs.FileSystem:
     """Return a shared client. `access_key` is only a cache key: the AWS SDK reads credentials."""
     return fs.S3FileSystem(
         endpoint_override=endpoint,
         region=region or ("us-east-1" if endpoint else fs.resolve_s3_region(bucket)),
+        tls_ca_file_path=ca_file,
         connect_timeout=S3_CONNECT_TIMEOUT_SECONDS,
         request_timeout=S3_REQUEST_TIMEOUT_SECONDS,
     )

@@ -25,10 +25,19 @@ class GroupReader:
         self.extents, self._files = build_extents(listing), listing.files
         patterns = patterns or get_patterns(job, listing.source_key)
         self._reader = InputReader(job, patterns, extra_columns=[column])
+        # A value that is an ID of a feature is also a group.
+        tables = [job.tables[each.table_index] for each in job.features if each.name == column]
         table = TableConfig(
-            name=column, num_embeddings=KEY_COUNT, embedding_dim=1, hash=True, max_length=1
+            name=column,
+            num_embeddings=KEY_COUNT,
+            embedding_dim=1,
+            hash=True,
+            max_length=1,
+            verbatim_ids=any(each.hash and each.verbatim_ids for each in tables),
         )
-        self._decoder = SampleDecoder(Job(data=DataConfig(train=()), tables=(table,)), False)
+        na_is_null = job.data.na_is_null or any(not each.hash for each in tables)
+        data = DataConfig(train=(), na_is_null=na_is_null)
+        self._decoder = SampleDecoder(Job(data=data, tables=(table,)), False)
 
     def iterate_keys(self, extent: int) -> Iterator[NDArray[np.int64]]:
         """Values are decoded as hashed IDs. Null is NO_GROUP, and a list has its last ID's key."""

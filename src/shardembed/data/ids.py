@@ -13,13 +13,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import types
 
-from shardembed.config.job import TableConfig
+from shardembed.config.job import DataConfig, TableConfig
+from shardembed.config.null_markers import NULL_TEXTS
 from shardembed.data import columns
 from shardembed.data.columns import InvalidValueError, format_value, reject_values
 from shardembed.data.kernels import id_strings
 from shardembed.data.list_text import LIST_PATTERN
 from shardembed.errors import InvalidJobError
 
+HASHED_NULL_MARKERS = pa.array(
+    [text for text in NULL_TEXTS if text != "NA"] + [""], pa.large_string()
+)
 SIGNIFICAND_BIT_COUNTS = {16: 11, 32: 24, 64: 53}
 UUID_HYPHEN_INDICES = (8, 12, 16, 20)
 UUID_TEXT_LENGTH = 36
@@ -35,7 +39,7 @@ NON_INTEGER_REMEDIES = {
 }
 
 
-def convert_ids(values: pa.Array, table: TableConfig) -> pa.Array:
+def convert_ids(values: pa.Array, table: TableConfig, na_is_null: bool) -> pa.Array:
     """Return the integer keys of scalar `values`. Null means no lookup."""
     values = columns.unwrap_values(values)
     if types.is_integer(values.type):
@@ -57,8 +61,35 @@ def convert_ids(values: pa.Array, table: TableConfig) -> pa.Array:
         return parse_strings(values, pc.equal(pc.binary_length(values), 0), table.hash, True)
     text = pc.utf8_trim_whitespace(columns.convert_text(values))
     is_verbatim = table.hash and bool(table.verbatim_ids)
-    is_null = pc.equal(text, "") if is_verbatim else pc.is_in(text, columns.NULL_MARKERS)
+    markers = HASHED_NULL_MARKERS if table.hash and not na_is_null else columns.NULL_MARKERS
+    is_null = pc.equal(text, "") if is_verbatim else pc.is_in(text, markers)
     return parse_strings(text, is_null, table.hash, is_verbatim)
+
+
+def has_unrecorded_rules(table: TableConfig) -> bool:
+    """Whether the table was trained before 0.3.0. Without `hash`, the same IDs are valid today."""
+    return table.hash and table.verbatim_ids == "unrecorded"
+
+
+def convert_unrecorded_ids(values: pa.Array, table: TableConfig, is_text: bool) -> pa.Array:
+    """Before 0.3.0, only delimited text was trimmed, and elsewhere the empty string was an ID."""
+    values = columns.unwrap_values(values)
+    if isinstance(values.type, pa.UuidType):
+        values = values.storage
+    if not columns.is_any_string(values.type) or values.null_count == len(values):
+        return convert_ids(values, table, True)
+    if is_text:
+        return convert_ids(columns.convert_text(values), table, True)
+    return parse_strings(values.cast(pa.large_binary()), values.is_null(), True, True)
+
+
+def split_unrecorded_text(values: pa.Array, separator: str | None) -> pa.Array:
+    """Before 0.3.0, only square brackets were removed, so quotes were part of the IDs."""
+    values = columns.unwrap_values(values)
+    if separator is None or not columns.is_any_string(values.type):
+        return values
+    text = pc.ascii_trim(columns.convert_text(values), "[] ")
+    return pc.split_pattern(pc.if_else(pc.equal(text, ""), None, text), separator)
 
 
 def convert_float_ids(values: pa.Array) -> pa.Array:
@@ -134,11 +165,13 @@ def check_strings(text: pa.Array, kinds: np.ndarray, is_hashed: bool) -> None:
         )
 
 
-def compute_padding_key(table: TableConfig) -> int | None:
+def compute_padding_key(table: TableConfig, data: DataConfig) -> int | None:
     if table.padding_idx is None:
         return None
     try:
-        return convert_ids(pa.array([str(table.padding_idx)]), table)[0].as_py()
+        return convert_ids(pa.array([str(table.padding_idx)]), table, bool(data.na_is_null))[
+            0
+        ].as_py()
     except InvalidValueError as error:
         raise InvalidJobError(f"tables.{table.name}.padding_idx: {error}.") from None
 

@@ -37,6 +37,12 @@ class Listing(msgspec.Struct, frozen=True):
         return self.row_stop - self.row_start
 
 
+def list_empty_files(*listings: Listing) -> list[str]:
+    """Return the names of the files without rows. Both splits may have the same files."""
+    files = {listing.source_key: listing.files for listing in listings}
+    return [file.name for each in files.values() for file in each if not file.extent_runs]
+
+
 def get_patterns(job: Job, source_key: Split) -> tuple[str, ...]:
     patterns = getattr(job.data, source_key) or ()
     return (patterns,) if isinstance(patterns, str) else patterns

@@ -20,6 +20,7 @@ from shardembed.data.kernels.snappy import SLACK_BYTES
 from shardembed.data.nested import select_leaves
 from shardembed.data.parquet import ParquetSource
 from shardembed.errors import InvalidInputError
+from shardembed.outages import is_outage
 
 VALUE_BYTES = {"INT32": 4, "INT64": 8}
 MAX_DEFINITION_LEVEL = 3
@@ -166,7 +167,12 @@ class PageDecoder:
             ) is None:
                 return None
             reader = source.create_arrow_reader(file)
-            table = reader.read_row_group(group, plan.number_leaves, use_threads=False)
+            try:
+                table = reader.read_row_group(group, plan.number_leaves, use_threads=False)
+            except (OSError, pa.ArrowException) as error:
+                if is_outage(error):
+                    raise
+                return None  # `ParquetSource.read_rows` names the column.
         level_counts = chunks["level_count"]
         offsets, ids, id_weights = allocate_bags(len(chunks) * row_count, level_counts.sum(), False)
         page_buffer = allocate_array(np.uint8, chunks["uncompressed_size"].max() + SLACK_BYTES)

@@ -1,6 +1,7 @@
 """Listing and reading Parquet files."""
 
 import bisect
+import collections
 import functools
 import itertools
 from collections.abc import Callable, Iterator
@@ -14,7 +15,9 @@ from shardembed.data import nested
 from shardembed.data.decode import RawRows
 from shardembed.data.files import InputFile, create_changed_file_error, get_change_time
 from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.parquet_schema import find_unsupported_column
 from shardembed.errors import InvalidInputError
+from shardembed.outages import is_outage
 
 MAGIC = b"PAR1"
 TRAILER_BYTES = 8
@@ -45,7 +48,7 @@ class ParquetSource:
             self.size = file.size()
             self.footer = footer = self.read_footer(file)
         self.checksum = xxhash.xxh3_64_intdigest(footer)
-        self.metadata = pq.read_metadata(pa.BufferReader(footer))
+        self.metadata = parse_footer(url, footer)
         # `metadata.schema` creates a reference cycle, which retains the footer until a full garbage
         # collection.
         self.parquet_schema = pq.ParquetSchema(self.metadata)
@@ -113,6 +116,31 @@ class ParquetSource:
         self, leaves: list[int], start: int, stop: int, uses_threads: bool
     ) -> Iterator[RawRows]:
         """Yield rows `start` to `stop` of leaf columns, decoding only their row groups."""
+        try:
+            yield from self.iterate_batches(leaves, start, stop, uses_threads)
+        except (OSError, pa.ArrowException) as error:
+            if is_outage(error):
+                raise
+            self.check_columns(leaves, start, stop)
+            raise
+
+    def check_columns(self, leaves: list[int], start: int, stop: int) -> None:
+        """Read each column by itself, since Arrow's errors do not name one."""
+        for leaf in leaves:
+            try:
+                collections.deque(self.iterate_batches([leaf], start, stop, False), maxlen=0)
+            except (OSError, pa.ArrowException) as error:
+                if is_outage(error):
+                    raise
+                raise InvalidInputError(
+                    f"Cannot read {self.url}, column {self.parquet_schema.column(leaf).path!r}: "
+                    f"{str(error).rstrip('.')}. The file is corrupt, or Arrow does not support how "
+                    "this column was written: write it again with another encoding or library."
+                ) from None
+
+    def iterate_batches(
+        self, leaves: list[int], start: int, stop: int, uses_threads: bool
+    ) -> Iterator[RawRows]:
         groups = self.find_groups(start, stop)
         row = self.group_starts[groups.start]
         row_count = self.group_starts[groups.stop] - row
@@ -131,7 +159,7 @@ class ParquetSource:
                     yield RawRows(batch, self.url, max(first_row, start))
                 if row >= stop:
                     return
-        raise InvalidInputError(f"{self.url} ends at row {row}, before the end in its footer.")
+        raise pa.ArrowInvalid(f"the data ends at row {row}, before the end in the footer.")
 
     def find_groups(self, start: int, stop: int) -> range:
         first = bisect.bisect_right(self.group_starts, start) - 1
@@ -148,6 +176,19 @@ class ParquetSource:
             arrow_extensions_enabled=True,  # Distinguishes UUIDs from other 16-byte values.
         )
         return reader
+
+
+def parse_footer(url: str, footer: bytes) -> pq.FileMetaData:
+    try:
+        return pq.read_metadata(pa.BufferReader(footer))
+    except (OSError, pa.ArrowException) as error:
+        if (name := find_unsupported_column(footer)) is None:
+            raise
+        raise InvalidInputError(
+            f"Cannot read {url}, column {name!r}: {str(error).rstrip('.')}. Arrow needs the type "
+            "of every column, even of an unused one. Write the file without that column, or with "
+            "another library."
+        ) from None
 
 
 class LeafSelector:

@@ -91,10 +91,8 @@ def find_files(
             raise InvalidInputError(f"No input file matches {pattern}.{hint}")
         # A file that is named exactly is read even if it belongs to a table.
         if {file.name for file in files} != {rest}:
-            parents = {posixpath.dirname(file.name) for file in files}
-            matcher.table_detector.check_directories(
-                (posixpath.normpath(posixpath.join(root, parent)) for parent in parents), pattern
-            )
+            paths = [posixpath.join(root, file.name) for file in files]
+            matcher.table_detector.check_files(paths, pattern)
     return sorted(files, key=lambda file: get_sort_key(file.name))
 
 

@@ -1,11 +1,14 @@
-"""Streaming uploads to S3 of any size that S3 accepts. See journal/serving-safety.md.
+"""All requests that change S3 objects. See journal/serving-safety.md.
 
-Arrow's stream cannot be aborted, and its 10,000 parts of a fixed 10 MiB end at 97 GiB.
+Arrow's uploads cannot be aborted, end at 97 GiB, and have no checksum, which Object Lock requires.
+Each of its deletions also writes the key of the directory, beyond the rate limit of some stores.
 """
 
+import base64
 import contextlib
 import errno
 import functools
+import hashlib
 import io
 import os
 from collections.abc import Iterator
@@ -17,7 +20,11 @@ import botocore.config
 import botocore.exceptions
 from pyarrow import fs
 
-from shardembed.data.filesystem import S3_CONNECT_TIMEOUT_SECONDS, S3_REQUEST_TIMEOUT_SECONDS
+from shardembed.data.filesystem import (
+    S3_CONNECT_TIMEOUT_SECONDS,
+    S3_REQUEST_TIMEOUT_SECONDS,
+    get_s3_endpoint,
+)
 
 MIN_PART_BYTES = 10 * 2**20
 MAX_PART_BYTES = 5 * 2**30
@@ -34,14 +41,33 @@ def get_part_size(part_index: int) -> int:
 
 @functools.cache
 def create_client(region: str, aws_environment: frozenset[tuple[str, str]]) -> Any:
-    """`aws_environment` is only a cache key: boto3 reads the endpoint and credentials itself."""
+    """`aws_environment` is only a cache key: boto3 reads the credentials and the CA itself."""
     config = botocore.config.Config(
         connect_timeout=S3_CONNECT_TIMEOUT_SECONDS,
         read_timeout=S3_REQUEST_TIMEOUT_SECONDS,
         retries={"mode": "standard"},
         request_checksum_calculation="when_required",
     )
-    return boto3.Session().client("s3", region_name=region, config=config)
+    try:
+        return boto3.Session().client("s3", region, endpoint_url=get_s3_endpoint(), config=config)
+    except ValueError as error:  # The endpoint is not a valid URL.
+        raise OSError(str(error)) from error
+
+
+def get_client(filesystem: fs.S3FileSystem) -> Any:
+    environment = frozenset(item for item in os.environ.items() if item[0].startswith("AWS_"))
+    return create_client(filesystem.region, environment)
+
+
+def split_path(path: str) -> dict[str, str]:
+    bucket, _, key = path.partition("/")
+    return {"Bucket": bucket, "Key": key}
+
+
+def describe_body(content: bytearray) -> dict[str, Any]:
+    """Content-MD5 is the checksum that all S3-compatible stores accept."""
+    digest = hashlib.md5(content, usedforsecurity=False).digest()
+    return {"Body": content, "ContentMD5": base64.b64encode(digest).decode()}
 
 
 @contextlib.contextmanager
@@ -50,8 +76,12 @@ def translate_client_errors() -> Iterator[None]:
     try:
         yield
     except (botocore.exceptions.ConnectionError, botocore.exceptions.HTTPClientError) as error:
+        if "CERTIFICATE_VERIFY_FAILED" in str(error):
+            raise OSError(f"{error}. Set AWS_CA_BUNDLE for a private CA") from error
         raise OSError(errno.EIO, str(error)) from error
     except botocore.exceptions.ClientError as error:
+        if error.response["Error"].get("Code") == "NoSuchKey":
+            raise FileNotFoundError(str(error)) from error
         status = error.response["ResponseMetadata"]["HTTPStatusCode"]
         is_timeout = error.response["Error"].get("Code") == "RequestTimeout"
         if status >= 500 or status == 429 or is_timeout:
@@ -61,6 +91,18 @@ def translate_client_errors() -> Iterator[None]:
         raise OSError(str(error)) from error
 
 
+@translate_client_errors()
+def delete_object(filesystem: fs.S3FileSystem, path: str) -> None:
+    get_client(filesystem).delete_object(**split_path(path))
+
+
+@translate_client_errors()
+def copy_object(filesystem: fs.S3FileSystem, source_path: str, target_path: str) -> None:
+    get_client(filesystem).copy_object(
+        **split_path(target_path), CopySource=split_path(source_path), ChecksumAlgorithm="CRC32"
+    )
+
+
 class S3Upload(io.RawIOBase):
     """A stream that replaces the object `path` atomically in `complete`. Methods raise OSError.
 
@@ -68,14 +110,12 @@ class S3Upload(io.RawIOBase):
     """
 
     def __init__(self, filesystem: fs.S3FileSystem, path: str) -> None:
-        bucket, _, key = path.partition("/")
-        self._target = {"Bucket": bucket, "Key": key}
+        self._target = split_path(path)
         self._buffer = bytearray()
         self._parts: list[Future[dict[str, Any]]] = []
         self._executor = ThreadPoolExecutor(UPLOAD_THREAD_COUNT)
-        environment = frozenset(item for item in os.environ.items() if item[0].startswith("AWS_"))
         with translate_client_errors():
-            self._client = create_client(filesystem.region, environment)
+            self._client = get_client(filesystem)
 
     def writable(self) -> bool:
         return True
@@ -100,7 +140,7 @@ class S3Upload(io.RawIOBase):
             self._client.complete_multipart_upload(**self._target, MultipartUpload={"Parts": parts})
             del self._target["UploadId"]
         else:
-            self._client.put_object(**self._target, Body=self._buffer)
+            self._client.put_object(**self._target, **describe_body(self._buffer))
         self.close()
 
     def close(self) -> None:
@@ -117,5 +157,7 @@ class S3Upload(io.RawIOBase):
             self._target["UploadId"] = reply["UploadId"]
         if len(self._parts) >= UPLOAD_THREAD_COUNT:
             self._parts[-UPLOAD_THREAD_COUNT].result()
-        arguments = {**self._target, "PartNumber": len(self._parts) + 1, "Body": content}
-        self._parts.append(self._executor.submit(self._client.upload_part, **arguments))
+        self._parts.append(self._executor.submit(self._upload_part, len(self._parts) + 1, content))
+
+    def _upload_part(self, number: int, content: bytearray) -> dict[str, Any]:
+        return self._client.upload_part(**self._target, PartNumber=number, **describe_body(content))

@@ -1,8 +1,9 @@
 """Refuses the directories of table formats, whose log determines which files are current."""
 
+import os
 import posixpath
 import re
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from pyarrow import fs
 
@@ -33,8 +34,13 @@ class TableDetector:
             child.base_name for child in children
         }
 
-    def check_directories(self, directories: Iterable[str], pattern: str) -> None:
-        """Raise InvalidInputError if one of `directories` or of their ancestors is a table."""
+    def check_files(self, paths: Sequence[str], pattern: str) -> None:
+        """Raise InvalidInputError if one of `paths`, or its target, is below a table."""
+        directories = {posixpath.normpath(posixpath.dirname(path)) for path in paths}
+        if isinstance(self._filesystem, fs.LocalFileSystem):
+            links = filter(os.path.islink, paths)
+            directories |= {os.path.realpath(directory) for directory in directories}
+            directories |= {os.path.dirname(os.path.realpath(link)) for link in links}
         checked: set[str] = set()
         for directory in sorted(directories):
             while directory and directory not in checked:

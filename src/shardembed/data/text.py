@@ -35,6 +35,7 @@ from shardembed.errors import InvalidInputError
 BLOCK_BYTES = 4 << 20
 MAX_RECORD_BYTES = 32 << 20
 COMMON_DELIMITERS = ",;\t|"
+RARE_DELIMITERS = "\x01\x1f^~: "
 UTF8_BYTE_ORDER_MARK = b"\xef\xbb\xbf"
 QUOTE_PROBLEMS = {
     TEXT_AFTER_QUOTE: "continues after its closing quote",
@@ -85,8 +86,9 @@ class TextSource:
         max_record_count: int = sys.maxsize,
         is_erasing: bool = False,
         field_count: int = 0,
+        delimiter: str = "",
     ) -> RecordScan:
-        dialect = (ord(self.delimiter), self.data.quoting, self.data.backslash_escapes)
+        dialect = (ord(delimiter or self.delimiter), self.data.quoting, self.data.backslash_escapes)
         array = np.frombuffer(text, np.uint8)
         return RecordScan(*scan_records(array, *dialect, field_count, max_record_count, is_erasing))
 
@@ -98,6 +100,20 @@ class TextSource:
                 f"which can merge or split rows. {QUOTE_REMEDIES} If the value is intended, set "
                 "data.check_quotes = false."
             )
+
+    def check_delimiter(self, text: bytearray, scan: RecordScan) -> None:
+        """Without names from a header, only the field counts of the first block show an error."""
+        expected_count = len(self.data.column_names)
+        if 2 * (scan.field_counts == expected_count).sum() >= len(scan.field_counts):
+            return
+        for delimiter in COMMON_DELIMITERS + RARE_DELIMITERS:
+            counts = self.scan(text, field_count=expected_count, delimiter=delimiter).field_counts
+            if (counts == expected_count).sum() > 0.9 * len(counts):
+                raise InvalidInputError(
+                    f"{self.url} does not have the {expected_count} fields of data.column_names "
+                    f"with the delimiter {self.delimiter!r}. Set data.delimiter = "
+                    f"{json.dumps(delimiter)}."
+                )
 
     def read_column_names(self) -> list[str]:
         text = bytearray()
@@ -119,6 +135,8 @@ class TextSource:
             while True:
                 on_progress()
                 scan = self.scan(text, field_count=field_count)
+                if len(blocks) == 1 and self.data.column_names:
+                    self.check_delimiter(text, scan)
                 self.check_quotes(scan, blocks)
                 if byte_count := scan.byte_count:
                     row_count = len(scan.record_lines)

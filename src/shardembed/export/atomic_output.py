@@ -9,9 +9,7 @@ from typing import Any
 
 from pyarrow import fs
 
-from shardembed.data.file_operations import (
-    create_durable_file,
-)
+from shardembed.data.file_operations import create_durable_file
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.errors import ShardembedError
 from shardembed.faults import reach_fault_point
@@ -24,11 +22,8 @@ def open_atomic_output(url: str) -> Iterator[Any]:
     filesystem, path = resolve_filesystem(url)
     try:
         if filesystem.type_name == "s3":
-            from shardembed.data.s3_upload import S3Upload  # boto3 is slow to import.
-
-            with S3Upload(filesystem, path) as upload:
+            with create_durable_file(filesystem, path) as upload:
                 yield upload
-                upload.complete()
         else:
             with open_renamed_output(filesystem, path) as stream:
                 yield stream

@@ -12,6 +12,7 @@ from shardembed.data.file_operations import (
     create_durable_file,
     delete_if_exists,
     list_file_sizes,
+    move_file,
     write_with_backpressure,
 )
 from shardembed.data.filesystem import resolve_filesystem
@@ -76,9 +77,8 @@ class ExportDirectory:
             sync_directory(Path(self.path))
 
     def rename(self, source_name: str, target_name: str) -> None:
-        """Replace the target atomically. On an object store this is a copy and a deletion."""
         reach_fault_point("export.rename", file_name=source_name)
-        self.filesystem.move(self.get_path(source_name), self.get_path(target_name))
+        move_file(self.filesystem, self.get_path(source_name), self.get_path(target_name))
         self.sync()
 
     def delete(self, name: str) -> None:

@@ -2,10 +2,12 @@
 
 import datetime
 import decimal
+import itertools
 import math
 import re
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
+from types import NoneType
 from typing import Any
 
 import numpy as np
@@ -23,6 +25,12 @@ from shardembed.errors import InvalidInputError
 CHUNK_ROW_COUNT = 8192
 CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
 LIST_TYPES = (list, tuple, np.ndarray)
+PLAIN_TYPES: dict[frozenset[type], pa.DataType] = {
+    frozenset(): pa.null(),
+    frozenset([int]): pa.int64(),
+    frozenset([float]): pa.float64(),
+    frozenset([str]): pa.string(),
+}
 
 
 class RequestDecoder:
@@ -95,7 +103,7 @@ def convert_column(name: str, values: Any, separator: str | None) -> pa.Array | 
 def convert_values(values: Any, separator: str | None) -> pa.Array | pa.ChunkedArray:
     """Values that have no common Arrow type are converted to text, which has the same meaning."""
     try:
-        array = pa.array(values)
+        array = pa.array(values, find_plain_type(values))
         # Arrow converts strings among bytes to bytes, which are decoded by other rules.
         if not columns.is_binary(columns.get_element_type(array.type)) or not has_string(values):
             return array
@@ -106,6 +114,18 @@ def convert_values(values: Any, separator: str | None) -> pa.Array | pa.ChunkedA
     if not any(isinstance(cell, LIST_TYPES) for cell in cells):
         return pa.array(map(format_scalar, cells), pa.string())
     return pa.array([format_list(cell, separator) for cell in cells], pa.list_(pa.string()))
+
+
+def find_plain_type(values: Any) -> pa.DataType | None:
+    """Arrow's inference takes longer than converting a short list. None leaves it to Arrow."""
+    if not isinstance(values, list):
+        return None
+    types = frozenset(map(type, values)) - {NoneType}
+    if types != {list}:
+        return PLAIN_TYPES.get(types)
+    elements = itertools.chain.from_iterable(filter(None, values))
+    element_type = PLAIN_TYPES.get(frozenset(map(type, elements)) - {NoneType} or frozenset([int]))
+    return None if element_type is None else pa.list_(element_type)
 
 
 def has_string(values: Any) -> bool:

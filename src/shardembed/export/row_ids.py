@@ -7,7 +7,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from shardembed.config.job import DataConfig, Job, TableConfig
+from shardembed.config.job import Job, TableConfig
 from shardembed.data.columns import format_value
 from shardembed.data.decode import decode_table
 from shardembed.errors import InvalidInputError
@@ -40,7 +40,7 @@ def decode_row_ids(
     table = replace(table, feature_names=("ids",), features={}, pooling="sum", max_length=None)
     if not hash_ids:
         table = replace(table, hash=False, padding_idx=None)
-    data = DataConfig(train=(), list_separator=job.data.list_separator)
+    data = replace(job.data, dense_features=())
     batch = decode_table(
         Job(data=data, tables=(table,)), pa.table({"ids": values}), "read_rows", has_labels=False
     )

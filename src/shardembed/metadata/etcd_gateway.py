@@ -25,6 +25,8 @@ REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
 INVALID_ARGUMENT, NOT_FOUND, PERMISSION_DENIED, FAILED_PRECONDITION = 3, 5, 7, 9
 UNAUTHENTICATED = 16
 NO_SPACE_MESSAGE = "database space exceeded"
+# Its code is UNAVAILABLE before etcd 3.6, and FAILED_PRECONDITION from then on.
+LEARNER_MESSAGE = "rpc not supported for learner"
 
 
 class EtcdTls(NamedTuple):
@@ -175,6 +177,8 @@ class EtcdGateway:
         code, message = status.get("grpc_code", status.get("code")), status.get("message", line)
         if self._auth and (code == UNAUTHENTICATED or "revision of auth store is old" in message):
             self._tokens.invalidate_token(token)
+            raise AttemptError(message, may_have_applied=False)
+        if LEARNER_MESSAGE in message:
             raise AttemptError(message, may_have_applied=False)
         if NO_SPACE_MESSAGE in message:
             raise MetadataUnavailableError(

@@ -14,7 +14,7 @@ from shardembed.data.batch import SampleBatch, slice_batch
 from shardembed.data.extents import InputReader, build_extents
 from shardembed.data.groups import check_group_column
 from shardembed.data.invalid_rows import SkippedRows, SkippedSample, read_valid_batches
-from shardembed.data.listing import Listing, list_dataset
+from shardembed.data.listing import Listing, list_dataset, list_empty_files
 from shardembed.data.overlap import check_held_out
 from shardembed.data.sampling import read_sample_batches
 from shardembed.data.schedule import StepSchedule
@@ -99,6 +99,9 @@ def run_checks(
         check_group_column(job, eval_listing)
         check_held_out(job, listing, eval_listing)
         yield Check("evaluation data", description)
+    if names := list_empty_files(listing, eval_listing):
+        result = f"{len(names):,} have no rows and will be skipped, such as {names[0]}"
+        yield Check("empty files", result, is_warning=True)
     if skipped.row_count:
         lines = [f"{skipped.row_count:,} will be skipped", *skipped.messages]
         yield Check("invalid rows", "\n".join(lines))
@@ -135,3 +138,8 @@ def run_checks(
         f"{parameter_count:,} dense parameters, deterministic, loss "
         f"{trainer.progress.train_loss:.4f} on {micro_batch.sample_count} samples at seeded values",
     )
+    types = (
+        f"{name} is {'a raw value' if name in trainer.dense_layout.raw_labels else 'a logit'}"
+        for name in job.data.label_names
+    )
+    yield Check("outputs", f"{', '.join(types)}; only logits are served with a sigmoid")

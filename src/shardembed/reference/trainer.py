@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -25,7 +26,7 @@ from shardembed.data.batch import SampleBatch, permute_batch, slice_batch
 from shardembed.data.groups import GroupReader, check_group_column
 from shardembed.data.interleaving import compute_interleaved_order, predict_interleaved
 from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
-from shardembed.data.listing import list_dataset
+from shardembed.data.listing import list_dataset, list_empty_files
 from shardembed.data.overlap import check_held_out
 from shardembed.data.reader import iterate_batches, iterate_loader
 from shardembed.data.sample_loader import SampleLoader
@@ -389,6 +390,7 @@ def run_reference(
         model_digest=trainer.get_digest(),
         stop_reason="completed" if is_complete else "max_steps",
         train_loss=progress.train_loss,
+        empty_file_count=len(list_empty_files(train_listing, eval_listing)) or msgspec.UNSET,
     )
     summary = summary.add_skipped_rows(skipped)
     summary = summary.add_evaluation(evaluation, baseline.served_result if baseline else None)

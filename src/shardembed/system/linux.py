@@ -83,9 +83,14 @@ def read_memory_limit(
     membership_path: Path = MEMBERSHIP_PATH, cgroup_root: Path = CGROUP_ROOT
 ) -> int:
     """Return the physical memory, or the lowest limit of this process's cgroups if that is less."""
-    limits = read_cgroup_limits(
-        "memory", ["memory.limit_in_bytes"], "memory.max", membership_path, cgroup_root
-    )
+    # Above memory.high, the kernel throttles a cgroup whose memory it cannot reclaim.
+    limits = [
+        limit
+        for name in ("memory.max", "memory.high")
+        for limit in read_cgroup_limits(
+            "memory", ["memory.limit_in_bytes"], name, membership_path, cgroup_root
+        )
+    ]
     physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return min([physical_bytes, *(limit for (limit,) in limits)])
 

@@ -47,6 +47,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     committed_samples: int = 0
     skipped_sample_count: int | UnsetType | None = UNSET
     skipped_rows: list[str] | UnsetType | None = UNSET
+    empty_file_count: int | UnsetType = UNSET  # Omitted if 0.
     model_digest: str | None = None
     stop_reason: StopReason
     train_loss: float | None = None

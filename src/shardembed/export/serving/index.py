@@ -20,7 +20,7 @@ from shardembed.config.job import (
 INDEX_FILE_NAME = "serving.json"
 PROGRAM_FILE_NAME = "dense.pt2"
 FORMAT = "shardembed-serving-2"
-# The defaults of the fields below are the rules of the first format.
+# The defaults of `ServingIndex` are the rules of the first format.
 READABLE_FORMATS = ("shardembed-serving-1", FORMAT)
 
 TableType = Literal["float32", "float16", "int8"]
@@ -64,6 +64,8 @@ class ServingIndex(Struct, frozen=True, dict=True):
     features: tuple[Feature, ...]
     tables: list[ServingTable]
     checksums: dict[str, int]  # The CRC-32 of each file.
+    na_is_null: bool = True
+    data_format: Literal["auto", "parquet", "csv", "tsv"] = "auto"
 
     @cached_property
     def job(self) -> Job:
@@ -92,6 +94,8 @@ class ServingIndex(Struct, frozen=True, dict=True):
             dense_features=self.dense_features,
             dense_transform=self.dense_transform,
             list_separator=self.list_separator,
+            na_is_null=self.na_is_null,
+            format=self.data_format,
         )
         training = TrainingConfig(exchange_bits=self.exchange_bits)
         return Job(data=data, tables=tables, training=training)

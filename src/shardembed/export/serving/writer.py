@@ -7,7 +7,7 @@ import zlib
 import msgspec
 import safetensors.numpy
 
-from shardembed.config.job import TableConfig
+from shardembed.config.job import DataConfig, TableConfig
 from shardembed.data.ids import compute_padding_key
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
@@ -66,11 +66,13 @@ def write_serving_export(
         dense_features=job.data.dense_features,
         dense_transform=job.data.dense_transform,
         list_separator=job.data.list_separator,
+        na_is_null=bool(job.data.na_is_null),
+        data_format=job.data.format,
         exchange_bits=job.training.exchange_bits,
         batch_size=program.batch_size,
         is_batch_size_fixed=program.is_batch_size_fixed,
         features=job.features,
-        tables=[describe_table(table, base) for table in job.tables],
+        tables=[describe_table(table, job.data, base) for table in job.tables],
         checksums={PROGRAM_FILE_NAME: zlib.crc32(program.content)},
     )
     with translate_write_errors(directory.url):
@@ -112,10 +114,10 @@ def open_base(url: str | os.PathLike[str], dtype: TableType) -> Base:
     return TrainedTables(load_model(url), dtype)
 
 
-def describe_table(table: TableConfig, base: Base | None) -> ServingTable:
+def describe_table(table: TableConfig, data: DataConfig, base: Base | None) -> ServingTable:
     row_count, width = base.shapes.get(table.name, (0, 0)) if base else (0, 0)
     extends_base = width == table.embedding_dim and row_count <= table.num_embeddings
-    padding_key = compute_padding_key(table)
+    padding_key = compute_padding_key(table, data)
     return ServingTable(
         name=table.name,
         num_embeddings=table.num_embeddings,
