@@ -47,7 +47,9 @@ def test_training_resumes_without_two_disks_and_publishes(release):
     assert (summary["committed_step"], summary["model_digest"]) == (6, FINAL_DIGEST)
     assert release.read_events("training_started")[-1]["step"] == 3
     assert summary["warm_start_metrics"]["label"]["auc"] == pytest.approx(0.7464574898785425)
-    assert shardembed.load_model(release.output_directory).summary["model_digest"] == FINAL_DIGEST
+    model = shardembed.load_model(release.output_directory)
+    assert model.summary["model_digest"] == FINAL_DIGEST
+    assert not model.read_rows("country", ["NA"]).any()  # That release read it as null.
 
 
 def test_previous_export_is_restored(release):

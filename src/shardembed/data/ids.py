@@ -21,9 +21,7 @@ from shardembed.data.kernels import id_strings
 from shardembed.data.list_text import LIST_PATTERN
 from shardembed.errors import InvalidJobError
 
-HASHED_NULL_MARKERS = pa.array(
-    [text for text in NULL_TEXTS if text != "NA"] + [""], pa.large_string()
-)
+HASHED_NULL_MARKERS = pa.array([None, "", *set(NULL_TEXTS) - {"NA"}], pa.large_string())
 SIGNIFICAND_BIT_COUNTS = {16: 11, 32: 24, 64: 53}
 UUID_HYPHEN_INDICES = (8, 12, 16, 20)
 UUID_TEXT_LENGTH = 36

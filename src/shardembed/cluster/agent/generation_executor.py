@@ -39,6 +39,7 @@ from shardembed.cluster.common.messages import (
     TrainResult,
     get_commit_key,
 )
+from shardembed.config.id_rules import adopt_unrecorded_settings
 from shardembed.config.job import Route
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSampleQueue
@@ -298,6 +299,9 @@ class GenerationExecutor:
                     self._host.job, pool, vector_rates, self._cancellation.raise_if_canceled
                 )
             case Restore():
+                self._host.job = adopt_unrecorded_settings(
+                    self._host.job, command.unrecorded_settings
+                )
                 return self._restore_shards(command)
             case Train():
                 prepared = self._prepared.sort_files(command.progress.file_order)

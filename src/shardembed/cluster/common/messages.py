@@ -7,6 +7,7 @@ from msgspec import Struct
 from shardembed.checkpoint.format.records import HostCommit, Segment
 from shardembed.cluster.common.commit_interval import CommitHistory
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
+from shardembed.config.id_rules import UnrecordedSettings
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSample
 from shardembed.models.metrics import EvaluationResult
@@ -138,6 +139,7 @@ class Restore(Struct, frozen=True, tag=True):
     is_full: bool
     # If set, the hosts load nothing. They undo later steps, and commit it unless the head has it.
     live_progress: TrainingProgress | None = None
+    unrecorded_settings: UnrecordedSettings = ()  # Of the commit's job.
 
 
 class RestoreResult(Struct, frozen=True):

@@ -38,8 +38,10 @@ from shardembed.cluster.coordinator.model_publisher import ModelPublisher
 from shardembed.cluster.coordinator.plan_search import release_heap_memory
 from shardembed.cluster.coordinator.planning import MemberPlacement, Planning
 from shardembed.cluster.coordinator.result_collector import ResultCollector
+from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
+from shardembed.data.listing import list_empty_files
 from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.storage.shards import has_same_placement
@@ -116,13 +118,16 @@ class GenerationDriver:
         if manifest:
             cluster_state = decode_cluster_state(manifest)
             check_commit(manifest, cluster_state, self._host.job, prepared)
+            names = list_unrecorded_settings(manifest.job)
+            self._host.job = adopt_unrecorded_settings(self._host.job, names)
             self._update_state(committed_disk_ids=frozenset(cluster_state.disk_ids))
         publisher = self._publisher
         if outcome := publisher.begin_generation(self._state.head, cluster_state):
             return outcome
         self._update_state(deadline=publisher.deadline)
         skipped_rows = cluster_state.skipped_rows if cluster_state else SkippedRows()
-        self._update_state(skipped_rows=skipped_rows)
+        empty_files = list_empty_files(prepared.listing, prepared.eval_listing)
+        self._update_state(skipped_rows=skipped_rows, empty_file_count=len(empty_files))
         skipped_rows.check_limit(self._host.job)
         members = self.request.members
         disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
@@ -159,7 +164,13 @@ class GenerationDriver:
             is_redundant=commits.is_redundant,
         )
         live_progress = live_state.progress if live_state else None
-        restore = Restore(plan, manifest is not None, self.request.is_full_restore, live_progress)
+        restore = Restore(
+            plan,
+            manifest is not None,
+            self.request.is_full_restore,
+            live_progress,
+            unrecorded_settings=list_unrecorded_settings(self._host.job),
+        )
         results: list[RestoreResult] = self._run_command(restore, RestoreResult)
         if manifest and not self._state.has_live_state:
             commits.check_digests([result.digest for result in results])

@@ -43,6 +43,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     # The `time.monotonic()` at which the running call of the metadata store began.
     store_call_time: float | None = None
     skipped_rows: SkippedRows | None = None  # None until the manifest has been read.
+    empty_file_count: int = 0
     baseline: Baseline | None = None
     deadline: Deadline | None = None  # Also None until the manifest has been read.
     # If this generation runs no step, the Unix time of the job's last commit.
@@ -72,6 +73,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
         summary = msgspec.structs.replace(
             build_summary(self.head, stop_reason, recovery_count),
             train_loss=self.progress.train_loss if self.progress else None,
+            empty_file_count=self.empty_file_count or msgspec.UNSET,
             warm_start_report=list(self.warm_start_report) or msgspec.UNSET,
         )
         summary = summary.add_skipped_rows(self.skipped_rows)
