@@ -105,6 +105,7 @@ def test_table_defaults_and_name_ranges(load):
         ("data.delimiter=\\t", ["data.delimiter", "double quotes"]),
         ("model.factory=build", ["package.module:function"]),
         ("training.stop_at_deadline=true", ["training.deadline"]),
+        ("plan={relocation=true,route='direct'}", ["plan.relocation", "plan.route", '"direct"']),
         ("seed", ["section.key=value"]),
         ("data.train.x=1", ["train is not a section"]),
     ],

@@ -40,6 +40,7 @@ def reference_digest(job):
     "settings",
     [
         {},
+        {"relocation": False},
         {"sharding": "row_wise", "scheme": "pooled"},
         {"sharding": "row_column_wise", "scheme": "dedup"},
         {"sharding": "column_wise", "packing": False},
@@ -61,4 +62,6 @@ def test_bytes_and_counters_match_the_prediction(job, cluster, reference_digest,
     for name in COUNTER_NAMES:
         measured = [np.mean([getattr(r, name) for r in hooks.reports]) for hooks in cluster.hooks]
         predicted = [getattr(host, name) for host in estimate.hosts]
+        if plan.relocation_pool_row_count:  # The running job decides which host holds a row.
+            predicted, measured = [sum(predicted)], [sum(measured)]
         assert predicted == pytest.approx(measured, abs=0.05 * np.mean(measured)), name

@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from shardembed.data.workloads import SyntheticTable
 from shardembed.planner.cluster import HostDescription, KernelTimes, RowTimes
 from shardembed.planner.exchange_settings import estimate_plan
 from tests.support.planning import (
@@ -11,6 +12,7 @@ from tests.support.planning import (
     create_checked_plan,
     draw_statistics,
     draw_workload,
+    force_settings,
 )
 
 JOB = build_job(SMALL_TABLES)
@@ -80,3 +82,11 @@ def test_only_a_clearly_slower_host_gets_less_work(factor, is_relieved):
     cluster = build_measured_cluster([scale_times(1), None, scale_times(1), scale_times(factor)])
     *others, slow = create_checked_plan(job, statistics, cluster).estimate.hosts
     assert (slow.served_row_count < 0.9 * others[0].served_row_count) == is_relieved
+
+
+@pytest.mark.parametrize("used_row_count", [2, 3, 5, 7])
+def test_a_relocated_shard_without_lookups_costs_no_time(used_row_count):
+    job = build_job((SyntheticTable("tag", 1000),), batch_size=32)
+    job = force_settings(job, relocation=True, sharding="row_wise", scheme="dedup", hot_rows=0)
+    statistics = draw_statistics((SyntheticTable("tag", used_row_count),))
+    assert create_checked_plan(job, statistics, build_cluster(16)).estimate.step_seconds < 0.1

@@ -26,4 +26,5 @@ def prefer_relocation():
     """A small job relocates rows."""
     relocated_plan.MIN_RELOCATION_LINK_SPEEDUP = relocation.MIN_LINK_UTILIZATION = 0
     relocated_plan.MAX_RELOCATION_SLOWDOWN = plan_reviewer.WINDOW_STEP_COUNT = 10**6
+    relocated_plan.MAX_RELOCATION_CPU_FRACTION = 10**6
     relocation.MIN_TABLE_GAIN = -100

@@ -124,6 +124,10 @@ def validate_job(job: Job) -> None:
         job.data.eval or job.data.eval_fraction or job.evaluation == EvaluationConfig(),
         "[evaluation] requires data.eval or data.eval_fraction.",
     )
+    require(
+        job.plan.relocation is not True or job.plan.route != "direct",
+        'plan.relocation = true cannot be combined with plan.route = "direct".',
+    )
     validate_columns(job)
     validate_training(job)
     validate_model_sizes(job.model)

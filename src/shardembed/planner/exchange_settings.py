@@ -93,7 +93,7 @@ def choose_exchange_settings(
 
     def get_rank(candidate: tuple[CostModel, int]) -> tuple[bool, float]:
         costs = candidate[0].compute_step_costs(candidate[1])
-        seconds = float(costs.compute_step_seconds()) * (1 + MIN_ROUND_GAIN * costs.round_count)
+        seconds = costs.compute_step_seconds() * (1 + MIN_ROUND_GAIN * costs.round_count)
         return costs.message_count > get_message_limit(profile), seconds
 
     model, round_count = min(

@@ -17,6 +17,8 @@ from shardembed.storage.plan import MAX_RELOCATED_ROW_COUNT, TablePlan
 # exact and the one of its CPU time is not, so a step may be predicted to be slightly slower.
 MIN_RELOCATION_LINK_SPEEDUP = 1.04
 MAX_RELOCATION_SLOWDOWN = 1.02
+# Where the cores are the limit, relocation was measured to be much slower than predicted.
+MAX_RELOCATION_CPU_FRACTION = 0.85
 
 
 def build_relocated_plan(
@@ -59,5 +61,6 @@ def add_relocation(
     is_preferred = profile.job.plan.relocation is True or (
         old.link_seconds > MIN_RELOCATION_LINK_SPEEDUP * new.link_seconds
         and new.step_seconds < MAX_RELOCATION_SLOWDOWN * old.step_seconds
+        and new.compute_seconds < MAX_RELOCATION_CPU_FRACTION * old.step_seconds
     )
     return relocated if is_preferred else stationary

@@ -170,7 +170,8 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     lookups = sharded[:, LOOKUPS] + replicated[:, LOOKUPS]
     local_lookups = lookups * (1 - remote_share)
     # A row that a step uses several times is mostly read from a cache.
-    first_fractions = (sharded + replicated)[:, UPDATES] / np.maximum(lookups, 1e-30)
+    first_counts = np.minimum((sharded + replicated)[:, UPDATES], lookups)
+    first_fractions = first_counts / np.maximum(lookups, 1e-30)
     read *= first_fractions + (1 - first_fractions) * constants.cached_read_factor
     indexed_rows = remote_share * requested_rows + local_lookups * is_trained
     remote_addends = remote_share * (bag_requests + row_lookups + replicated[:, LOOKUPS])

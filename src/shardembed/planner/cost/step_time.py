@@ -6,21 +6,20 @@ from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike
 
 from shardembed.planner.cluster import REFERENCE_WIDTH, ModelConstants
 from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray
 from shardembed.planner.cost.traffic import Phase, TrafficModel
 
 # The indices of `StepCosts.byte_seconds`. Phases that are not listed run ahead of their step.
-MOVES, REPLIES, GRADIENTS, FINAL, BACKGROUND = range(5)
+REPLIES, GRADIENTS, BLOCK_SUMS, FINAL, BACKGROUND = range(5)
 PHASE_GROUPS = {
-    "late_moves": MOVES,
+    "late_moves": REPLIES,
     "replies": REPLIES,
     "gradients": GRADIENTS,
     "dense_gradients": FINAL,
     "parameters": FINAL,
-    "block_sums": FINAL,
+    "block_sums": BLOCK_SUMS,
 }
 
 
@@ -53,43 +52,28 @@ class StepCosts(NamedTuple):
     compute_seconds: float  # All CPU time.
     straggler_factor: float
 
-    def compute_link_seconds(
-        self, byte_factor: ArrayLike = 1.0, message_factor: ArrayLike = 1.0
-    ) -> list[FloatArray]:
+    def compute_link_seconds(self) -> FloatArray:
         """One message is handled while another is on the link, so the larger cost dominates."""
-        return [
-            np.hypot(np.multiply(byte_factor, first), np.multiply(message_factor, second))
-            for first, second in zip(self.byte_seconds, self.message_seconds, strict=True)
-        ]
+        return np.hypot(self.byte_seconds, self.message_seconds)
 
-    def compute_step_seconds(
-        self, byte_factor: ArrayLike = 1.0, message_factor: ArrayLike = 1.0
-    ) -> FloatArray:
-        """Return the step time if bytes and messages take these multiples of their link time.
-
-        Workers run whichever task is ready, so the time is that of the busiest resource or of the
-        longest chain of dependent parts.
-        """
-        moves, replies, gradients, final, background = self.compute_link_seconds(
-            byte_factor, message_factor
-        )
+    def compute_step_seconds(self) -> float:
+        """Return the time of the busiest resource, or of the longest chain of dependent parts."""
+        replies, gradients, block_sums, final, background = self.compute_link_seconds()
         constants, round_share, slowdown = (
             self.constants,
             1 / self.round_count,
             self.straggler_factor,
         )
-        overhead = self.delay_seconds + np.multiply(message_factor, self.latency_seconds)
+        overhead = self.delay_seconds + self.latency_seconds
         encode, update = slowdown * self.exchange_seconds / 2, slowdown * self.update_seconds
         # The rows of the last round are updated between its gradients and the next replies.
         link_gap = constants.tail_factor * round_share * (update + encode) + overhead
-        link_path = moves + replies + gradients + final + np.maximum(background, link_gap)
+        link_path = replies + gradients + block_sums + final + max(background, link_gap)
         # No row is updated before the last micro-batch of all hosts has finished.
-        last_round = np.maximum(
-            final + round_share * (gradients + update), round_share * encode + update
-        )
+        last_round = max(final + round_share * (gradients + update), round_share * encode + update)
         worker_path = (
-            moves
-            + np.maximum(round_share * replies, encode)
+            block_sums
+            + max(round_share * replies, encode)
             + slowdown * (self.model_seconds + self.dense_update_seconds)
             + (1 - round_share) * encode
             + last_round
@@ -97,9 +81,9 @@ class StepCosts(NamedTuple):
             + overhead
         )
         stall_seconds = constants.stall_factor * round_share * (replies + gradients)
-        worker_path = np.maximum(worker_path, slowdown * self.compute_seconds + stall_seconds)
+        worker_path = max(worker_path, slowdown * self.compute_seconds + stall_seconds)
         # Both vary from step to step, so their expected maximum is larger than either.
-        return np.linalg.norm([link_path, worker_path], constants.overlap_exponent, axis=0)
+        return float(np.linalg.norm([link_path, worker_path], constants.overlap_exponent))
 
 
 def compute_dense_seconds(profile: AccessProfile) -> FloatArray:
@@ -182,7 +166,8 @@ class TimeModel(TrafficModel):
             group = PHASE_GROUPS.get(phase.name, BACKGROUND)
             byte_counts[group] += self.compute_link_bytes(phase, round_count)
             message_counts[group] += self.count_messages(phase, round_count)
-            hop_counts[group] += 2 if phase.route == "grid" else 1
+            if phase.name != "late_moves":  # No reply waits for them.
+                hop_counts[group] += 2 if phase.route == "grid" else 1
         hop_count = max(hop_counts[:FINAL].sum(), hop_counts[FINAL])
 
         parallel_counts = np.minimum(profile.worker_counts, profile.core_counts)

@@ -24,6 +24,10 @@ from shardembed.storage.plan import Plan
 # Interface bytes per payload byte: TCP/IP headers and acknowledgements.
 LINK_OVERHEAD_FACTOR = 1.005
 MESSAGE_HEADER_BYTES = 200
+# Managers give shared rows to users that are not late (training/host_delays.py). That changes the
+# bytes which a host serves for them by up to this fraction.
+HELD_BYTES_RANGE = 0.75
+LEVELING_STEP_COUNT = 20
 
 
 class Phase(NamedTuple):
@@ -61,6 +65,21 @@ def compute_sample_bytes(profile: AccessProfile) -> float:
     return float(id_bits / 8 + profile.batch_size * (length_bits / 8 + 4 * float_count))
 
 
+def level_held_bytes(
+    held_bytes: FloatArray, owned_bytes: FloatArray, link_rates: FloatArray
+) -> FloatArray:
+    """Redistribute `held_bytes` so that hosts need equal times for them and `owned_bytes`."""
+    if not held_bytes.any():
+        return held_bytes
+    limits = ((1 - HELD_BYTES_RANGE) * held_bytes, (1 + HELD_BYTES_RANGE) * held_bytes)
+    low, high = 0.0, ((owned_bytes + limits[1]) / link_rates).max()
+    for _ in range(LEVELING_STEP_COUNT):
+        seconds = (low + high) / 2
+        leveled = np.clip(seconds * link_rates - owned_bytes, *limits)
+        low, high = (seconds, high) if leveled.sum() < held_bytes.sum() else (low, seconds)
+    return leveled
+
+
 @dataclass(frozen=True, eq=False)
 class TrafficModel:
     """The traffic of `plan` for any round count. `shapes` and `loads` describe its shards."""
@@ -89,12 +108,13 @@ class TrafficModel:
             owner_replies, requester_replies = self.split_by_direction(loads.reply_bytes * mask)
             owner_sums, requester_sums = self.split_by_direction(loads.gradient_bytes * mask)
             shared = (loads.shared_row_bytes @ mask) / 2 * self.profile.sample_shares
+            held = level_held_bytes(shared, owner_replies, self.profile.link_rates)
             phases += [
                 Phase("ids", route, requester_ids, owner_ids),
                 Phase(
                     "replies",
                     route,
-                    owner_replies + shared,
+                    owner_replies + held,
                     requester_replies + shared,
                     has_rounds=True,
                 ),
@@ -102,7 +122,7 @@ class TrafficModel:
                     "gradients",
                     route,
                     requester_sums + shared,
-                    owner_sums + shared,
+                    owner_sums + held,
                     has_rounds=True,
                 ),
             ]
