@@ -56,7 +56,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import AbortedError, PeerError
 from shardembed.export.rows import RowChunk
-from shardembed.planner.cost.memory import MAX_DATA_STRIPE_COUNT, get_snapshot_budget
+from shardembed.storage.commit_sizes import MAX_DATA_STRIPE_COUNT, get_snapshot_budget
 from shardembed.storage.plan import Plan
 from shardembed.storage.row_keys import RowKeys, build_row_keys
 from shardembed.storage.shards import LocalShard, ShardStore

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from shardembed.planner.cost.memory import SNAPSHOT_STEP_BYTES
+from shardembed.storage.commit_sizes import SNAPSHOT_STEP_BYTES
 from shardembed.storage.shards import LocalShard
 
 # The lowest slots are used first, and the others only while the disk is slow. Besides the rows of

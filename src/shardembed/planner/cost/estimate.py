@@ -13,6 +13,7 @@ from shardembed.planner.cost.access_profile import (
     FloatArray,
 )
 from shardembed.planner.cost.step_time import TimeModel, compute_dense_seconds
+from shardembed.storage.commit_sizes import get_snapshot_budget
 
 MAX_COMMIT_COST_FRACTION = 0.05
 # The fields of HostEstimate that running hosts count.
@@ -107,7 +108,7 @@ class CostModel(TimeModel):
             + memory.compute_requester_buffer_bytes(profile, loads),
             "snapshot_bytes": np.array(
                 [
-                    memory.get_snapshot_budget(size, profile.job.commit.buffer_fraction)
+                    get_snapshot_budget(size, profile.job.commit.buffer_fraction)
                     for size in shard_bytes
                 ]
             ),

@@ -9,6 +9,11 @@ from shardembed.data.sample_loader import count_decoding_threads
 from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES
 from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
 from shardembed.planner.cost.loads import ShardLoads
+from shardembed.storage.commit_sizes import (
+    MAX_DATA_STRIPE_COUNT,
+    MIN_SNAPSHOT_BYTES,
+    SNAPSHOT_STEP_BYTES,
+)
 from shardembed.storage.plan import TablePlan
 
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
@@ -34,21 +39,10 @@ OWNER_INDEX_BYTES = 95
 # Each thread decodes whole batches of a row group. Per lookup of one sample.
 READER_BYTES = 8192 * 30
 MAX_READER_BYTES = 240 * 2**20
-# For the rows of the steps that run before the commit has read anything.
-SNAPSHOT_STEP_BYTES = 2**27
-MIN_SNAPSHOT_BYTES = 2**24
 # Files of incremental commits and of a running compaction, relative to one full commit.
 COMMIT_FILE_FACTOR = 3.0
 # File bytes per byte of weights and optimizer state.
 COMMIT_PACKING_FACTOR = 0.85
-# More stripes save under 12% of the traffic, and make a degraded read involve more hosts.
-MAX_DATA_STRIPE_COUNT = 8
-
-
-def get_snapshot_budget(shard_bytes: float, buffer_fraction: float) -> int:
-    """Return the size of a host's copy-on-write buffer."""
-    budget = min(shard_bytes, shard_bytes * buffer_fraction + SNAPSHOT_STEP_BYTES)
-    return max(int(budget), MIN_SNAPSHOT_BYTES)
 
 
 def compute_process_bytes(profile: AccessProfile) -> FloatArray:

@@ -1,0 +1,13 @@
+"""The limits of a host's commits, which the planner also needs to predict memory and traffic."""
+
+# For the rows of the steps that run before the commit has read anything.
+SNAPSHOT_STEP_BYTES = 2**27
+MIN_SNAPSHOT_BYTES = 2**24
+# More stripes save under 12% of the traffic, and make a degraded read involve more hosts.
+MAX_DATA_STRIPE_COUNT = 8
+
+
+def get_snapshot_budget(shard_bytes: float, buffer_fraction: float) -> int:
+    """Return the size of a host's copy-on-write buffer."""
+    budget = min(shard_bytes, shard_bytes * buffer_fraction + SNAPSHOT_STEP_BYTES)
+    return max(int(budget), MIN_SNAPSHOT_BYTES)
