@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
-from shardembed import load_model
+from shardembed import load_model, train
 from shardembed.errors import InvalidJobError
 from shardembed.export.serving.serving_model import ServingModel
 from shardembed.export.serving.writer import write_serving_export
@@ -136,3 +137,13 @@ def test_rounding_of_a_large_constant_is_accepted(tmp_path, monkeypatch):
     monkeypatch.setenv("TEST_SCALE", "1.0000002")
     scores = load_model(tmp_path / "model").predict({"history": HISTORIES})
     np.testing.assert_array_equal(scores, expected)
+
+
+def test_resume_with_a_changed_constant_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setenv("TEST_SCALE", "2")
+    job = train_model(tmp_path, "vectors.mean(1)", "self.s = torch.tensor([1, read_scale()])")
+    train(job, state_dir=tmp_path / "state")
+    job = replace(job, training=replace(job.training, epochs=2))
+    monkeypatch.setenv("TEST_SCALE", "3")
+    with pytest.raises(InvalidJobError, match="constant 's'"):
+        train(job, state_dir=tmp_path / "state")

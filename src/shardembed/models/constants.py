@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping
 
 import numpy as np
 import torch
+import xxhash
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
@@ -26,8 +27,7 @@ from shardembed.models.runner import DenseRunner
 # Every manifest contains them.
 MAX_STORED_BYTES = 2**18
 PROJECTION_COUNT = 2
-# Functions such as sin and exp differ in their last bits between CPUs and PyTorch releases.
-PROJECTION_TOLERANCE = 1e-5
+CHUNK_VALUE_COUNT = 2**20
 LOGIT_TOLERANCE = 1e-4
 PROBE_SAMPLE_COUNT = 8
 PROBE_DENSE_SCALES = (1.0, 1000.0)
@@ -46,7 +46,8 @@ def iterate_attributes(module: nn.Module) -> Iterator[tuple[str, nn.Module, str,
 
 
 def iterate_arrays(path: str, value: object, depth: int = 0) -> Iterator[tuple[str, NDArray]]:
-    if isinstance(value, Tensor) and not isinstance(value, nn.Parameter):
+    # A tensor that requires a gradient is derived from parameters, as in weight normalization.
+    if isinstance(value, Tensor) and not value.requires_grad:
         tensor = value.detach().to_dense()
         yield path, (tensor.float() if tensor.dtype == torch.bfloat16 else tensor).numpy()
     elif isinstance(value, np.ndarray) and value.dtype.kind in "biufc":
@@ -76,27 +77,21 @@ def describe_array(array: NDArray, is_stored: bool = False) -> ArrayConstant:
     content = array.tobytes() if is_stored else None
     if array.dtype.kind != "f":
         return ArrayConstant(str(array.dtype), array.shape, content, hash_array(array))
-    values = array.astype(np.float64).ravel()
-    is_finite = np.isfinite(values)
-    finite = np.where(is_finite, values, 0)
-    # Relative to each value, so that a mask of -1e9 does not hide the others.
-    finite = np.arcsinh(finite / (np.median(np.abs(finite[finite != 0])) if finite.any() else 1))
-    projections = [
-        (finite * (draw_values(len(finite), key) - 0.5)).sum() for key in range(PROJECTION_COUNT)
-    ]
-    norms = [np.sqrt(np.square(finite).sum()), np.abs(values[is_finite]).max(initial=0)]
-    checksum = hash_array(np.nan_to_num(np.where(is_finite, 0, values)))
-    summary = tuple(map(float, norms + projections))
-    return ArrayConstant(str(array.dtype), array.shape, content, checksum, summary)
-
-
-def is_equivalent(stored: ArrayConstant, current: ArrayConstant) -> bool:
-    keys = [(each.dtype, each.shape, each.checksum) for each in (stored, current)]
-    if keys[0] != keys[1] or not stored.summary:
-        return keys[0] == keys[1]
-    norm, magnitude = stored.summary[:2]
-    tolerances = PROJECTION_TOLERANCE * np.array([norm, magnitude, *[norm] * PROJECTION_COUNT])
-    return bool((np.abs(np.subtract(stored.summary, current.summary)) <= tolerances).all())
+    values, checksum = array.ravel(), xxhash.xxh3_64()
+    magnitudes = np.abs(values[:: 1 + len(values) // CHUNK_VALUE_COUNT].astype(np.float64))
+    magnitudes = magnitudes[np.isfinite(magnitudes) & (magnitudes > 0)]
+    scale = float(np.median(magnitudes)) if len(magnitudes) else 1.0
+    sums = np.zeros(1 + PROJECTION_COUNT)
+    for start in range(0, len(values), CHUNK_VALUE_COUNT):
+        chunk = values[start : start + CHUNK_VALUE_COUNT].astype(np.float64)
+        is_finite = np.isfinite(chunk)
+        checksum.update(np.nan_to_num(np.where(is_finite, 0, chunk)).data)
+        # Logarithmic for large values, so that a mask of -1e9 does not hide the others.
+        chunk = np.arcsinh(np.where(is_finite, chunk, 0) / scale)
+        factors = [draw_values(len(chunk), start + key) - 0.5 for key in range(PROJECTION_COUNT)]
+        sums += [(chunk * each).sum() for each in (chunk, *factors)]
+    summary = (scale, math.sqrt(sums[0]), *sums[1:].tolist())
+    return ArrayConstant(str(array.dtype), array.shape, content, checksum.hexdigest(), summary)
 
 
 def compute_probe_logits(runner: DenseRunner, input_factor: float = 1.0) -> list[NDArray]:
@@ -179,7 +174,7 @@ def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
     )
     arrays = collect_arrays(runner.module)
     for path, stored in constants.arrays.items():
-        if path in arrays and not is_equivalent(stored, describe_array(arrays[path])):
+        if path in arrays and not stored.is_equivalent(describe_array(arrays[path])):
             raise InvalidJobError(
                 f"The constant {path!r} of the model differs from its value in training. {remedy}."
             )

@@ -8,6 +8,9 @@ from numpy.typing import NDArray
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
 
+# Functions such as sin and exp differ in their last bits between CPUs and PyTorch releases.
+CONSTANT_TOLERANCE = 1e-5
+
 
 class DenseTensor(Struct, frozen=True):
     """A parameter or buffer, flattened in C order and zero-padded to whole rows."""
@@ -56,7 +59,17 @@ class ArrayConstant(Struct, frozen=True):
     shape: tuple[int, ...]
     content: bytes | None  # None for a large array, and for an element of a container.
     checksum: str  # Of the values, or for floats of those that are not finite.
-    summary: tuple[float, ...] = ()  # Of the finite floats.
+    summary: tuple[float, ...] = ()  # Of the finite floats: a scale, a norm and projections.
+
+    def is_equivalent(self, other: "ArrayConstant") -> bool:
+        if (self.dtype, self.shape, self.checksum) != (other.dtype, other.shape, other.checksum):
+            return False
+        return all(
+            abs(value - other_value) <= CONSTANT_TOLERANCE * self.summary[min(index, 1)]
+            for index, (value, other_value) in enumerate(
+                zip(self.summary, other.summary, strict=True)
+            )
+        )
 
 
 class ModelConstants(Struct, frozen=True):

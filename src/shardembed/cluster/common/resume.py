@@ -70,6 +70,20 @@ def check_same_definition(stored: DenseLayout, current: DenseLayout) -> None:
         )
 
 
+def check_same_constants(stored: DenseLayout, current: DenseLayout) -> None:
+    """The model fingerprint covers only the elements that its fixed samples read."""
+    stored_arrays, arrays = (
+        each.code.constants.arrays if each.code and each.code.constants else {}
+        for each in (stored, current)
+    )
+    for path, array in arrays.items():
+        if path in stored_arrays and not stored_arrays[path].is_equivalent(array):
+            raise InvalidJobError(
+                f"The constant {path!r} of the model differs from the one that the job was started "
+                "with. Restore the files that model.factory reads, or use a new state directory."
+            )
+
+
 def check_commit(
     manifest: Manifest, cluster_state: ClusterState, job: Job, prepared: PreparedJob
 ) -> None:
@@ -79,6 +93,7 @@ def check_commit(
     enables_portable = job.training.portable_arithmetic > manifest.job.training.portable_arithmetic
     if enables_portable:
         stored = replace(stored, model_fingerprint=prepared.identity.model_fingerprint)
+    check_same_constants(manifest.dense_layout, prepared.dense_layout)
     check_resumable(stored, prepared.identity)
     if enables_portable:
         check_same_definition(manifest.dense_layout, prepared.dense_layout)

@@ -94,7 +94,15 @@ class LoadedTables:
         self, directory: Path, index: ServingIndex, table: ServingTable, base: "LoadedTables | None"
     ) -> Tensors:
         shape = (table.num_embeddings, table.embedding_dim)
-        tensors = previous = base.tensors[table.name] if base and table.base_row_count else {}
+        tensors = previous = (
+            base.tensors.get(table.name, {}) if base and table.base_row_count else {}
+        )
+        base_shape = (table.base_row_count, table.embedding_dim)
+        if table.base_row_count and (not previous or previous["weights"].shape != base_shape):
+            raise ValueError(
+                f"{directory} updates a table {table.name!r} of the shape {base_shape}, which the "
+                "loaded model does not have"
+            )
         if table.base_row_count != table.num_embeddings:
             tensors = {"weights": torch.empty(shape, dtype=getattr(torch, index.dtype))}
             if index.dtype == "int8":
