@@ -13,6 +13,7 @@ from shardembed.storage.plan import Shard
 from shardembed.storage.shards import LocalShard
 from tests.support.exports import draw_model_values, draw_regions, publish_parts, write_host_parts
 from tests.support.jobs import create_job
+from tests.support.nights import Nights
 
 
 def prepare_warm_start(tmp_path, rng, width, optimizer, growth=0, first_weight=None):
@@ -81,3 +82,20 @@ def test_weight_out_of_range_is_refused(tmp_path, value):
     warm_start, shards, _ = prepare_warm_start(tmp_path, rng, 20, "sgd", first_weight=value)
     with pytest.raises(InvalidJobError, match="row 0 of table 'item' has the magnitude"):
         load_warm_start(warm_start, shards, lambda local, rows: None, lambda: None)
+
+
+@pytest.mark.parametrize("relocation", [False, True])
+def test_interrupted_load_is_repeated_and_committed(harness, relocation):
+    """With SGD, only the comparison with the shards' values shows which rows have changed."""
+    plan = {"relocation": relocation, "scheme": "dedup", "sharding": "row_wise", "hot_rows": 0}
+    nights = Nights(harness.directory, plan=plan, optimizer={"sparse": {"name": "sgd", "lr": 1}})
+    nights.run_job(nights.write_job())
+    first = harness.output_directory.rename(harness.directory / "first")
+    harness.job_path = nights.write_job(warm_start={"path": str(first)})
+    harness.faults.add_rule("fault", "warm_start.loaded_block", "fill_disk")
+    harness.faults.add_rule("crash", "cluster.command", "lose_reply", command="Evaluate")
+    summary = harness.start_train(2).get_summary()
+    assert harness.faults.has_fired("fault") and harness.faults.has_fired("crash")
+    assert summary["model_digest"] == harness.reference[0]["model_digest"]
+    verified = harness.start_command("verify", harness.state_directory, "--json").get_summary()
+    assert verified["model_digest"] == summary["model_digest"]

@@ -16,6 +16,7 @@ from shardembed.cluster.agent.commit_scheduler import CommitScheduler
 from shardembed.cluster.agent.live_rows import LiveRows
 from shardembed.cluster.agent.resource_meter import ResourceMeter
 from shardembed.cluster.agent.result_sender import ResultSender
+from shardembed.cluster.agent.warm_start_loader import load_warm_start
 from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host, PreparedJob
 from shardembed.cluster.common.live_state import LiveStateOffer
@@ -35,6 +36,7 @@ from shardembed.cluster.common.messages import (
     RestoreResult,
     ResultHeader,
     ReturnRows,
+    ScoreWarmStart,
     Train,
     TrainResult,
     get_commit_key,
@@ -45,6 +47,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.errors import AbortedError, PeerError, WorkerError
 from shardembed.exchange.routing import list_routes
+from shardembed.export.baseline_scoring import ScoringShare, ShareResult, run_share
 from shardembed.export.rows import build_array_source
 from shardembed.export.warm_start import WarmStart
 from shardembed.export.writer import write_part
@@ -309,6 +312,8 @@ class GenerationExecutor:
                 return self._train_steps(command)
             case Evaluate(progress):
                 return self._evaluate_model(progress)
+            case ScoreWarmStart(export_id):
+                return self._score_warm_start(export_id)
             case ReturnRows(segments):
                 self.has_unfinished_work = True
                 assert self.trainer
@@ -414,11 +419,19 @@ class GenerationExecutor:
         if not host.job.warm_start:
             return RestoreResult(digest)
         warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout)
-        for local in prepared.store.shards:
-            host.checkpointer.load_rows(local, warm_start.iterate_chunks(local.shard))
-            self._record_work()
-        report = tuple(warm_start.report.format_lines()) if self.host_index == 0 else ()
+        mark_rows = host.checkpointer.mark_loaded_rows
+        load_warm_start(warm_start, prepared.store.shards, mark_rows, self._record_work)
+        report = warm_start.report.format_summary() if self.host_index == 0 else ()
         return RestoreResult(digest, warm_start.export_id, report, warm_start.adam_step_offsets)
+
+    def _score_warm_start(self, export_id: str) -> ShareResult:
+        def record_activity(is_active: bool) -> None:
+            self._cancellation.raise_if_canceled()
+            self._completed_work_count += is_active
+
+        host = (self.host_index, len(self.addresses))
+        share = ScoringShare(self._host.job, self._prepared.eval_listing, export_id, *host)
+        return run_share(share, record_activity)
 
     def _train_steps(self, command: Train) -> TrainResult:
         host, trainer = self._host, self.trainer

@@ -19,6 +19,7 @@ from shardembed.cluster.common.messages import (
     Export,
     RestoreResult,
     ReturnRows,
+    ScoreWarmStart,
 )
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.config.deadline import Deadline, check_deadline
@@ -26,7 +27,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.data.overlap import check_held_out
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.baseline import Baseline, build_baseline
-from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
+from shardembed.export.baseline_scoring import ShareResult, merge_shares
 from shardembed.export.index import ExportIndex, PartInfo
 from shardembed.export.lineage import (
     EarlierResult,
@@ -128,8 +129,7 @@ class ModelPublisher:
             self._run_command(Evaluate(progress), EvaluationPart)[0].result,
             prepared.eval_listing.fingerprint,
             lambda: merge_shares(
-                index,
-                [run_share(ScoringShare(self._host.job, prepared.eval_listing, index.export_id))],
+                index, self._run_command(ScoreWarmStart(index.export_id), ShareResult)
             ),
         )
 
