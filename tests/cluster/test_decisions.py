@@ -277,3 +277,43 @@ def test_signal_to_all_running_hosts_waits_a_bounded_time_for_an_absent_member()
     for seconds, expected_type in ((1, decisions.Wait), (21, decisions.End)):
         observation = observe_leaving("abcde", seconds, committed_host_count=6)
         assert isinstance(decide_action(observation, POLICY), expected_type)
+
+
+@pytest.mark.parametrize(
+    ("is_port_open", "names", "expected_seconds"),
+    [(True, "abcd", 50), (True, "abcde", 40), (None, "abcd", 12.5), (False, "abcd", 4)],
+)
+def test_silent_member_is_awaited_at_most_as_long_as_its_replacement_would_take(
+    is_port_open, names, expected_seconds
+):
+    def decide(age_seconds, **changes):
+        changes["b"] = {"heartbeat_age_seconds": age_seconds, "is_port_open": is_port_open}
+        generation = GenerationView(IDS, replay_seconds=20)
+        observation = observe(names, changes, generation=generation, transfer_seconds=10)
+        return decide_action(observation, POLICY)
+
+    expected_type = decisions.Preload if "e" in names else decisions.SearchPlan
+    assert isinstance(decide(expected_seconds - 0.1), expected_type)
+    assert isinstance(decide(expected_seconds), decisions.Pause)
+    assert isinstance(decide(4, c={"is_leaving": True}), decisions.Pause)
+
+
+def test_returned_member_ends_a_generation_only_while_that_is_cheaper():
+    def decide(replay_seconds, absence_seconds=10, **change):
+        change |= {"is_commit_member": True, "returned_seconds": 1}
+        generation = GenerationView(tuple("acd"), replay_seconds=replay_seconds, age_seconds=9)
+        fields = {"transfer_seconds": 10, "absence_seconds": absence_seconds}
+        return decide_action(
+            observe(changes={"b": change}, generation=generation, **fields), POLICY
+        )
+
+    assert isinstance(decide(5), decisions.Pause)
+    for decision in (decide(20), decide(5, absence_seconds=50), decide(5, is_unreachable=True)):
+        assert not isinstance(decision, decisions.Pause)
+
+
+def test_survivors_keep_their_indices_and_a_spare_takes_the_lost_one():
+    changes = {name: {"commit_index": index} for index, name in enumerate("dbca")}
+    changes["b"] |= {"heartbeat_age_seconds": 9}
+    observation = observe("abcde", changes, probe=CLEAN_PROBE, committed_host_count=4)
+    assert decide_action(observation, POLICY).agent_ids == tuple("deca")

@@ -1,7 +1,9 @@
 """Hosts get SIGTERM, and their disks are deleted when their agents exit."""
 
 import json
+import os
 import shutil
+import signal
 
 import pytest
 
@@ -152,6 +154,39 @@ def test_signal_to_a_dedicated_coordinator_replays_nothing(harness, etcd):
     delete_disks(harness, send_notice(agents, [harness.get_coordinator_name()]))
     assert finish_job(harness, etcd, agents)["recovery_count"] == 0
     assert not any(pause["is_fault"] for pause in harness.read_events("training_paused"))
+
+
+@pytest.mark.parametrize("names", ["b", "abc"])
+def test_signal_during_an_evaluation_commits_first_and_the_evaluation_is_repeated(
+    harness, etcd, names
+):
+    harness.write_job(
+        12, eval_sample_count=32_000, evaluation={"interval_steps": 7}, commit={"interval_steps": 5}
+    )
+    harness.faults.add_rule("delay", "evaluation.scored", "delay", is_repeated=True)
+    agents = {name: harness.start_agent(name, etcd, 3) for name in "abc"}
+    harness.wait_for_fault("delay")
+    leaving = send_notice(agents, names)
+    assert {agent.get_summary(75)["committed_step"] for agent in leaving.values()} == {7}
+    assert not harness.read_events("evaluated")
+    finish_job(harness, etcd, agents, names)
+    assert harness.read_events("training_started")[-1]["step"] == 7
+    assert harness.read_events("evaluated", step=7)
+
+
+def test_signal_during_a_worker_crash_replays_nothing(harness, etcd):
+    harness.write_job(40, commit={"interval_seconds": 600})
+    harness.add_step_barrier(6)
+    agents = {name: harness.start_agent(name, etcd, 4) for name in "abcd"}
+    harness.wait_for_fault("barrier")
+    leaving = send_notice(agents, "bcd")
+    harness.wait_for_event("stop_requested")
+    os.kill(harness.read_events("worker_started", host="b")[-1]["pid"], signal.SIGKILL)
+    harness.wait_for_event("training_paused", host="a")
+    harness.faults.release("barrier")
+    delete_disks(harness, leaving)
+    finish_job(harness, etcd, agents, "ef")
+    assert harness.read_events("training_started")[-1]["step"] >= 6
 
 
 def test_signal_to_all_agents_needs_no_hand_over_even_before_they_train(harness, etcd):

@@ -112,6 +112,10 @@ def run_action(action, released_path, context):
         from tests.support import plan_reviews
 
         getattr(plan_reviews, action)()
+    elif action == "predict_slow_transfers":
+        from shardembed.cluster.coordinator import generation_state
+
+        generation_state.MAX_TRANSFER_BYTES_PER_SECOND = 1
     elif action == "corrupt_gradients":
         context["gradients"][:] = float("nan")
     elif action == "corrupt_replicas":

@@ -80,6 +80,17 @@ class HeartbeatClient:
                     daemon=True,
                 ).start()
 
+    def is_peer_heard(self, address: str) -> bool:
+        """Return whether a coordinator that monitors the generation steadily hears `address`."""
+        response, executor, host = self.heartbeat_response, self.executor, self._host
+        return bool(
+            response
+            and executor
+            and host.clock.get_time() - self.contact_time < host.timeouts.probe_seconds
+            and response.status.generation == executor.generation.number
+            and address not in response.silent_addresses
+        )
+
     def request_heartbeat(self) -> None:
         self._heartbeat_due.set()
 
@@ -142,6 +153,7 @@ class HeartbeatClient:
             heartbeat,
             fingerprint=None if is_stuck else heartbeat.fingerprint,
             generation=executor.generation,
+            host_index=executor.host_index,
             failure=executor.failure,
             training_index=executor.host_index if executor.is_adoptable else None,
             activity_counter=executor.get_activity_counter(),
@@ -152,6 +164,7 @@ class HeartbeatClient:
             waiting_for=trainer.get_activity().waiting_for if trainer else "",
             progress=recorder.progress if executor.has_started_training else None,
             has_unfinished_work=executor.has_unfinished_work,
+            has_live_state=executor.has_live_state,
             samples_per_second=recorder.get_samples_per_second(),
             times=recorder.get_recent_times(),
             usage=executor.measure_usage(),

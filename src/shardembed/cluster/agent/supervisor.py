@@ -73,7 +73,9 @@ class Supervisor:
             self._set_outcome,
         )
         self._heartbeat_client = HeartbeatClient(host, self._membership, self._set_outcome)
-        self._watchdog = Watchdog(host, workers) if workers else None
+        self._watchdog = (
+            Watchdog(host, workers, self._heartbeat_client.is_peer_heard) if workers else None
+        )
         self._check: Future[None] | None = None
         head = host.checkpointer.get_inventory().head
         self._status = JobStatus(
@@ -212,6 +214,7 @@ class Supervisor:
             if self._coordinator:
                 self._coordinator.close()
         elif self._coordinator is None or self._coordinator.is_closed:
+            response = self._heartbeat_client.heartbeat_response
             self._coordinator = Coordinator(
                 self._host,
                 self._metadata,
@@ -219,6 +222,7 @@ class Supervisor:
                 self._planning,
                 self._set_outcome,
                 self.get_status().stragglers,
+                response.coordinator_cost if response else None,
             )
         self._heartbeat_client.follow_coordinator(member)
 

@@ -2,6 +2,7 @@
 
 import random
 import time
+from collections.abc import Callable
 
 from shardembed.cluster.agent.generation_executor import GenerationExecutor
 from shardembed.cluster.common.host import Host
@@ -15,9 +16,13 @@ HUNG_TASK_STEP_MULTIPLE = 4
 
 
 class Watchdog:
-    """Waiting is never a fault by itself: only an unreachable peer or an idle task is."""
+    """Waiting is never a fault by itself: only an unreachable peer or an idle task is.
 
-    def __init__(self, host: Host, workers: Workers) -> None:
+    It reports only peers for which `is_peer_heard`. The coordinator may wait for a silent one.
+    """
+
+    def __init__(self, host: Host, workers: Workers, is_peer_heard: Callable[[str], bool]) -> None:
+        self._is_peer_heard = is_peer_heard
         self._host = host
         self._workers = workers
         self._activity: tuple[GenerationExecutor, int] | None = None
@@ -88,6 +93,7 @@ class Watchdog:
         addresses = [executor.addresses[index] for index in peers]
         start_time, start_clock_time = time.monotonic(), self._host.clock.get_time()
         unreachable = self._host.control_rpc.find_unreachable(addresses, timeout)
+        unreachable = list(filter(self._is_peer_heard, unreachable))
         running_seconds = self._host.clock.get_time() - start_clock_time
         was_paused = time.monotonic() - start_time > running_seconds + timeout / 2
         if not unreachable or was_paused:

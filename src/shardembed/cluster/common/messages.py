@@ -50,6 +50,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     needs_release: bool = True
     # The newest generation that this process took part in. The fields below belong to it.
     generation: GenerationRecord | None = None
+    host_index: int = 0
     failure: Failure | None = None
     # The host index, while a new coordinator can adopt the generation.
     training_index: int | None = None
@@ -62,6 +63,8 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     progress: TrainingProgress | None = None
     # Whether a new generation now would be a recovery.
     has_unfinished_work: bool = False
+    # Whether the host has finished steps that no commit has, and may still commit them.
+    has_live_state: bool = False
     samples_per_second: float = 0.0
     times: StepTimes = StepTimes()
     usage: ResourceUsage = ResourceUsage()
@@ -94,8 +97,10 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     pause_reason: str = ""
     # The generation that must commit and stop.
     stopping_generation_id: str | None = None
-    # Whether that stop interrupts an evaluation.
-    is_stop_urgent: bool = False
+    # The members that are or just were silent. The coordinator decides whether they are lost.
+    silent_addresses: tuple[str, ...] = ()
+    # For a successor, if the coordinator is a member: its address and the cost of replacing it.
+    coordinator_cost: tuple[str, float] | None = None
     # These agents stand for the next election first.
     standby_ids: tuple[str, ...] = ()
     # With relays, more frequent heartbeats do not overload the coordinator.

@@ -56,7 +56,7 @@ class AdoptingDriver(GenerationDriver):
                 confirmed_head=head,
                 is_redundant=commits.is_redundant,
                 skipped_rows=decode_cluster_state(commits.manifest).skipped_rows,
-                committed_disk_ids=frozenset(record.cluster_state.disk_ids),
+                committed_disk_ids=record.cluster_state.disk_ids,
                 commit_count=commit_count,
             )
         host.events.append(GenerationAdoptedEvent(generation=generation.number))

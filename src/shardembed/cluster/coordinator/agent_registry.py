@@ -1,13 +1,15 @@
 """The coordinator's view of the agents: heartbeats and counted failures."""
 
 import itertools
+import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.observation import AgentView, ProbeResult
+from shardembed.cluster.coordinator.port_probes import PortProbes
 from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
 
 MIN_BACKOFF_SECONDS = 1.0
@@ -22,6 +24,8 @@ class Contact:
     heartbeat: Heartbeat
     first_time: float
     last_time: float
+    return_time: float = -math.inf
+    port_probes: PortProbes | None = None  # While the agent is silent.
 
 
 @dataclass
@@ -57,13 +61,24 @@ class AgentRegistry:
         if previous and heartbeat.sequence < previous.heartbeat.sequence:
             return False  # A direct heartbeat has arrived before this relayed one.
         first_time = previous.first_time if previous else time
-        self._contacts[heartbeat.member.agent_id] = Contact(heartbeat, first_time, time)
+        return_time = previous.return_time if previous else -math.inf
+        if previous and previous.port_probes:
+            return_time = time
+        contact = Contact(heartbeat, first_time, time, return_time)
+        self._contacts[heartbeat.member.agent_id] = contact
         if heartbeat.failure and heartbeat.failure.peer_address:
             self._suspect_pair(heartbeat.member.address, heartbeat.failure.peer_address)
         return previous is None or any(
             getattr(heartbeat, name) != getattr(previous.heartbeat, name)
             for name in ("fingerprint", "is_leaving", "failure", "training_index")
         )
+
+    def record_silence(self, agent_id: str, probe_seconds: float) -> None:
+        """`agent_id` is a member whose heartbeats are overdue."""
+        contact = self._contacts[agent_id]
+        if contact.port_probes is None:
+            contact.port_probes = PortProbes(contact.heartbeat.member.address, probe_seconds)
+        contact.port_probes.advance(self._clock.get_time())
 
     def get_heartbeat(self, agent_id: str) -> Heartbeat:
         return self._contacts[agent_id].heartbeat
@@ -74,15 +89,19 @@ class AgentRegistry:
     def has_any_head(self) -> bool:
         return any(contact.heartbeat.has_head for contact in self._contacts.values())
 
-    def list_latest_member_disk_ids(self) -> frozenset[str]:
-        """Return the disk IDs of the agents that report the highest generation."""
-        beats = [contact.heartbeat for contact in self._contacts.values()]
-        numbers = {beat.member.disk_id: beat.generation.number for beat in beats if beat.generation}
-        latest_number = max(numbers.values(), default=0)
-        return frozenset(disk_id for disk_id, number in numbers.items() if number == latest_number)
+    def get_latest_host_indices(self) -> dict[str, int]:
+        """Return, by disk ID, the indices of the agents that report the highest generation."""
+        return {beat.member.disk_id: beat.host_index for beat in self._list_latest_members()}
+
+    def list_live_ids(self) -> tuple[str, ...]:
+        """Return the members of the highest generation, if all can commit its finished steps."""
+        beats = [beat for beat in self._list_latest_members() if beat.has_live_state]
+        if not (beats and beats[0].generation and len(beats) == beats[0].generation.host_count):
+            return ()
+        return tuple(beat.member.agent_id for beat in sorted(beats, key=lambda b: b.host_index))
 
     def build_views(
-        self, registered_ids: Collection[str], committed_disk_ids: Collection[str], now: float
+        self, registered_ids: Collection[str], commit_indices: Mapping[str, int], now: float
     ) -> tuple[AgentView, ...]:
         contacts = self._contacts.values()
         newest = {c.heartbeat.member.disk_id: c for c in sorted(contacts, key=get_first_time)}
@@ -107,7 +126,11 @@ class AgentRegistry:
                 leaving_seconds=heartbeat.leaving_seconds,
                 needs_release=heartbeat.needs_release,
                 has_trained=heartbeat.generation is not None,
-                is_commit_member=member.disk_id in committed_disk_ids,
+                is_commit_member=member.disk_id in commit_indices,
+                commit_index=commit_indices.get(member.disk_id),
+                returned_seconds=now - contact.return_time,
+                is_port_open=contact.port_probes.result if contact.port_probes else None,
+                is_unreachable=member.agent_id in self.unreachable_ids,
                 has_failed_disk=member.agent_id in self.failed_disk_ids,
                 straggler=self.stragglers.penalized.get(member.agent_id),
                 waiting_for=heartbeat.waiting_for,
@@ -160,6 +183,11 @@ class AgentRegistry:
 
     def _get_addresses(self, agent_ids: Iterable[str]) -> tuple[str, ...]:
         return tuple(beat.member.address for beat in self.get_heartbeats(agent_ids))
+
+    def _list_latest_members(self) -> list[Heartbeat]:
+        beats = [contact.heartbeat for contact in self._contacts.values()]
+        number = max((beat.generation.number for beat in beats if beat.generation), default=0)
+        return [beat for beat in beats if beat.generation and beat.generation.number == number]
 
     def _suspect_pair(self, *addresses: str) -> None:
         for source, target in itertools.permutations(addresses):

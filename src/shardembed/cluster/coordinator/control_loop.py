@@ -30,18 +30,25 @@ from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor,
 from shardembed.cluster.coordinator.hand_over import HandOver
 from shardembed.cluster.coordinator.job_status import build_job_status, shorten_status
 from shardembed.cluster.coordinator.observation import (
+    Observation,
     Policy,
     ProbeResult,
     build_policy,
     select_connected,
 )
 from shardembed.cluster.coordinator.planning import Planning
+from shardembed.cluster.coordinator.port_probes import PortProbes
 from shardembed.cluster.coordinator.probes import probe_agents
 from shardembed.cluster.coordinator.responses import ResponseTable, assign_relays
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.adoption import Adoption, decide_adoption
 from shardembed.cluster.coordinator.rules.leaving import select_released_ids
 from shardembed.cluster.coordinator.rules.members import select_standby_ids
+from shardembed.cluster.coordinator.rules.returning import (
+    estimate_replacement_seconds,
+    select_recently_silent_ids,
+    select_silent_members,
+)
 from shardembed.cluster.coordinator.state import (
     ControlEvent,
     CoordinatorState,
@@ -93,6 +100,7 @@ class Coordinator:
         planning: Planning,
         on_outcome: Callable[[Outcome], None],
         stragglers: tuple[Straggler, ...] = (),
+        predecessor_cost: tuple[str, float] | None = None,
     ) -> None:
         self._host = host
         self._metadata = metadata
@@ -103,6 +111,9 @@ class Coordinator:
         self.is_closed = False
         self.tick_time = now = host.clock.get_time()
         self._state = CoordinatorState(AgentRegistry(host.clock), now, now)
+        if predecessor_cost:
+            address, seconds = predecessor_cost
+            self._state.predecessor = (seconds, PortProbes(address, host.timeouts.probe_seconds))
         self.is_delivering_outcome = self.has_read_store = False
         self._stragglers = self._state.registry.stragglers = StragglerTracker(stragglers)
         self._straggler_monitor = StragglerMonitor(self._stragglers, host.events)
@@ -187,14 +198,14 @@ class Coordinator:
         connected = state.registry.get_heartbeats(
             agent.agent_id for agent in select_connected(observation, policy)
         )
+        for agent in select_silent_members(observation, policy):
+            state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
         generation = None if state.last_monitor else state.snapshot.state.generation
         decision: decisions.Decision | None
         decision = decide_adoption(observation, policy, generation, connected)
         decision = decision or decide_action(observation, policy)
         self._apply_decision(decision, connected, policy)
-        released_ids = select_released_ids(observation, policy, decision)
-        standby_ids = select_standby_ids(observation, policy)
-        self._publish_responses(connected, released_ids, standby_ids)
+        self._publish_responses(connected, observation, policy, decision)
         self.has_read_store = True
 
     def _get_head(self) -> CommitHead | None:
@@ -245,10 +256,10 @@ class Coordinator:
                 self._start_generation(decision, connected, policy)
             case decisions.Pause():
                 self._pause_generation(decision)
-            case decisions.Stop(description, stop_reason, is_urgent):
+            case decisions.Stop(description, stop_reason):
                 assert state.monitor
                 self._host.events.append(StopRequestedEvent(reason=description))
-                state.monitor.request_stop(stop_reason, is_urgent)
+                state.monitor.request_stop(stop_reason)
                 state.waiting_for = f"a commit, because {description}"
             case decisions.HandOverFiles():
                 self._start_hand_over(decision)
@@ -378,8 +389,9 @@ class Coordinator:
     def _publish_responses(
         self,
         connected: tuple[Heartbeat, ...],
-        released_ids: frozenset[str],
-        standby_ids: tuple[str, ...],
+        observation: Observation,
+        policy: Policy,
+        decision: decisions.Decision,
     ) -> None:
         state, member = self._state, self._host.member
         monitor, snapshot = state.monitor, state.snapshot
@@ -388,6 +400,10 @@ class Coordinator:
         if monitor and monitor.state.phase not in ("planning", "restoring", "training"):
             state.waiting_for = ""
         waiting_for = state.waiting_for
+        silent_ids = select_recently_silent_ids(observation, policy)
+        connected_ids = {beat.member.agent_id for beat in connected}
+        if absent := state.registry.get_heartbeats(sorted(silent_ids - connected_ids)):
+            waiting_for = f"the silent host {absent[0].member.name}"
         if not waiting_for and state.history.is_storage_blocked:
             waiting_for = state.history.describe_failure()
         self.status = build_job_status(
@@ -407,10 +423,16 @@ class Coordinator:
             ended_generation_number=generation.number - bool(monitor) if generation else 0,
             pause_reason=state.pause_reason,
             stopping_generation_id=generation.generation_id if generation and is_stopping else None,
-            is_stop_urgent=bool(monitor and monitor.is_stop_urgent),
-            standby_ids=standby_ids,
+            silent_addresses=tuple(
+                beat.member.address for beat in state.registry.get_heartbeats(silent_ids)
+            ),
+            coordinator_cost=(member.address, estimate_replacement_seconds(observation, policy))
+            if monitor and member.agent_id in monitor.driver.agent_ids
+            else None,
+            standby_ids=select_standby_ids(observation, policy),
             has_relays=bool(relay_addresses),
         )
+        released_ids = select_released_ids(observation, policy, decision)
         self._responses = ResponseTable(
             shared, snapshot.registered_ids, released_ids, dict(state.refusals), relay_addresses
         )
@@ -434,7 +456,7 @@ class Coordinator:
             except RecoverableError:
                 time.sleep(RETRY_SECONDS)
                 self._receive_events()
-        views = state.registry.build_views((), (), clock.get_time())
+        views = state.registry.build_views((), {}, clock.get_time())
         state.unacknowledged_ids = {
             v.agent_id for v in views if v.heartbeat_age_seconds < timeouts.probe_seconds
         } - {self._host.member.agent_id}

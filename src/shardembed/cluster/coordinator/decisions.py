@@ -60,8 +60,6 @@ class Stop:
 
     description: str
     stop_reason: StopReason | None = None
-    # An urgent stop does not wait for a running evaluation.
-    is_urgent: bool = False
 
 
 @dataclass(frozen=True)

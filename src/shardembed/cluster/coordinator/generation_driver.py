@@ -120,7 +120,7 @@ class GenerationDriver:
             check_commit(manifest, cluster_state, self._host.job, prepared)
             names = list_unrecorded_settings(manifest.job)
             self._host.job = adopt_unrecorded_settings(self._host.job, names)
-            self._update_state(committed_disk_ids=frozenset(cluster_state.disk_ids))
+            self._update_state(committed_disk_ids=cluster_state.disk_ids)
         publisher = self._publisher
         if outcome := publisher.begin_generation(self._state.head, cluster_state):
             return outcome
@@ -144,7 +144,7 @@ class GenerationDriver:
             members, hardware, manifest, cluster_state, self._cancellation
         )
         plan = placement.result.plan
-        self._update_state(estimate=placement.result.estimate)
+        self._update_state(estimate=placement.result.estimate, link=hardware.link)
         self._host.events.append(PlanChosenEvent(), placement.describe_prediction())
         if manifest is None or manifest.plan != plan:
             release_heap_memory()
@@ -366,7 +366,7 @@ class GenerationDriver:
             confirmed_head=head,
             confirmed_manifest=commits.manifest,
             is_redundant=commits.is_redundant,
-            committed_disk_ids=frozenset(cluster_state.disk_ids),
+            committed_disk_ids=cluster_state.disk_ids,
             commit_count=self._state.commit_count + 1,
         )
         self._planning.review_commit(parts, head.step)

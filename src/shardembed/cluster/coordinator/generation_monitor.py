@@ -39,14 +39,13 @@ class GenerationMonitor:
         self.driver = driver
         self.state = GenerationState()
         self.error: Exception | None = None
-        self.is_stopping = self.is_stop_urgent = False
+        self.is_stopping = False
         self.planned_ids: tuple[str, ...] = ()
         self._stop_time = math.inf
         self.task: Future[Outcome | None] = start_thread("generation", driver.run)
 
-    def request_stop(self, stop_reason: StopReason | None, is_urgent: bool) -> None:
+    def request_stop(self, stop_reason: StopReason | None) -> None:
         self.is_stopping, self._stop_time = True, self._host.clock.get_time()
-        self.is_stop_urgent = is_urgent
         if stop_reason == "deadline":
             self.driver.deadline_reached.set()
 
@@ -105,11 +104,14 @@ class GenerationMonitor:
             stalled_seconds=self._measure_stall(heartbeats),
             planned_ids=self.planned_ids,
             is_stopping=self.is_stopping,
-            is_stop_urgent=self.is_stop_urgent,
+            has_live_state=self.state.has_live_state,
+            is_evaluation_interruptible=self._is_evaluation_interruptible(heartbeats),
             is_redundant=self.state.is_redundant,
             store_seconds=self.state.store_seconds,
             stopping_seconds=max(self._host.clock.get_time() - self._stop_time, 0.0),
             uncommitted_seconds=self._estimate_uncommitted_seconds() if self.is_stopping else 0.0,
+            replay_seconds=self._count_uncommitted_steps()
+            * min((beat.times.step_seconds for beat in heartbeats), default=0.0),
             is_repairing=self.state.requires_commit and not self.state.commit_count,
             has_proposal=self.state.phase == "training" and self.planning.has_proposal(),
             age_seconds=self._host.clock.get_time() - self._start_time,
@@ -117,10 +119,22 @@ class GenerationMonitor:
             is_deadline_due=self._is_deadline_due(heartbeats),
         )
 
+    def _is_evaluation_interruptible(self, heartbeats: list[Heartbeat]) -> bool:
+        is_evaluating = all(beat.waiting_for == "evaluation" for beat in heartbeats)
+        is_committed = not self._count_uncommitted_steps()
+        return (
+            self.state.phase == "training"
+            and is_evaluating
+            and (is_committed or all(beat.has_live_state for beat in heartbeats))
+        )
+
+    def _count_uncommitted_steps(self) -> int:
+        head = self.state.head
+        return max(0, (self.get_step() or 0) - (head.step if head else 0))
+
     def _estimate_uncommitted_seconds(self) -> float:
-        head, estimate = self.state.head, self.state.estimate
-        step_count = (self.get_step() or 0) - (head.step if head else 0)
-        return step_count * estimate.step_seconds if estimate else 0.0
+        estimate = self.state.estimate
+        return self._count_uncommitted_steps() * estimate.step_seconds if estimate else 0.0
 
     def _classify_driver_error(self, error: Exception) -> Failure:
         is_first_start = self.driver.request.is_restart and self.state.head is None

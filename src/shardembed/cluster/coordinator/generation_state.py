@@ -14,11 +14,14 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.export.baseline import Baseline
 from shardembed.models.metrics import EvaluationResult
+from shardembed.planner.cluster import LinkDescription
 from shardembed.planner.cost.estimate import Estimate
 from shardembed.telemetry.status import Phase
 from shardembed.telemetry.summary import HostTotals, StopReason, Summary
 
 SLOW_STORE_SECONDS = 1.0
+# With a faster link, decoding and new memory pages limit a restore. See journal/recovery-time.md.
+MAX_TRANSFER_BYTES_PER_SECOND = 300e6
 
 
 class GenerationState(Struct, frozen=True, kw_only=True):
@@ -33,7 +36,8 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     # The head of the latest attempt to store one. After a timeout it may still be applied.
     proposed_head: CommitHead | None = None
     # Of the members of the latest commit. Empty until its manifest has been read.
-    committed_disk_ids: frozenset[str] = frozenset()
+    committed_disk_ids: tuple[str, ...] = ()
+    link: LinkDescription | None = None
     estimate: Estimate | None = None  # Of the plan.
     # Whether the members may have finished steps that this generation has yet to commit.
     has_live_state: bool = True
@@ -57,6 +61,14 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     def has_unfinished_work(self) -> bool:
         is_stopped = self.phase == "training" and self.progress is not None
         return self.phase not in ("planning", "restoring") and not is_stopped
+
+    @property
+    def transfer_seconds(self) -> float:
+        """The predicted time for which one host loads or rewrites its committed rows."""
+        if (manifest := self.confirmed_manifest) is None or self.link is None:
+            return 0.0
+        host_bytes = sum(item.live_bytes for item in manifest.segments) / manifest.plan.host_count
+        return host_bytes / min(self.link.bytes_per_second, MAX_TRANSFER_BYTES_PER_SECOND)
 
     @property
     def store_seconds(self) -> float:

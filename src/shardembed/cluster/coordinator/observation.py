@@ -1,5 +1,6 @@
 """The inputs of the coordinator's decision."""
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -27,6 +28,10 @@ class AgentView:
     heartbeat_age_seconds: float = 0.0
     # Since the first heartbeat.
     age_seconds: float = 0.0
+    # Since the first heartbeat after the latest silence.
+    returned_seconds: float = math.inf
+    # Whether the machine of a silent agent accepts connections. None if it does not answer.
+    is_port_open: bool | None = None
     is_registered: bool = True
     # Whether a later agent runs with the same disk.
     is_replaced: bool = False
@@ -36,7 +41,10 @@ class AgentView:
     has_trained: bool = False
     # Whether its disk is that of a member of the latest commit.
     is_commit_member: bool = False
+    commit_index: int | None = None  # Its host index in that commit.
     is_backing_off: bool = False
+    # Whether it failed a probe and has not been a member since.
+    is_unreachable: bool = False
     has_failed_disk: bool = False
     straggler: Straggler | None = None  # Set while it is penalized.
     waiting_for: str = ""
@@ -62,10 +70,14 @@ class GenerationView:
     # The agents for which a background search has found the next plan.
     planned_ids: tuple[str, ...] = ()
     is_stopping: bool = False
-    is_stop_urgent: bool = False
+    # Whether it has yet to commit the finished steps of its predecessor, if there are any.
+    has_live_state: bool = False
+    # Whether an evaluation between two steps is running, and ending it would lose no step.
+    is_evaluation_interruptible: bool = False
     stopping_seconds: float = 0.0
     # The predicted time of the steps after the last commit.
     uncommitted_seconds: float = 0.0
+    replay_seconds: float = 0.0  # The same at the measured rate.
     is_deadline_due: bool = False
     # Whether the commit that restores redundancy after a change of members is running.
     is_repairing: bool = False
@@ -138,7 +150,11 @@ class Observation:
     previous_host_count: int = 0
     committed_host_count: int = 0
     probe: ProbeResult | None = None
+    # If the previous coordinator was a member: the cost of replacing it, and `is_port_open`.
+    predecessor: tuple[float, bool | None] | None = None
     hand_over: HandOverView | None = None
+    # The members of the interrupted generation, if all can still commit its finished steps.
+    live_ids: tuple[str, ...] = ()
     retry_state: RetryState | None = None
     is_stop_requested: bool = False
     # Since the election.
@@ -147,6 +163,10 @@ class Observation:
     ready_seconds: float = 0.0
     # Since the election or the last step, whichever is later.
     idle_seconds: float = 0.0
+    # Since the election or the last step of a generation with all members of the latest commit.
+    absence_seconds: float = 0.0
+    # The predicted time for which one host loads or rewrites its committed rows.
+    transfer_seconds: float = 0.0
     # The number of consecutive generations that stalled, which doubles the progress timeout.
     stall_count: int = 0
     # The number of consecutive host faults at the same step.

@@ -18,6 +18,7 @@ from shardembed.cluster.coordinator.observation import (
     select_ready,
     select_starting,
 )
+from shardembed.cluster.coordinator.port_probes import PortProbes
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
 from shardembed.telemetry.outcome import Outcome
 
@@ -74,6 +75,8 @@ class CoordinatorState:
     # The running generation, and the latest one, running or not.
     monitor: GenerationMonitor | None = None
     last_monitor: GenerationMonitor | None = None
+    # Until the first generation of this term, if the previous coordinator was a member.
+    predecessor: tuple[float, PortProbes] | None = None
     hand_over: HandOver | None = None
     probe: Future[ProbeResult] | None = None
     probe_result: ProbeResult | None = None
@@ -82,7 +85,10 @@ class CoordinatorState:
     # The agents that were connected when the latest generation started.
     available_ids: frozenset[str] = frozenset()
     committed_step: int = -1
-    committed_disk_ids: frozenset[str] = frozenset()
+    committed_disk_ids: tuple[str, ...] = ()
+    transfer_seconds: float = 0.0
+    # Of the last step with all members of the latest commit.
+    complete_time: float = 0.0
     listing_counters: dict[str, int] = field(default_factory=dict)
     waiting_for: str = ""
     logged_wait_reason: str = ""
@@ -122,8 +128,9 @@ class CoordinatorState:
     def observe_cluster(self, coordinator_id: str, now: float) -> Observation:
         snapshot = self.snapshot
         assert snapshot
-        disk_ids = self.committed_disk_ids or self.registry.list_latest_member_disk_ids()
-        agents = self.registry.build_views(snapshot.registered_ids, disk_ids, now)
+        indices = {disk_id: index for index, disk_id in enumerate(self.committed_disk_ids)}
+        indices = indices or self.registry.get_latest_host_indices()
+        agents = self.registry.build_views(snapshot.registered_ids, indices, now)
         self._record_progress(agents, now)
         previous = snapshot.state.generation
         return Observation(
@@ -136,6 +143,8 @@ class CoordinatorState:
             has_head=snapshot.state.head is not None or self.registry.has_any_head(),
             previous_host_count=previous.host_count if previous else 0,
             committed_host_count=snapshot.state.head.host_count if snapshot.state.head else 0,
+            predecessor=self._observe_predecessor(now),
+            live_ids=self._list_live_ids(),
             probe=self.probe_result,
             hand_over=self.hand_over.build_view() if self.hand_over else None,
             retry_state=self.history.get_retry_state(now),
@@ -143,13 +152,29 @@ class CoordinatorState:
             term_seconds=now - self.election_time,
             ready_seconds=now - (now if self.ready_time is None else self.ready_time),
             idle_seconds=now - self.training_time,
+            absence_seconds=now - max(self.complete_time, self.election_time),
+            transfer_seconds=self.transfer_seconds,
             stall_count=self.history.stall_count,
             repeated_fault_count=self.history.repeated_fault_count,
         )
 
+    def _observe_predecessor(self, now: float) -> tuple[float, bool | None] | None:
+        if self.predecessor is None or self.last_monitor:
+            return None
+        replacement_seconds, port_probes = self.predecessor
+        port_probes.advance(now)
+        return replacement_seconds, port_probes.result
+
+    def _list_live_ids(self) -> tuple[str, ...]:
+        """A generation that failed to commit those steps is not followed by a second attempt."""
+        was_training = self.last_monitor is None or self.last_monitor.state.has_unfinished_work
+        is_usable = was_training and not (self.monitor or self.history.needs_full_restore)
+        return self.registry.list_live_ids() if is_usable else ()
+
     def _record_commit(self, monitor: GenerationMonitor) -> None:
         state = monitor.state
         self.committed_disk_ids = state.committed_disk_ids or self.committed_disk_ids
+        self.transfer_seconds = state.transfer_seconds or self.transfer_seconds
         if monitor is self.monitor and state.confirmed_head and state.commit_count:
             if state.confirmed_head.step > self.committed_step >= 0:
                 self.history.record_commit()
@@ -161,6 +186,9 @@ class CoordinatorState:
             self.ready_time = now
         if self.monitor and (self.monitor.get_step() or 0) > self.monitor.state.start_step:
             self.history.record_training()
+            members = self.monitor.driver.request.members
+            if {beat.member.disk_id for beat in members}.issuperset(self.committed_disk_ids):
+                self.complete_time = now
             if not self.history.is_storage_blocked:
                 self.training_time, self.logged_wait_reason = now, ""
         # A listing may take longer than the wait timeout, as long as it advances.

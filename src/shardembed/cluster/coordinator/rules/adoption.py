@@ -6,10 +6,21 @@ from shardembed.cluster.common.job_metadata import GenerationRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.decisions import Start, Wait
 from shardembed.cluster.coordinator.observation import Observation, Policy
+from shardembed.cluster.coordinator.rules.returning import get_wait_seconds
 
 
 class Adoption(Start):
     """`agent_ids` are the members of the running generation."""
+
+
+def get_member_timeout(observation: Observation, policy: Policy) -> float:
+    """Return the time after the election at which an absent member counts as lost."""
+    host_seconds, predecessor = policy.timeouts.host_seconds, observation.predecessor
+    timeout = 2 * host_seconds if observation.unconnected_agent_count else host_seconds / 4
+    if predecessor is None:
+        return timeout
+    seconds = get_wait_seconds(*predecessor, observation, policy)
+    return max(timeout, seconds - host_seconds)  # Its lease has run out meanwhile.
 
 
 def decide_adoption(
@@ -30,8 +41,7 @@ def decide_adoption(
     if not member_ids or None in member_ids:
         return None
     if len(member_ids) < generation.host_count or observation.coordinator_id not in fingerprints:
-        # The members that wait for a lost one end the generation sooner.
-        is_overdue = observation.term_seconds > 2 * policy.timeouts.host_seconds
+        is_overdue = observation.term_seconds > get_member_timeout(observation, policy)
         return None if is_overdue else Wait("the members of the running generation")
     if fingerprints[observation.coordinator_id] != fingerprints[member_ids[0]]:
         return None  # The coordinator is still starting, or has another job.

@@ -11,6 +11,9 @@ from shardembed.cluster.coordinator.observation import (
     Policy,
     format_names,
 )
+from shardembed.cluster.coordinator.rules.returning import (
+    select_lost_members,
+)
 
 
 def find_fault(
@@ -23,15 +26,7 @@ def find_fault(
         # The other hosts report a lost connection when one host has failed.
         agent_id, failure = min(generation.failures, key=lambda item: item[1].kind == "peer")
         return Pause(failure, (agent_id,) if agent_id and failure.kind == "host" else ())
-    member_ids = set(generation.agent_ids)
-    timeout = policy.timeouts.host_seconds
-    expired = [
-        agent
-        for agent in observation.agents
-        if agent.agent_id in member_ids
-        and agent.heartbeat_age_seconds >= (timeout if agent.is_registered else timeout / 2)
-    ]
-    if expired:
+    if expired := select_lost_members(observation, policy):
         age_seconds = expired[0].heartbeat_age_seconds
         message = f"no heartbeat from {format_names(expired)} for {age_seconds:.1f} s"
         return Pause(Failure(kind="peer", message=message))

@@ -19,12 +19,13 @@ from shardembed.cluster.coordinator.observation import (
     select_starting,
 )
 from shardembed.cluster.coordinator.rules.leaving import decide_hand_over, is_member_expected
+from shardembed.cluster.coordinator.rules.live_state import resume_live_members
 from shardembed.cluster.coordinator.rules.members import (
     find_refusal,
     select_members,
-    select_restarted,
     verify_connectivity,
 )
+from shardembed.cluster.coordinator.rules.returning import select_returned
 from shardembed.errors import RESUMABLE_EXIT_STATUS
 
 # On a cluster that no other host can join, an attempt that failed this often cannot succeed.
@@ -68,6 +69,8 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     )
     if observation.unconnected_agent_count and seconds_since_change < policy.timeouts.probe_seconds:
         return Wait("hosts are connecting to the coordinator")
+    if resumption := resume_live_members(observation, policy):
+        return resumption
     if hand_over := decide_hand_over(observation, policy, is_blocked=False):
         return hand_over
     if observation.is_stop_requested:
@@ -111,7 +114,8 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         return Wait("the coordinator's own heartbeat")
     if refusal := find_refusal(ready):
         return refusal
-    if select_starting(select_restarted(observation, policy, connected)):
+    returned = select_returned(observation, policy, connected)
+    if any(not agent.has_trained for agent in select_starting(returned)):
         return Wait("the workers of restarted hosts")
     candidates = [agent for agent in ready if not agent.is_backing_off]
     if len(candidates) < policy.required_host_count:

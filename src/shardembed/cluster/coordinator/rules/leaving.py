@@ -23,6 +23,7 @@ from shardembed.cluster.coordinator.observation import (
     format_names,
     select_connected,
 )
+from shardembed.cluster.coordinator.rules.live_state import interrupt_evaluation
 
 # After the hand-over, a host still adds redundancy until the others have restored theirs. It stays
 # for that until this long after its signal, since two of three large clouds give 30 s of notice.
@@ -60,17 +61,16 @@ def handle_leaving_hosts(
     if not leaving or generation.phase == "finished":
         return None
     description = f"{format_names(leaving)} received a signal"
-    # In the other phases, every finished step is committed.
-    if generation.phase != "training":
-        return Pause(Failure(kind="peer", message=description))
-    if not generation.is_stop_urgent:
-        return Stop(description, is_urgent=True)
+    if generation.phase != "training" and not generation.has_live_state:
+        return Pause(Failure(kind="peer", message=description))  # Every step is committed.
+    if not generation.is_stopping:
+        return Stop(description)
     # The last steps are worth less than the earlier ones, which one leaving host cannot endanger.
     is_endangered = len(leaving) > 1 or not generation.is_redundant
     has_receiver = not all(agent.is_leaving for agent in connected)
     if is_endangered and has_receiver and generation.store_seconds > policy.timeouts.host_seconds:
         return Pause(Failure(kind="peer", message=f"{description}, and the metadata store is down"))
-    return Continue()
+    return interrupt_evaluation(generation) or Continue()
 
 
 def decide_hand_over(

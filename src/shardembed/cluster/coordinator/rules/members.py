@@ -79,7 +79,17 @@ def select_members(
     stragglers = [agent.straggler for agent in candidates]
     host_count = min(host_count, count_useful_hosts(stragglers, policy.required_host_count))
     selected_ids = {agent.agent_id for agent in ranked[:host_count][: policy.max_host_count]}
-    return tuple(agent.agent_id for agent in candidates if agent.agent_id in selected_ids)
+    selected = [agent for agent in candidates if agent.agent_id in selected_ids]
+    if len(selected) == observation.committed_host_count:
+        selected = keep_host_indices(selected)
+    return tuple(agent.agent_id for agent in selected)
+
+
+def keep_host_indices(agents: Sequence[AgentView]) -> list[AgentView]:
+    """Order `agents` by their indices in the latest commit. The others take the free indices."""
+    kept = {a.commit_index: a for a in agents if a.commit_index in range(len(agents))}
+    others = (agent for agent in agents if kept.get(agent.commit_index) is not agent)
+    return [kept.get(index) or next(others) for index in range(len(agents))]
 
 
 def select_standby_ids(observation: Observation, policy: Policy) -> tuple[str, ...]:
@@ -90,19 +100,3 @@ def select_standby_ids(observation: Observation, policy: Policy) -> tuple[str, .
     ready = select_ready(select_connected(observation, policy))
     agent_ids = [agent.agent_id for agent in ready if agent.agent_id not in used_ids]
     return tuple(agent_ids[: policy.coordinator_host_count])
-
-
-def select_restarted(
-    observation: Observation, policy: Policy, connected: Sequence[AgentView]
-) -> list[AgentView]:
-    """Return the restarted members that a recovery waits for. Their shards need not move."""
-    # If the job could not run without an agent, the timeout begins with its return.
-    is_blocked = observation.retry_state and observation.retry_state.exit_status
-    return [
-        agent
-        for agent in connected
-        if agent.is_commit_member and agent.worker_count
-        if not (agent.has_trained or agent.is_backing_off or agent.is_leaving)
-        if (agent.age_seconds if is_blocked else observation.idle_seconds)
-        < policy.timeouts.restart_seconds
-    ]

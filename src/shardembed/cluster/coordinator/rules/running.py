@@ -1,12 +1,9 @@
 """The decision while a generation runs."""
 
-from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import (
     Continue,
     Decision,
-    Pause,
     Preload,
-    SearchPlan,
     Stop,
 )
 from shardembed.cluster.coordinator.observation import (
@@ -20,11 +17,16 @@ from shardembed.cluster.coordinator.observation import (
 )
 from shardembed.cluster.coordinator.rules.faults import find_fault
 from shardembed.cluster.coordinator.rules.leaving import handle_leaving_hosts
+from shardembed.cluster.coordinator.rules.live_state import interrupt_evaluation
 from shardembed.cluster.coordinator.rules.members import (
     find_refusal,
     select_members,
-    select_restarted,
     verify_connectivity,
+)
+from shardembed.cluster.coordinator.rules.returning import (
+    handle_returned_hosts,
+    prepare_replacement,
+    select_silent_members,
 )
 from shardembed.cluster.coordinator.rules.stragglers import handle_stragglers
 
@@ -44,29 +46,25 @@ def decide_during_generation(
     is_ending = observation.is_stop_requested or generation.is_deadline_due
     is_ending = is_ending or any(agent.is_leaving for agent in connected)
     is_running = generation.phase == "training" and not is_ending
+    is_running = is_running and not select_silent_members(observation, policy)
     if is_running and (change := handle_stragglers(observation, generation, policy, ready)):
         return change
+    if observation.is_stop_requested and (interruption := interrupt_evaluation(generation)):
+        return interruption
     if generation.is_stopping or generation.phase not in ("planning", "restoring", "training"):
         return Continue()
     member_ids = set(generation.agent_ids)
     if observation.is_stop_requested:
-        return Stop("a stop was requested", "stopped", is_urgent=True)
+        return Stop("a stop was requested", "stopped")
     if generation.is_deadline_due:
         return Stop("training.deadline is near", "deadline")
-
-    if generation.phase == "planning" and (
-        restarted := [
-            agent
-            for agent in select_restarted(observation, policy, connected)
-            if agent.age_seconds < generation.age_seconds and agent.agent_id not in member_ids
-        ]
-    ):
-        return Pause(Failure(kind="peer", message=f"{format_names(restarted)} restarted"))
+    if pause := handle_returned_hosts(observation, generation, policy):
+        return pause
     if generation.phase != "training":
         return Continue()
+    if preparation := prepare_replacement(observation, generation, policy):
+        return preparation
     agent_ids = select_members(observation, policy, ready)
-    if not member_ids.issubset(agent.agent_id for agent in connected):
-        return SearchPlan(agent_ids) if agent_ids else Continue()  # A member's timeout is running.
     if generation.has_proposal and not any(
         a.delays_commits for a in ready if a.agent_id in member_ids
     ):

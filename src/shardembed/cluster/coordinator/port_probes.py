@@ -1,0 +1,35 @@
+"""Tells a stalled agent from one that has exited: the kernel accepts connections for the first."""
+
+import socket
+from concurrent.futures import Future
+
+from shardembed.system.threads import start_thread
+from shardembed.transport.sockets import parse_address
+
+
+def is_port_open(address: str, timeout: float) -> bool | None:
+    """Return None if the machine neither accepts nor refuses a connection."""
+    try:
+        socket.create_connection(parse_address(address), timeout).close()
+    except ConnectionRefusedError:
+        return False
+    except OSError:
+        return None
+    return True
+
+
+class PortProbes:
+    """Repeats `is_port_open` in the background, every `timeout` seconds while it is advanced."""
+
+    def __init__(self, address: str, timeout: float) -> None:
+        self._address, self._timeout = address, timeout
+        self._task: Future[bool | None] | None = None
+        self._start_time = 0.0
+        self.result: bool | None = None
+
+    def advance(self, now: float) -> None:
+        if self._task and self._task.done():
+            self.result = self._task.result()
+        if self._task is None or (self._task.done() and now - self._start_time > self._timeout):
+            self._task = start_thread("port probe", is_port_open, self._address, self._timeout)
+            self._start_time = now

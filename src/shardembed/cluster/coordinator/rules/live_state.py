@@ -1,0 +1,36 @@
+"""When to commit the members' finished steps before anything else."""
+
+from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.coordinator.decisions import Exclude, Pause, Probe, Start
+from shardembed.cluster.coordinator.observation import (
+    GenerationView,
+    Observation,
+    Policy,
+    select_connected,
+)
+from shardembed.cluster.coordinator.rules.members import verify_connectivity
+
+MAX_WAIT_SECONDS = 1.0
+
+
+def resume_live_members(observation: Observation, policy: Policy) -> Start | Probe | Exclude | None:
+    """After a fault, only the same members can commit its finished steps, leaving ones included."""
+    usable_ids = {
+        agent.agent_id
+        for agent in select_connected(observation, policy)
+        if agent.fingerprint is not None and not (agent.is_backing_off or agent.has_failed_disk)
+        if not agent.delays_commits
+    }
+    if observation.hand_over:  # These hosts may have been released.
+        usable_ids -= observation.hand_over.leaving_ids
+    agent_ids, coordinator_id = observation.live_ids, observation.coordinator_id
+    if not agent_ids or not usable_ids.issuperset((*agent_ids, coordinator_id)):
+        return None
+    return verify_connectivity(observation, agent_ids, [coordinator_id]) or Start(agent_ids, False)
+
+
+def interrupt_evaluation(generation: GenerationView) -> Pause | None:
+    """A stop does not wait for a long evaluation, which the next start repeats."""
+    if generation.is_evaluation_interruptible and generation.stopping_seconds > MAX_WAIT_SECONDS:
+        return Pause(Failure(kind="peer", message="a stop interrupted the evaluation"))
+    return None

@@ -1,0 +1,133 @@
+"""Whether to wait for an absent member or to move its shards. See journal/returning-hosts.md.
+
+A silent member may still have its memory and connections, so the generation waits for it. For one
+whose agent has exited nothing waits: the others continue, and go back if it returns in time.
+"""
+
+from collections.abc import Sequence
+
+from shardembed.cluster.common.messages import Failure
+from shardembed.cluster.coordinator.decisions import Continue, Pause, Preload, SearchPlan
+from shardembed.cluster.coordinator.observation import (
+    AgentView,
+    GenerationView,
+    Observation,
+    Policy,
+    format_names,
+    select_connected,
+    select_ready,
+)
+from shardembed.cluster.coordinator.rules.members import select_members
+
+# Continuing without a host transfers about one host's rows for the restore, for the repair, and
+# for the repair after it has joined again. A spare makes the last one unnecessary.
+MOVE_TRANSFER_COUNT = 3
+SPARE_TRANSFER_COUNT = 2
+# A machine that does not even accept connections is less likely to return in time than a stalled
+# process, so it gets this part of the wait.
+UNREACHABLE_WAIT_FRACTION = 1 / 4
+# Of the progress timeout, which also bounds the calls that wait for the silent host.
+MAX_WAIT_FRACTION = 1 / 2
+
+
+def estimate_replacement_seconds(observation: Observation, policy: Policy) -> float:
+    """Return the predicted cost of continuing without one member of the training generation."""
+    generation = observation.generation
+    if generation is None or generation.phase != "training":
+        return 0.0
+    ready = select_ready(select_connected(observation, policy))
+    spare_count = len({agent.agent_id for agent in ready}.difference(generation.agent_ids))
+    has_spare = spare_count > policy.coordinator_host_count
+    transfer_count = SPARE_TRANSFER_COUNT if has_spare else MOVE_TRANSFER_COUNT
+    return generation.replay_seconds + transfer_count * observation.transfer_seconds
+
+
+def get_wait_seconds(
+    replacement_seconds: float, is_port_open: bool | None, observation: Observation, policy: Policy
+) -> float:
+    """Return how long a member may be silent. No host waits while the notice of another runs."""
+    if is_port_open is False or any(a.is_leaving for a in select_connected(observation, policy)):
+        return 0.0
+    seconds = replacement_seconds * (1 if is_port_open else UNREACHABLE_WAIT_FRACTION)
+    return min(seconds, MAX_WAIT_FRACTION * policy.timeouts.progress_seconds)
+
+
+def select_lost_members(observation: Observation, policy: Policy) -> list[AgentView]:
+    timeout = policy.timeouts.host_seconds
+    overdue = [
+        agent
+        for agent in select_silent_members(observation, policy)
+        if agent.heartbeat_age_seconds >= timeout or not agent.is_registered
+    ]
+    cost_seconds = estimate_replacement_seconds(observation, policy) if overdue else 0.0
+    wait_seconds = {
+        is_port_open: get_wait_seconds(cost_seconds, is_port_open, observation, policy)
+        for is_port_open in {agent.is_port_open for agent in overdue}
+    }
+    return [a for a in overdue if a.heartbeat_age_seconds >= wait_seconds[a.is_port_open]]
+
+
+def select_silent_members(observation: Observation, policy: Policy) -> list[AgentView]:
+    member_ids = set(observation.generation.agent_ids if observation.generation else ())
+    silent_ids = member_ids - {agent.agent_id for agent in select_connected(observation, policy)}
+    return [agent for agent in observation.agents if agent.agent_id in silent_ids]
+
+
+def select_recently_silent_ids(observation: Observation, policy: Policy) -> frozenset[str]:
+    """Return the members that a peer may have failed to ping only because they were silent."""
+    member_ids = observation.generation.agent_ids if observation.generation else ()
+    return frozenset(member_ids) - {
+        agent.agent_id
+        for agent in select_connected(observation, policy)
+        if agent.returned_seconds > policy.timeouts.host_seconds
+    }
+
+
+def prepare_replacement(
+    observation: Observation, generation: GenerationView, policy: Policy
+) -> SearchPlan | Preload | Continue | None:
+    """While a member is silent, plan without it. After the host timeout a spare also preloads."""
+    if not (silent := select_silent_members(observation, policy)):
+        return None
+    ready = select_ready(select_connected(observation, policy))
+    if not (agent_ids := select_members(observation, policy, ready)):
+        return Continue()
+    is_overdue = any(a.heartbeat_age_seconds > policy.timeouts.host_seconds for a in silent)
+    has_spare = not set(generation.agent_ids).issuperset(agent_ids)
+    return Preload(agent_ids) if is_overdue and has_spare else SearchPlan(agent_ids)
+
+
+def select_returned(
+    observation: Observation, policy: Policy, connected: Sequence[AgentView]
+) -> list[AgentView]:
+    """Return the members of the latest commit that are worth waiting for. No shard need move."""
+    # If the job could not run without an agent, the timeout begins with its return.
+    is_blocked = observation.retry_state and observation.retry_state.exit_status
+    absence_seconds = max(observation.idle_seconds, observation.absence_seconds)
+    timeout = policy.timeouts.restart_seconds + MOVE_TRANSFER_COUNT * observation.transfer_seconds
+    return [
+        agent
+        for agent in connected
+        if agent.is_commit_member and agent.worker_count
+        if not (agent.is_backing_off or agent.is_leaving or agent.is_unreachable)
+        if (agent.age_seconds if is_blocked else absence_seconds) < timeout
+    ]
+
+
+def handle_returned_hosts(
+    observation: Observation, generation: GenerationView, policy: Policy
+) -> Pause | None:
+    """End a generation that lacks a member of the latest commit, if that member is back in time."""
+    # Going back costs the steps so far and a new start. It saves at least the two repairs.
+    lost_seconds = generation.replay_seconds + policy.timeouts.probe_seconds
+    is_cheaper = lost_seconds < (MOVE_TRANSFER_COUNT - 1) * observation.transfer_seconds
+    returned = [
+        agent
+        for agent in select_returned(observation, policy, select_connected(observation, policy))
+        if agent.agent_id not in generation.agent_ids
+        if min(agent.age_seconds, agent.returned_seconds) < generation.age_seconds
+        if is_cheaper or (generation.phase == "planning" and not agent.has_trained)
+    ]
+    if not returned:
+        return None
+    return Pause(Failure(kind="peer", message=f"{format_names(returned)} returned"))
