@@ -171,3 +171,15 @@ Numba.
   would fail the last exchange of the others.
 - The header has its own checksum, because its length is used to allocate before the payload's
   checksum can be known.
+
+## A hang with one worker per socket
+
+A variant let one worker serve both directions of a connection, to avoid waiting for the socket's lock.
+It gained no step time, and the 7-host grid test once hung with it. Does the engine lose a wake-up too?
+
+We could not repeat the hang: not in 25 runs of that test, nor in 24,000 free-running exchanges of
+7 hosts with 2 workers each. The unchanged engine passed as many. By reading, the variant has a defect
+that the engine cannot have. `flush_connections` fixes its list's length before the loop and clears the
+list after it. In the variant a flush can also read, and so relay a frame and append to that list. The
+entry is dropped while its flag stays set, and that worker never flushes the connection again. A counter
+for this event stayed at zero in our runs, so it remains a hypothesis. A flush must not read.

@@ -54,3 +54,21 @@ Transposing the operands in NumPy takes 14 us per sample. A kernel would save 10
 In a step of 550 ms, micro-batches took 265 and weight gradients 100. For the other 185 the cores
 mostly waited for the link, which carried 100 MB of exact dense gradients and parameters per host.
 Sending each owner's range as soon as it is summed could hide about 80 ms of that (a prediction).
+
+## Narrow products
+
+Products with a dimension below 48 stayed in MKL, and so did every layer of a sequence model of width 32.
+Lowering the limit alone gained nothing, because a tile has 64 columns. A remainder of at most 32 columns
+now uses a tile of half the width. All layouts below have MKL's bits. Microseconds, the best of 30 calls
+on one busy core, with the weight stored as in `nn.Linear`:
+
+| Rows, depth, columns | MKL | Whole tiles | Half tiles |
+|---|---|---|---|
+| 3,200, 32, 32 | 105 to 120 | 134 | 68 |
+| 3,200, 32, 96 | 262 to 296 | 264 | 153 |
+| 3,200, 64, 32 | 181 to 228 | 209 | 91 |
+| 32, 3,200, 32 | 100 to 125 | 116 | 63 |
+| 3,200, 16, 16 | 33 to 42 | 86 | 45 |
+
+The limit is now 32. Attention calls MKL without the dispatcher, so its products cannot be replaced from
+Python. They are 95 of the attention model's 460 us per sample; `mm` and `addmm` are 250.

@@ -53,3 +53,26 @@ busy machine. Two more fusions were rejected on paper:
   float32 chain in that order. Another order would change every digest.
 - One kernel for all layers would save about 3 of the 6 us per sample that Python takes around them.
   The bias gradients use NumPy's summation order, which it would have to reproduce.
+
+## Prefetching the last cache line, and further ahead
+
+A timer profile of updates of 16 values had 14% of its samples at the load of a packed gradient's third
+byte. Such a vector has 48 bytes at any alignment, and only its first cache line was prefetched.
+
+Time relative to the unchanged kernel, as the median of 16 paired rounds in each of two processes, with
+eight processes running on an EPYC of family 26. 40% of the lookups go to 0.1% of the rows.
+
+| Prefetch of sources | Update, 16 values, bags of 8 | Update, 128 values, bags of 110 | Pool, 128 values, bags of 110 | Update, 128 values, one ID |
+|---|---|---|---|---|
+| Unchanged, ns per lookup | 48; 58 | 69; 63 | 27; 29 | 116; 112 |
+| **The last line too** | 0.93; 0.88 | 1.01; 0.99 | 1.02; 1.05 | 1.01; 0.99 |
+| That, 20 sources ahead instead of 12 | 0.93; 0.95 | 1.05; 1.05 | 0.96; 1.04 | 1.00; 1.01 |
+| That, 29 ahead | 0.92; 0.97 | 1.03; 1.02 | 0.97; 1.07 | 1.02; 0.96 |
+| That, and rows 12 ahead instead of 6 | 0.88; 0.96 | 1.06; 1.07 | 0.99; 1.03 | 1.02; 0.97 |
+| 20 ahead, in bursts of 16 instead of 32 | 0.92; 0.94 | 1.03; 1.04 | 0.99; 1.00 | 1.18; 1.21 |
+
+Only the last line was kept. We had expected long bags to gain from the distance, and they did not.
+Unpaired runs of the same variants differed by up to a factor of 3, and showed nothing.
+
+With gradients that are already plain floats, the updates of long bags took 56 and 63 ns instead of 69
+and 63. Decoding each pooled gradient once would gain less than that, and was not built.
