@@ -165,11 +165,11 @@ class Host:
         self.change_all_rows()
         with self.measure("steps without a commit") as result:
             result |= self.run_steps(steps[:10], None)
-        with self.measure("commit at full speed"):
+        with self.measure("commit without steps"):
             self.finish_commit(checkpointer.take_snapshot(TrainingProgress(step=1)))
         self.change_all_rows()
-        with self.measure("paced commit during steps") as result:
-            future = checkpointer.take_snapshot(TrainingProgress(step=2), arguments.pace_seconds)
+        with self.measure("commit during steps") as result:
+            future = checkpointer.take_snapshot(TrainingProgress(step=2))
             result |= self.run_steps(steps, future)
             self.finish_commit(future)
         checkpointer.maintainer.wait_for_deletions()
@@ -216,7 +216,6 @@ def main() -> None:
     parser.add_argument("--redundancy", choices=["copies", "parity"], default="parity")
     parser.add_argument("--rows-per-step", type=int, default=250_000)
     parser.add_argument("--step-seconds", type=float, default=0.13)
-    parser.add_argument("--pace-seconds", type=float, default=10)
     parser.add_argument("--host-index", type=int, help=argparse.SUPPRESS)
     parser.add_argument("--address", help=argparse.SUPPRESS)
     arguments = parser.parse_args()

@@ -3,8 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from shardembed.checkpoint import committer, host
-from shardembed.checkpoint.redundancy import writer as distribution
+from shardembed.checkpoint import host
 from shardembed.config.progress import TrainingProgress
 from shardembed.errors import AbortedError
 from shardembed.system.cancellation import Cancellation
@@ -78,21 +77,15 @@ def test_update_waits_for_a_full_buffer_until_aborted(
     cluster.begin_generation([0], is_full=True)
 
 
-def test_snapshot_removes_the_rate_limit_and_awaits_the_previous_commit(
-    tmp_path, monkeypatch, executor, has_waited
-):
-    monkeypatch.setattr(distribution, "MIN_BYTES_PER_SECOND", 1)
+def test_snapshot_awaits_the_confirmation_of_the_previous_commit(tmp_path, executor, has_waited):
     with CheckpointCluster(tmp_path, build_job(((12_000, 128),))) as cluster:
         cluster.begin_generation(range(2))
         cluster.update_rows(1.0)
-        cluster.take_snapshot(duration_seconds=1e6)
+        cluster.take_snapshot()
         first, second = (member.checkpointer for member in cluster.members)
         assert first.is_commit_running
         next_snapshot = executor.submit(first.take_snapshot, TrainingProgress(step=1))
         has_waited.wait()
-        cluster.futures[0].result()
-        assert not cluster.futures[1].done()
-        second.remove_rate_limit()
         cluster.swap_head()
         assert not next_snapshot.done()
         cluster.coordinator.confirm_commit(cluster.head)
@@ -115,29 +108,3 @@ def test_changes_are_kept_until_their_commit_is_confirmed(cluster, is_committed)
     assert cluster.step == 1 + is_committed
     cluster.train()
     cluster.begin_generation(range(3), is_full=True)
-
-
-@pytest.mark.parametrize("reason", ["no rate limit", "full buffer"])
-def test_paused_sweep_resumes_when_training_needs_it(tmp_path, monkeypatch, reason):
-    monkeypatch.setattr(committer, "MAX_SWEEP_CPU_FRACTION", 1e-12)
-    monkeypatch.setattr(host, "get_snapshot_budget", lambda *_: 2**20)
-    is_paused, wait_until = threading.Event(), Cancellation.wait_until
-
-    def record_pause(self, predicate, timeout=None):
-        if predicate.__name__ == "is_urgent":
-            is_paused.set()
-        wait_until(self, predicate, timeout)
-
-    monkeypatch.setattr(Cancellation, "wait_until", record_pause)
-    with CheckpointCluster(tmp_path, build_job(((20_000, 128),))) as cluster:
-        cluster.begin_generation([0])
-        cluster.update_rows(1.0)
-        cluster.take_snapshot(duration_seconds=1e6)
-        is_paused.wait()
-        assert not cluster.futures[0].done()
-        if reason == "full buffer":
-            cluster.update_rows(1.0)
-        cluster.members[0].checkpointer.remove_rate_limit()
-        cluster.finish_commit()
-        cluster.begin_generation([0])
-        assert cluster.step == 1

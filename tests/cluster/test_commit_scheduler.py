@@ -59,7 +59,7 @@ class SimulatedHost:
             if step == step_count or hooks.get_commit_flags().requests_commit:
                 hooks.take_snapshot(progress)
 
-    def take_snapshot(self, progress, duration_seconds):
+    def take_snapshot(self, progress):
         self.snapshot_steps.append(progress.step)
         self.needs_commit = False
         return Future()

@@ -262,12 +262,10 @@ class CheckpointCluster:
                 local.weights[rows], local.state[rows] = self.model.read_shard(local, rows)
         self.step += 1
 
-    def take_snapshot(self, duration_seconds=0.0):
+    def take_snapshot(self):
         self.snapshot_model = self.model.copy()
         progress = TrainingProgress(step=self.step, sample_count=10 * self.step)
-        self.futures = [
-            host.checkpointer.take_snapshot(progress, duration_seconds) for host in self.members
-        ]
+        self.futures = [host.checkpointer.take_snapshot(progress) for host in self.members]
 
     def swap_head(self):
         """Wait for the snapshot's files, write the manifest and pass the commit point."""

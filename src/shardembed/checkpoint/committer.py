@@ -1,7 +1,6 @@
 """The commits of one host in one generation."""
 
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future
 
 from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
@@ -17,20 +16,14 @@ from shardembed.checkpoint.format.records import (
 )
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
-from shardembed.checkpoint.redundancy.writer import RateLimit, RedundantWriter
+from shardembed.checkpoint.redundancy.writer import RedundantWriter
 from shardembed.checkpoint.relocation.slot_map import SlotSnapshot, compute_layout_checksum
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
 from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.slots import SlotChanges
 from shardembed.system.cancellation import Cancellation
-from shardembed.system.linux import get_core_count
 from shardembed.system.threads import start_thread
-
-# The sweep of a rate-limited commit uses at most this fraction of the host's cores, unless the
-# snapshot buffer is low.
-MAX_SWEEP_CPU_FRACTION = 0.1
-MIN_PAUSE_SECONDS = 0.02
 
 
 class HostCommitter:
@@ -55,7 +48,6 @@ class HostCommitter:
         self._create_writer = create_writer
         self._maintainer = maintainer
         self._cancellation = cancellation
-        self._rate_limit = RateLimit()
         self._writer: RedundantWriter | None = None
         self._written_commit: HostCommit | None = None
         # This host's part of `Segment.live_bytes` in the confirmed commit.
@@ -79,14 +71,7 @@ class HostCommitter:
         self._decouple_sweep()
         self.tracker.mark_rows(row_keys)
 
-    def remove_rate_limit(self) -> None:
-        self._rate_limit.duration_seconds = 0
-        self._cancellation.notify()
-
-    def take_snapshot(
-        self, progress: TrainingProgress, duration_seconds: float
-    ) -> Future[HostCommit]:
-        self.remove_rate_limit()
+    def take_snapshot(self, progress: TrainingProgress) -> Future[HostCommit]:
         self._cancellation.wait_until(lambda: not self.is_commit_running)
         self.is_commit_running = True
         self._maintainer.check_sizes()
@@ -95,7 +80,6 @@ class HostCommitter:
         self.tracker.begin_snapshot(retired)
         row_bytes = dirty_bytes + sum(live_bytes.pop(name) for name in retired)
         slots = SlotSnapshot(self.tracker, list(live_bytes)) if self.tracker.slot_contents else None
-        self._rate_limit = RateLimit(duration_seconds, row_bytes)
         sequence = get_next_sequence(self.view.head)
         name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
         writer = self._writer = self._create_writer(name)
@@ -153,21 +137,6 @@ class HostCommitter:
                 usages.append(SegmentUsage(segment.name, own_bytes, live_fraction, is_degraded))
         return usages
 
-    def _limit_cpu_share(self, chunks: Iterator[ChunkEntry]) -> Iterator[ChunkEntry]:
-        """Pause the sweep between `chunks`, unless training waits for it or is about to."""
-        rate_limit, core_share = self._rate_limit, MAX_SWEEP_CPU_FRACTION * get_core_count()
-        start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
-
-        def is_urgent() -> bool:
-            return not rate_limit.duration_seconds or self.tracker.is_buffer_low()
-
-        for entry in chunks:
-            yield entry
-            cpu_seconds = time.thread_time() - start_cpu_seconds
-            delay = min(cpu_seconds / core_share, rate_limit.duration_seconds / 2)
-            if (timeout := start_time + delay - time.monotonic()) > MIN_PAUSE_SECONDS:
-                self._cancellation.wait_until(is_urgent, timeout)
-
     def _write_segment(
         self, writer: RedundantWriter, sequence: int, row_bytes: int, slots: SlotSnapshot | None
     ) -> Segment | None:
@@ -179,7 +148,7 @@ class HostCommitter:
 
         def write_chunks(stream: BlockStream) -> None:
             nonlocal slot_map
-            entries.extend(self._limit_cpu_share(self.tracker.sweep_snapshot(stream)))
+            entries.extend(self.tracker.sweep_snapshot(stream))
             self.tracker.end_snapshot()
             if slots:
                 content, layout_checksum = slots.encode_map(), compute_layout_checksum(slots.layout)
@@ -189,7 +158,7 @@ class HostCommitter:
                 stream.append(content)
             stream.append(encode_index(entries))
 
-        file = writer.write_file(write_chunks, self._rate_limit)
+        file = writer.write_file(write_chunks)
         index = encode_index(entries)
         return Segment(
             file=file,

@@ -44,7 +44,6 @@ from shardembed.checkpoint.redundancy.retention import (
     select_job_files,
     write_head,
 )
-from shardembed.checkpoint.redundancy.writer import RateLimit
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
 from shardembed.errors import PeerError
@@ -257,7 +256,7 @@ class CommitCoordinator:
         host_index = self._members.index(address) if address in self._member_set else 0
         candidates = list_candidates(self._members, host_index)
         writer = checkpointer.create_writer(name, candidates, self._cancellation)
-        return writer.write_file(lambda stream: stream.append(content), RateLimit())
+        return writer.write_file(lambda stream: stream.append(content))
 
     def _complete_head(self, head: CommitHead, failures: dict[str, str]) -> None:
         """Make `head` as durable as its files, given the agents that could not store it."""

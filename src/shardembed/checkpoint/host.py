@@ -292,19 +292,12 @@ class HostCheckpointer:
         """See `training.hooks.StepHooks`. Raises the error of a commit that has failed."""
         self._get_committer().prepare_update(row_keys)
 
-    def take_snapshot(
-        self, progress: TrainingProgress, duration_seconds: float = 0.0
-    ) -> Future[HostCommit]:
+    def take_snapshot(self, progress: TrainingProgress) -> Future[HostCommit]:
         """Begin to write the current rows, after the previous commit has been confirmed.
 
-        The sending is spread over `duration_seconds`. No row may be written during this call.
+        No row may be written during this call.
         """
-        return self._get_committer().take_snapshot(progress, duration_seconds)
-
-    def remove_rate_limit(self) -> None:
-        """Send the rest of the running commit at full speed."""
-        if committer := self._committer:
-            committer.remove_rate_limit()
+        return self._get_committer().take_snapshot(progress)
 
     def abort(self) -> None:
         """Make running calls, and later calls until `fence_generation`, raise AbortedError."""

@@ -1,16 +1,14 @@
 """Writing a file with its redundancy.
 
 One thread writes the full copy at the speed of the disk, which ends the snapshot early. Another
-reads that copy back and sends its stripes at a rate that leaves the links to training. While
-training is not running, the bytes pass between the two in memory instead.
+reads that copy back and sends its stripes at the speed of the links (journal/commit-pacing.md).
+While training is not running, the bytes pass between the two in memory instead.
 """
 
 import contextlib
-import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
@@ -27,10 +25,6 @@ from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 
-# Below this rate, a limit would delay the commit without any effect on the step time.
-MIN_BYTES_PER_SECOND = 2**24
-# After a delay, sending is at most this much faster, since a burst would slow a few steps a lot.
-MAX_CATCH_UP_FACTOR = 1.25
 # Per piece, so that producing, sending and writing overlap.
 MAX_PENDING_BLOCK_COUNT = 2
 # Each call costs thread switches and competes with the step driver for the GIL, so calls are large.
@@ -44,14 +38,6 @@ def get_block_bytes(data_stripe_count: int) -> int:
     """Return the size of the blocks in which a file is written and read: whole stripe groups."""
     group_bytes = max(1, data_stripe_count) * BLOCK_BYTES
     return group_bytes * max(MIN_BLOCK_GROUP_COUNT, TARGET_BLOCK_BYTES // group_bytes)
-
-
-@dataclass
-class RateLimit:
-    """Spreads the sending of a file over `duration_seconds`, which another thread may set to 0."""
-
-    duration_seconds: float = 0.0
-    expected_bytes: int = 0  # Used until the file's size is known.
 
 
 class DiskError(CommitWriteError):
@@ -137,13 +123,12 @@ class RedundantWriter:
         self._copy = Piece(name.extend_uniquely("full"), placement.addresses[0])
         self._copy_writer: PieceWriter | None = None
         self.byte_queue = BoundedByteQueue(cancellation)
-        self._scheduled_time = self._previous_send_time = time.monotonic()
 
     @property
     def _byte_count(self) -> int:
         return self._copy_writer.byte_count if self._copy_writer else 0
 
-    def write_file(self, produce: Producer, rate_limit: RateLimit) -> StoredFile:
+    def write_file(self, produce: Producer) -> StoredFile:
         """Store what `produce` appends. Return when every piece is durable."""
         self._checksum = start_thread("commit-write", lambda: self._write_copy(produce))
         self._checksum.add_done_callback(lambda _: self._cancellation.notify())
@@ -158,7 +143,7 @@ class RedundantWriter:
                     f"{failure}; no other disk can hold this piece", failure.address
                 )
             try:
-                stripes = self._write_stripes(placement, rate_limit)
+                stripes = self._write_stripes(placement)
             except DiskError as error:
                 self.byte_queue.close()
                 self._locations.exclude_disk(error.address)
@@ -188,7 +173,7 @@ class RedundantWriter:
     def _create_sender(self, piece: Piece) -> PieceSender:
         return PieceSender(self._locations.get_store(piece.address), piece, self._cancellation)
 
-    def _write_stripes(self, placement: PiecePlacement, rate_limit: RateLimit) -> list[Piece]:
+    def _write_stripes(self, placement: PiecePlacement) -> list[Piece]:
         stripe_count = placement.data_stripe_count
         labels = [f"{index + 1}of{stripe_count}" for index in range(stripe_count)] + ["parity"]
         pieces = [
@@ -204,7 +189,6 @@ class RedundantWriter:
             for block in self._read_blocks(get_block_bytes(stripe_count)):
                 parts = encode_groups(block, stripe_count, len(pieces) > stripe_count)
                 for sender, piece, part in zip(senders, pieces, parts, strict=True):
-                    self._wait_until_due(len(block) // len(pieces), rate_limit)
                     sender.append(part.data)
                     self._count_bytes(piece.address, len(part))
             for sender in senders:
@@ -247,20 +231,6 @@ class RedundantWriter:
         if checksum.done():
             checksum.result()
         return min(stop, self._byte_count)
-
-    def _wait_until_due(self, byte_count: int, rate_limit: RateLimit) -> None:
-        """Wait until `byte_count` more bytes of the file may be sent."""
-        total_bytes = max(
-            self._byte_count, 0 if self._checksum.done() else rate_limit.expected_bytes
-        )
-        seconds = byte_count * min(
-            rate_limit.duration_seconds / total_bytes, 1 / MIN_BYTES_PER_SECOND
-        )
-        self._scheduled_time += seconds
-        earliest_time = self._previous_send_time + seconds / MAX_CATCH_UP_FACTOR
-        timeout = max(self._scheduled_time, earliest_time) - time.monotonic()
-        self._cancellation.wait_until(lambda: not rate_limit.duration_seconds, max(0.0, timeout))
-        self._previous_send_time = time.monotonic()
 
     def _count_bytes(self, address: str, byte_count: int) -> None:
         is_local = address in (self._locations.address, SHARED_ADDRESS)

@@ -19,7 +19,6 @@ from shardembed.checkpoint.format.chunks import (
 )
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.snapshot.buffer_sizes import (
-    count_rows_by_size,
     divide_buffer,
     get_resident_bytes,
     get_shard_row_bytes,
@@ -44,7 +43,6 @@ from shardembed.system.linux import libc
 
 SEEDED_VERSION = 0
 NO_SNAPSHOT = -1
-LOW_BUFFER_USAGE = 0.75
 
 # Increasing rows of one shard, and the index of each in `SnapshotArrays.versions`.
 RowLists = Iterable[tuple[NDArray[np.integer], NDArray[np.integer]]]
@@ -141,8 +139,6 @@ class RowTracker:
         self._snapshot_version = NO_SNAPSHOT
         self._sweep_count = 0
         self._resident_arrays: list[NDArray] = [self.arrays.versions, self.arrays.slots, hashes]
-        # The free count of each pool below which `is_buffer_low` is true.
-        self._low_free_counts = np.zeros(0, np.int64)
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
         """Create the pools of copied rows, in `reusable` if that has their size."""
@@ -158,13 +154,9 @@ class RowTracker:
         pools["address"] = self.buffer.ctypes.data + offsets[:-1]
         pools["stack_offset"] = np.cumsum([0, *counts])[:-1]
         pools["free_count"] = counts
-        row_counts = count_rows_by_size(self.held_shards)
         resident_counts = divide_buffer(self.held_shards, get_resident_bytes(buffer_bytes))
-        self._low_free_counts = np.zeros(len(counts), np.int64)
         for index, (row_bytes, count) in enumerate(resident_counts.items()):
             self._resident_arrays.append(self.buffer[offsets[index] :][: count * row_bytes])
-            if count < row_counts[row_bytes]:
-                self._low_free_counts[index] = counts[index] - int(LOW_BUFFER_USAGE * count)
         pool_indices = {row_bytes: index for index, row_bytes in enumerate(slot_counts)}
         self.arrays.shards["pool_index"] = [
             pool_indices[get_shard_row_bytes(local)] for local in self.held_shards
@@ -268,16 +260,10 @@ class RowTracker:
             with self._cancellation.access_rows(), self._lock:
                 count = mark_rows(self.arrays, keys, ROW_KEY_BITS, version, self._snapshot_version)
                 sweep_count = self._sweep_count
-            if self._snapshot_version != NO_SNAPSHOT:
-                self._cancellation.notify()  # A paused sweep resumes when the buffer fills.
             if count == len(keys):
                 return
             keys = keys[count:]
             self._cancellation.wait_until(lambda: self._sweep_count != sweep_count)  # noqa: B023
-
-    def is_buffer_low(self) -> bool:
-        """Return whether a pool has used most of its resident slots."""
-        return bool((self.arrays.pools["free_count"] < self._low_free_counts).any())
 
     def get_live_bytes(self) -> tuple[int, dict[str, int]]:
         """Return the size of the dirty rows, and of the current rows of each segment with any."""

@@ -31,9 +31,6 @@ from shardembed.storage.slots import SlotChanges
 from shardembed.telemetry.events import CommitCostEvent, EventLog
 from shardembed.training.hooks import CommitFlags, StepReport
 
-# A commit is sent over this part of the interval, so that no single step pays for it. Until it is
-# confirmed, a fault replays the whole previous interval. See journal/commit-interval.md.
-RATE_LIMITED_INTERVAL_FRACTION = 1 / 5
 # No commit is requested within this part of the interval before the last step.
 AUTOMATIC_FINAL_FRACTION = 1 / 2
 FIXED_FINAL_FRACTION = 1 / 10
@@ -63,7 +60,7 @@ class CommitScheduler:
         self._step_count = step_count
         self._submit_commit = submit_commit
         self._snapshot_time = time.monotonic()
-        self._is_rate_limited = False
+        self._is_periodic = False
         self._reset_measurements()
         self._is_plan_uncommitted = False
         self._history = CommitHistory()
@@ -104,29 +101,23 @@ class CommitScheduler:
 
     def take_snapshot(self, progress: TrainingProgress) -> None:
         is_urgent = self.requires_stop or self._needs_repair()
-        self.start_commit(
-            progress, is_rate_limited=progress.step < self._step_count and not is_urgent
-        )
+        self.start_commit(progress, is_periodic=progress.step < self._step_count and not is_urgent)
 
-    def start_commit(self, progress: TrainingProgress, is_rate_limited: bool) -> None:
+    def start_commit(self, progress: TrainingProgress, is_periodic: bool = False) -> None:
         reach_fault_point("cluster.snapshot", step=progress.step, host_index=self._host_index)
         elapsed_seconds = time.monotonic() - self._snapshot_time
-        interval_seconds = min(elapsed_seconds, self._estimate_remaining_seconds())
-        duration_seconds = (
-            RATE_LIMITED_INTERVAL_FRACTION * interval_seconds if is_rate_limited else 0.0
-        )
-        future: Future[HostCommit] = self._checkpointer.take_snapshot(progress, duration_seconds)
+        future: Future[HostCommit] = self._checkpointer.take_snapshot(progress)
         traffic, start_time = self._traffic, time.monotonic()
         medians = np.median(self._step_times or [(0, 0)], axis=0).tolist()
         timing = StepTiming(len(self._step_times), *medians)
-        if self._is_rate_limited and self._host_index == 0:
+        if self._is_periodic and self._host_index == 0:
             self._log_cost()
         self._history = self._recorder.commit_history
-        if is_rate_limited:
+        if is_periodic:
             self._history = replace(self._history, interval_seconds=elapsed_seconds)
         self._is_plan_uncommitted = False
         self._snapshot_time = time.monotonic()
-        self._is_rate_limited = is_rate_limited
+        self._is_periodic = is_periodic
         self._reset_measurements()
         self._submit_commit(
             self.commit_count,
@@ -159,8 +150,8 @@ class CommitScheduler:
     def _update_history(self, step: int) -> None:
         """Include the latest commit, since the generation can end before the next one."""
         costs = self._history.costs
-        # A repair is not rate limited, and predicts nothing about the next commit.
-        if self._is_rate_limited and self._idle.count >= MIN_IDLE_STEP_COUNT:
+        # A repair rewrites unchanged rows, so it predicts nothing about the next commit.
+        if self._is_periodic and self._idle.count >= MIN_IDLE_STEP_COUNT:
             costs = (*costs, self._estimate_cost())[-SMOOTHED_COMMIT_COUNT:]
         self._recorder.commit_history = replace(self._history, step=step, costs=costs)
 

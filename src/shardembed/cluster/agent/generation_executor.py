@@ -161,7 +161,6 @@ class GenerationExecutor:
     def request_stop(self) -> None:
         """Request a final commit after the current step."""
         self.hooks.requires_stop = True
-        self._host.checkpointer.remove_rate_limit()
 
     def get_activity_counter(self) -> int:
         trainer = self.trainer
@@ -410,7 +409,7 @@ class GenerationExecutor:
         live_rows.skipped_samples, self._live_rows = self._skipped_samples, live_rows
         reach_fault_point("undo.finished", step=progress.step, host_index=self.host_index)
         if uncommitted_steps:
-            self.hooks.start_commit(progress, is_rate_limited=False)
+            self.hooks.start_commit(progress)
         return digest
 
     def _load_initial_values(self, digest: int) -> RestoreResult:
@@ -451,7 +450,7 @@ class GenerationExecutor:
         self.has_started_training = self.has_unfinished_work = True
         self.hooks.begin_training(command.commit_history, command.is_plan_uncommitted)
         if command.starts_with_commit:
-            self.hooks.start_commit(command.progress, is_rate_limited=False)
+            self.hooks.start_commit(command.progress)
         host.events.append(
             TrainingStartedEvent(
                 generation=self.generation.number,
@@ -471,7 +470,6 @@ class GenerationExecutor:
             if counters := trainer.get_counters():
                 host.recorder.totals.exchange_bytes += counters.sent_bytes
                 host.recorder.totals.message_count += counters.sent_message_count
-        host.checkpointer.remove_rate_limit()
         return TrainResult(progress, self.hooks.commit_count)
 
     def _evaluate_model(self, progress: TrainingProgress) -> EvaluationPart:
