@@ -1,0 +1,71 @@
+# Hosts that leave with their disks
+
+**Problem.** In 0.3.0 an agent that got SIGTERM exited as soon as the coordinator waited for anything.
+Three of five hosts that left with their disks lost the model, although the notice was 120 s: two hosts
+were too few to train, so the coordinator waited, so the three were released. When the job could train,
+the agent stayed until the repair had been committed, which took 47 to 107 s at 2 GB per host. Two of the
+three large clouds give 30 s.
+
+The root was that the release depended on the coordinator's decision to wait, not on the files. Now it rests on the
+inventories of the remaining hosts.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Restore on the remaining hosts, commit, then release | Needs enough hosts and memory to train, and takes a restore and a repair: 47 s for one host in 0.3.0. Rejected |
+| Let the last commit rewrite all rows, with pieces only on the remaining hosts | Not built. A leaving host would send 2.2 times its rows before any step is safe, and after another fault it has no rows in memory to send |
+| Copy every piece of the leaving hosts | Not built. A host stores 2.2 to 4.4 times its rows (computed: 26 to 50 s at 2 GB and 145 MB/s) |
+| **Copy only the missing pieces, by name** | Chosen. Readers locate pieces by name, so no manifest changes, nothing is restored, and an agent without workers can receive them |
+
+The copies come in two stages. The first makes each file readable: with half of 8 hosts leaving, the
+others have 4 of a file's 7 stripes and need 6. The second lets each affected file survive the loss of
+one more host. One leaving host needs neither.
+
+Keeping the tolerance of two losses would take another full copy of every file, which is the repair
+itself. So a leaving host stays for the repair if that is quick, and otherwise until 20 s after its signal.
+
+## Order
+
+The commit comes first, then the copies. Copying the previous commit first would protect the model a few
+seconds sooner, but the last commit replaces most of those files, and would itself be unprotected until it
+was copied too. If the metadata store does not answer, that order is reversed: the generation ends, and both
+the stored head and the proposed one are copied, since either may win.
+
+## Hazards, each found by reading
+
+- A head update that timed out can be applied after the proof. The hand-over first replaces the
+  generation's nonce in the store. Without the store it copies, and releases nobody.
+- A host deletes the files that its view does not list, and a copy is in no view yet. A receiver deletes
+  nothing until a later commit, and a degraded commit's views list every copy.
+- `may_leave` was true for every agent outside the generation, so a stale reply released a spare that had
+  received copies. Only agents that have announced their signal are released now.
+- An agent that had not trained, or had no coordinator for 8 s, exited unasked. Leaving agents now stand
+  for election too, after the others.
+
+## Wrong guesses
+
+- "All hosts received a signal" first meant all running ones. With two of five restarting, the other three
+  exited at once. My first fix compared with the last generation's host count, and a test still failed: a
+  generation of three had begun in the 100 ms between the crashes and the signals. The head now has its
+  host count, and the leaving hosts wait 20 s for an absent member.
+- The same rule ignored a failed hand-over to an agent without workers. The test with a full disk found it.
+- I designed an agreement inside the evaluation, so that hosts could stop it at the same batch.
+  [Commit on failure](commit-on-failure.md) made it unnecessary: a stop ends the generation, and the same
+  members, leaving ones included, commit their live state. It counts as a recovery.
+
+## Measurements
+
+`marketplace` on 8 separate machines of 2 cores, with links of about 145 MB/s, and
+`python -m benchmarks.multihost.run_faults --faults preempt`. Each disk was deleted when its agent exited,
+and an empty host started 15 s later.
+
+| Half of 8 hosts, 1 GB each (`--rows 14000000`), 120 s of notice | First | Second | Third |
+|---|---|---|---|
+| Hand-over, both stages | 3.6 GB in 8.7 s | 4.1 GB in 8.0 s | 4.1 GB in 9.6 s |
+| Signal to proof | 15.6 s | 15.6 s | 16.4 s |
+| Signal to the last exit | 20.8 s | 20.8 s | 20.7 s |
+| Steps replayed | 0 | 0 | 0 |
+
+Not covered: a notice that ends during the first stage loses the model if three or more hosts leave. At
+31 GB per host the last commit alone takes most of 30 s. `commit.url` is the remedy there.
