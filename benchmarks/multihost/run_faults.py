@@ -14,6 +14,7 @@ import contextlib
 import json
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -134,6 +135,7 @@ FAULTS: dict[str, Callable[[Host], None]] = {
     "suspend": Host.suspend_processes,
     "coordinator": Host.cut_power,
     "destroy": Host.destroy_host,
+    "destroy-coordinator": Host.destroy_host,
     "agent": Host.restart_agent,
     "preempt": Host.preempt_host,
 }
@@ -158,18 +160,35 @@ def drop_tcp_packets(interface: str) -> Iterator[None]:
         subprocess.run(["nft", "delete", "table", "inet", "shardembed"], check=True)
 
 
+def break_links(host: Host, addresses: list[str], index: int, pair_count: int) -> None:
+    """Break `pair_count` links between members, and as many of the coordinator."""
+    count = len(addresses)
+    peers = [index + count // 4] if 0 <= index - count // 2 < pair_count else []
+    peers += [index + 2 + each for each in range(pair_count)] if host.is_coordinator() else []
+    for peer in peers:
+        ip_address = socket.gethostbyname(addresses[peer % count].rpartition(":")[0])
+        rules = f"""table inet shardembed_links {{ chain output {{
+            type filter hook output priority 0;
+            ip daddr {ip_address} meta l4proto tcp drop; }}; }}"""
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
 def run_schedule(arguments: argparse.Namespace) -> None:
     host, addresses = Host(arguments), arguments.addresses.split(",")
     fault_time = time.monotonic() + arguments.quiet_seconds
+    target_counts = {"preempt": arguments.preempted_host_count, "power": arguments.power_host_count}
     try:
         for index, kind in enumerate(arguments.faults):
             time.sleep(max(0.0, fault_time - time.monotonic()))
-            target_count = arguments.preempted_host_count if kind == "preempt" else 1
+            if index == arguments.broken_link_index:
+                own_index = addresses.index(arguments.address)
+                break_links(host, addresses, own_index, arguments.broken_link_count)
+            target_count = target_counts.get(kind, 1)
             is_target = (addresses.index(arguments.address) - index - 1) % len(
                 addresses
             ) < target_count
             if host.is_running() and (
-                host.is_coordinator() if kind == "coordinator" else is_target
+                host.is_coordinator() if kind.endswith("coordinator") else is_target
             ):
                 host.record_event("fault_injected", kind=kind, is_coordinator=host.is_coordinator())
                 FAULTS[kind](host)
@@ -177,6 +196,8 @@ def run_schedule(arguments: argparse.Namespace) -> None:
         time.sleep(max(0.0, fault_time - time.monotonic()))
         host.record_event("schedule_finished")
     finally:
+        if arguments.broken_link_index is not None:
+            subprocess.run(["nft", "delete table inet shardembed_links"], capture_output=True)
         host.stop_agent()
 
 
@@ -195,6 +216,9 @@ def main() -> None:
     add_option("--interval-seconds", type=float, default=150)
     add_option("--suspension-seconds", type=float, default=20)
     add_option("--preempted-host-count", type=int, default=1)
+    add_option("--power-host-count", type=int, default=1)
+    add_option("--broken-link-index", type=int, help="links break for good at this fault")
+    add_option("--broken-link-count", type=int, default=2)
     add_option("--notice-seconds", type=float, default=120, help="until a preempted host is killed")
     add_option("--restart-seconds", type=float, default=2, help="after power loss and SIGTERM")
     add_option("--replacement-seconds", type=float, help="until a host with an empty disk starts")

@@ -1,0 +1,52 @@
+"""The links between simulated agents, in memory that all of their processes share."""
+
+import mmap
+import socket
+
+import numpy as np
+
+from shardembed.transport import rpc
+from shardembed.transport.sockets import parse_address
+from tests.support.etcd import reserve_addresses
+
+FIRST_PORT = 10000  # Below the ephemeral ports.
+
+
+def allocate_shared(shape, dtype):
+    """Return a zeroed array that forked processes share."""
+    byte_count = int(np.prod(shape)) * np.dtype(dtype).itemsize
+    return np.frombuffer(mmap.mmap(-1, byte_count), dtype).reshape(shape)
+
+
+class Network:
+    def __init__(self, agent_count):
+        self._ip_address = parse_address(reserve_addresses(1)[0])[0]
+        self.is_broken = allocate_shared((agent_count, agent_count), bool)
+        # Nothing accepts its connections, so a call to it times out, as on a link without packets.
+        self._silent_listener = socket.create_server((self._ip_address, 0), backlog=1)
+
+    def get_address(self, agent_index):
+        return f"{self._ip_address}:{FIRST_PORT + agent_index}"
+
+    def get_agent_index(self, address):
+        return parse_address(address)[1] - FIRST_PORT
+
+    def break_links(self, agent_index, peers):
+        self.is_broken[agent_index, peers] = self.is_broken[peers, agent_index] = True
+        self.is_broken[agent_index, agent_index] = False
+
+    def attach_process(self, agent_index):
+        """Make the calls of this process obey `is_broken`. They use real sockets."""
+        resolve_address, take_idle_channel = rpc.resolve_address, rpc.RpcClient._take_idle_channel
+
+        def is_broken(address):
+            return self.is_broken[agent_index, self.get_agent_index(address)]
+
+        rpc.resolve_address = lambda address: (
+            (socket.AF_INET, self._silent_listener.getsockname())
+            if is_broken(address)
+            else resolve_address(address)
+        )
+        rpc.RpcClient._take_idle_channel = lambda client, address: (
+            None if is_broken(address) else take_idle_channel(client, address)
+        )
