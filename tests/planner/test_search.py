@@ -2,9 +2,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from shardembed.calibration.links import limit_message_seconds
 from shardembed.config.job import CommitConfig, FeatureConfig, OptimizerConfig, OptimizersConfig
 from shardembed.data.workloads import SyntheticTable
-from shardembed.planner.cluster import ClusterDescription, HostDescription
+from shardembed.planner.cluster import ClusterDescription, HostDescription, LinkDescription
 from shardembed.planner.options import get_sharding
 from shardembed.planner.statistics import compute_statistics
 from shardembed.storage.plan import MAX_RELOCATED_ROW_COUNT
@@ -94,6 +95,15 @@ def test_the_grid_route_is_chosen_only_for_small_messages():
         for batch_size in (4096, 2**20)
     ]
     assert routes == ["grid", "host"]
+
+
+@pytest.mark.parametrize("bytes_per_second", [70e6, 170e6])
+def test_a_stall_in_the_link_probe_changes_no_route(bytes_per_second):
+    job, statistics = draw_workload("marketplace", 16_000_000, 8192)
+    link = LinkDescription(bytes_per_second, 0.0, limit_message_seconds(0.01, bytes_per_second))
+    plan = create_checked_plan(job, statistics, replace(build_cluster(16), link=link)).plan
+    assert {table.route for table in plan.tables} == {"host"}
+    assert plan.relocation_pool_row_count
 
 
 def test_the_same_inputs_give_the_same_plan():

@@ -27,6 +27,11 @@ CONCURRENT_EXCHANGE_COUNT = 4
 # With fewer, the start and the end of the series lower the measured rate.
 MIN_EXCHANGE_COUNT = 8
 MIN_MESSAGE_SECONDS = 5e-6
+# On all measured clusters a message cost less than the larger of this time and the transfer of
+# these bytes. A higher reading is a stall of some host, and would wrongly select the grid.
+MAX_MESSAGE_SECONDS, MAX_MESSAGE_COST_BYTES = 100e-6, 2**15
+# Other load only lengthens an all-to-all.
+LATENCY_QUANTILE = 0.25
 STOP_TIMEOUT_SECONDS = 20
 
 
@@ -34,6 +39,11 @@ class Series(NamedTuple):
     exchange_count: int
     message_bytes: int
     is_ring: bool = False  # Whether each host sends only to the next.
+
+
+def limit_message_seconds(seconds: float, bytes_per_second: float) -> float:
+    max_seconds = max(MAX_MESSAGE_SECONDS, MAX_MESSAGE_COST_BYTES / bytes_per_second)
+    return min(max(seconds, MIN_MESSAGE_SECONDS), max_seconds)
 
 
 class SeriesGraph:
@@ -103,7 +113,7 @@ class LinkBenchmark:
 
     def time_empty_exchange(self, is_ring: bool) -> float:
         times = self._serial.time_series(self.engine, Series(LATENCY_REPEAT_COUNT, 0, is_ring))
-        return self.compute_host_medians(float(np.median(np.diff(times))))[0]
+        return self.compute_host_medians(float(np.quantile(np.diff(times), LATENCY_QUANTILE)))[0]
 
     def time_stream(self, message_bytes: int, exchange_count: int) -> list[float]:
         """Return the time and the workers' socket time per all-to-all of an overlapping series."""
@@ -116,7 +126,6 @@ class LinkBenchmark:
     def measure_link(self, peer_count: int, stream_seconds: float) -> LinkDescription:
         empty_seconds, ring_seconds = map(self.time_empty_exchange, (False, True))
         message_seconds = max(empty_seconds - ring_seconds, 0) / max(peer_count - 1, 1)
-        message_seconds = max(message_seconds, MIN_MESSAGE_SECONDS)
         message_bytes = max(EXCHANGE_BYTES // peer_count, MIN_MESSAGE_BYTES)
         # The first series opens TCP windows, maps pages and empties a traffic shaper's bucket.
         seconds, _ = self.time_stream(message_bytes, CONCURRENT_EXCHANGE_COUNT)
@@ -125,11 +134,12 @@ class LinkBenchmark:
             message_bytes, exchange_count if stream_seconds else 1
         )
         byte_count = message_bytes * peer_count
+        latency_seconds = max(empty_seconds - message_seconds * peer_count, 0)
         return LinkDescription(
             # The cost of messages overlaps the transfer on a slow link, so it is not subtracted.
             bytes_per_second=byte_count / seconds,
-            latency_seconds=max(empty_seconds - message_seconds * peer_count, 0),
-            message_seconds=message_seconds,
+            latency_seconds=latency_seconds,
+            message_seconds=limit_message_seconds(message_seconds, byte_count / seconds),
             byte_cpu_seconds=cpu_seconds / (2 * byte_count),
         )
 
