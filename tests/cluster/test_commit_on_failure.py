@@ -153,3 +153,14 @@ def test_stopped_worker_loses_no_finished_step(harness):
         os.kill(harness.wait_for_fault("worker"), signal.SIGSTOP)
     harness.check_result(command)
     assert list_start_steps(harness)[:2] == [0, FAULT_STEP]
+
+
+def test_broken_connection_loses_no_finished_step(harness):
+    write_job(harness)
+    harness.add_step_barrier(1)
+    harness.faults.add_rule("fault", "cluster.step", "break_connection", step=FAULT_STEP)
+    command = harness.start_train(HOST_COUNT)
+    harness.wait_for_event("step_committed", step=0)
+    harness.faults.release("barrier")
+    assert harness.check_result(command)["recovery_count"] == 1
+    assert list_start_steps(harness) in ([0, FAULT_STEP - 1], [0, FAULT_STEP])

@@ -21,3 +21,5 @@ def test_a_trial_and_the_return_from_it_keep_the_digest(harness, etcd):
     harness.wait_for_event("training_started", generation=3)
     assert finish_job(harness, agents) == ["host", "grid", "host"]
     assert [event["is_changed"] for event in harness.read_events("plan_reviewed")] == [True] * 2
+    events = harness.read_events("shards_restored")  # Another route moves no shard.
+    assert [event["is_resumed"] for event in events] == [False] * 3 + [True] * 6

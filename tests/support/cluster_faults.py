@@ -8,6 +8,7 @@ import json
 import os
 import resource
 import signal
+import socket
 import time
 from pathlib import Path
 
@@ -84,6 +85,15 @@ def corrupt_unchanged_row():
     routing.store.shards[0].weights[-1] += 1
 
 
+def break_connection():
+    """In an agent, shut down one connection of the steps."""
+    from shardembed.transport.mesh import Mesh
+
+    gc.unfreeze()
+    (mesh,) = [value for value in gc.get_objects() if type(value) is Mesh and value._sockets]
+    next(iter(mesh._sockets.values())).shutdown(socket.SHUT_RDWR)
+
+
 def run_action(action, released_path, context):
     if action == "kill":
         signal.raise_signal(signal.SIGKILL)
@@ -93,6 +103,8 @@ def run_action(action, released_path, context):
         corrupt_unchanged_row()
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         signal.raise_signal(signal.SIGSEGV)
+    elif action == "break_connection":
+        break_connection()
     elif action == "block":
         while not released_path.exists():
             time.sleep(POLL_SECONDS)

@@ -40,7 +40,8 @@ class FailureHistory:
         self.last_failure = failure
         self.stall_count += failure.kind == "stall"
         self._storage_failure_count += failure.kind == "storage"
-        self.needs_full_restore |= failure.kind == "corruption"
+        # A stall may be a worker that loops in corrupt memory.
+        self.needs_full_restore |= failure.kind in ("corruption", "stall")
         if failure.kind == "host":
             is_repeated = step == self._fault_step
             self.repeated_fault_count = self.repeated_fault_count + 1 if is_repeated else 1

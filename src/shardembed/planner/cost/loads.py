@@ -97,6 +97,7 @@ class ShardLoads(NamedTuple):
     updated_row_counts: FloatArray
     value_bytes: FloatArray  # Weights and optimizer state.
     stored_bytes: FloatArray  # The same, with bookkeeping.
+    pre_image_bytes: FloatArray  # Of the rows that one step updates without moving them.
 
     @property
     def owner_seconds(self) -> FloatArray:
@@ -242,6 +243,7 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
         updated_row_counts=updates,
         value_bytes=value_bytes,
         stored_bytes=value_bytes + shapes.row_counts * bookkeeping_bytes,
+        pre_image_bytes=(updates - moving * move_count) * 4 * (columns + state_widths),
     )
 
 

@@ -91,7 +91,8 @@ def compute_owner_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> Flo
     remote_share = profile.remote_share
     row_counts = remote_share * loads.served_row_counts + (1 - remote_share) * loads.lookup_counts
     link_bytes = remote_share * (loads.reply_bytes + loads.gradient_bytes)
-    return LINK_BUFFER_FACTOR * link_bytes + OWNER_INDEX_BYTES * row_counts
+    pre_image_bytes = loads.pre_image_bytes * bool(profile.job.commit.pre_images)
+    return LINK_BUFFER_FACTOR * link_bytes + OWNER_INDEX_BYTES * row_counts + pre_image_bytes
 
 
 def compute_requester_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> FloatArray:
