@@ -22,6 +22,7 @@ from benchmarks.multihost.run_faults import send_signal
 from shardembed.telemetry.events import EVENT_FILE_NAME
 
 POLL_SECONDS = 0.5
+LOG_FILE_NAME = "output.log"
 
 
 def read_events(state_directory: Path) -> list[dict]:
@@ -58,7 +59,7 @@ def inject_fault(kind: str, arguments: argparse.Namespace) -> dict:
 def run_schedule(arguments: argparse.Namespace, launcher: subprocess.Popen) -> list[dict]:
     while not select_events(read_events(arguments.state_directory), "first_step_finished"):
         if launcher.poll() is not None:
-            sys.exit(f"`shardembed train` exited with status {launcher.returncode}")
+            sys.exit((arguments.state_directory / LOG_FILE_NAME).read_text())
         time.sleep(POLL_SECONDS)
     time.sleep(arguments.quiet_seconds)
     faults = []
@@ -85,7 +86,7 @@ def main() -> None:
     command = [sys.executable, "-m", "shardembed", "train", *arguments.train_arguments]
     command.append(f"--state-dir={arguments.state_directory}")
     with (
-        (arguments.state_directory / "output.log").open("w") as log,
+        (arguments.state_directory / LOG_FILE_NAME).open("w") as log,
         subprocess.Popen(command, stdout=log, stderr=log) as launcher,
     ):
         try:
