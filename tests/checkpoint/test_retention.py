@@ -170,3 +170,9 @@ def test_spare_that_disappears_does_not_block_commits(cluster):
     cluster.stop_hosts(3)
     cluster.train(2)
     assert cluster.members[2].checkpointer.confirmed_head == cluster.head
+
+
+def test_commit_without_changed_rows_rewrites_nothing_that_is_redundant():
+    usages = [SegmentUsage(f"segment {index}", 10, 0.1, False) for index in range(40)]
+    assert not select_retired_segments(usages, 0)
+    assert select_retired_segments(usages, 1)

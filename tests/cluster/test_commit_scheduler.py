@@ -33,7 +33,6 @@ class SimulatedHost:
         commit_step_count=8,
         history=CommitHistory(),  # noqa: B008
         needs_commit=False,
-        is_plan_uncommitted=False,
     ):
         self.time, self.snapshot_steps = 0.0, []
         self.needs_commit, self.is_commit_running = needs_commit, False
@@ -44,7 +43,7 @@ class SimulatedHost:
         self.recorder = recorder
         config, events = CommitConfig(interval_seconds=interval_seconds), EventLog(directory)
         hooks = CommitScheduler(config, self, recorder, events, 0, step_count, lambda *_: None)
-        hooks.begin_training(history, is_plan_uncommitted)
+        hooks.begin_training(history)
         counts = dict.fromkeys(StepReport.__struct_fields__, 0)
         for step in range(1, step_count + 1):
             self.is_commit_running = any(
@@ -120,13 +119,12 @@ def test_estimate_approaches_the_time_between_repeated_faults():
     assert estimate_seconds_between_faults(range(30, 480, 60)) == pytest.approx(60, rel=0.1)
 
 
-@pytest.mark.parametrize("reason", ["needs_commit", "is_plan_uncommitted"])
 @pytest.mark.parametrize(("cost_seconds", "expected_step"), [(0, 1), (4, 12), (20, 30)])
 def test_repair_saves_new_steps_within_30_seconds(
-    tmp_path, monkeypatch, reason, cost_seconds, expected_step
+    tmp_path, monkeypatch, cost_seconds, expected_step
 ):
     history = CommitHistory(costs=(cost_seconds,))
-    host = SimulatedHost(tmp_path, monkeypatch, 600, 100, 8, history, **{reason: True})
+    host = SimulatedHost(tmp_path, monkeypatch, 600, 100, 8, history, needs_commit=True)
     assert host.snapshot_steps == [expected_step, 100]
     assert host.recorder.commit_history.costs == (cost_seconds,)
 

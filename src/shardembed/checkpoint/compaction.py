@@ -6,6 +6,8 @@ from typing import NamedTuple
 # After a commit, a host's segments hold at most this multiple of its live rows.
 MAX_SPACE_AMPLIFICATION = 2.0
 MAX_SEGMENT_COUNT = 16
+# The limit in a commit without changed rows, which adds no space. A slot map can name this many.
+MAX_UNCHANGED_SEGMENT_COUNT = 253
 
 
 class SegmentUsage(NamedTuple):
@@ -27,6 +29,8 @@ def select_retired_segments(usages: Sequence[SegmentUsage], dirty_bytes: int) ->
     """Return the segments to rewrite, among `usages`, which all have live rows."""
     total_live_bytes = dirty_bytes + sum(usage.live_bytes for usage in usages)
     kept = [usage for usage in usages if not usage.is_degraded]
+    if not dirty_bytes and len(kept) == len(usages) <= MAX_UNCHANGED_SEGMENT_COUNT:
+        return set()
     # The emptiest segment frees the most space per rewritten byte.
     kept.sort(key=lambda usage: usage.live_fraction, reverse=True)
     dead_bytes = sum(usage.dead_bytes for usage in kept)

@@ -43,6 +43,8 @@ from shardembed.system.linux import libc
 
 SEEDED_VERSION = 0
 NO_SNAPSHOT = -1
+# Addresses for the larger buffer after the loss of a host, since new pages cost up to 3 s per GB.
+BUFFER_RESERVE_FACTOR = 1.5
 
 # Increasing rows of one shard, and the index of each in `SnapshotArrays.versions`.
 RowLists = Iterable[tuple[NDArray[np.integer], NDArray[np.integer]]]
@@ -141,22 +143,26 @@ class RowTracker:
         self._resident_arrays: list[NDArray] = [self.arrays.versions, self.arrays.slots, hashes]
 
     def allocate_buffer(self, buffer_bytes: int, reusable: ByteArray | None) -> None:
-        """Create the pools of copied rows, in `reusable` if that has their size."""
+        """Create the pools of copied rows, in the memory of `reusable` if that suffices."""
         self._buffer_bytes = buffer_bytes
         slot_counts = divide_buffer(self.held_shards, buffer_bytes)
         counts = list(slot_counts.values())
         offsets = np.cumsum([0, *(size * count for size, count in slot_counts.items())])
-        self.buffer = self.buffer if reusable is None else reusable
-        if len(self.buffer) != offsets[-1]:  # Other pools would leave unused pages resident.
-            release_pages(self.buffer)
-            self.buffer = np.empty(offsets[-1], np.uint8)
+        storage = reusable.base if reusable is not None else None
+        if not isinstance(storage, np.ndarray) or len(storage) < offsets[-1]:
+            release_pages(self.buffer if reusable is None else reusable)
+            storage = np.empty(int(BUFFER_RESERVE_FACTOR * offsets[-1]), np.uint8)
+        self.buffer = storage[: offsets[-1]]
+        release_pages(storage[offsets[-1] :])
         pools = np.zeros(len(counts), POOL_DTYPE)
         pools["address"] = self.buffer.ctypes.data + offsets[:-1]
         pools["stack_offset"] = np.cumsum([0, *counts])[:-1]
         pools["free_count"] = counts
         resident_counts = divide_buffer(self.held_shards, get_resident_bytes(buffer_bytes))
         for index, (row_bytes, count) in enumerate(resident_counts.items()):
-            self._resident_arrays.append(self.buffer[offsets[index] :][: count * row_bytes])
+            pool = self.buffer[offsets[index] : offsets[index + 1]]
+            self._resident_arrays.append(pool[: count * row_bytes])
+            release_pages(pool[count * row_bytes :])
         pool_indices = {row_bytes: index for index, row_bytes in enumerate(slot_counts)}
         self.arrays.shards["pool_index"] = [
             pool_indices[get_shard_row_bytes(local)] for local in self.held_shards

@@ -62,14 +62,12 @@ class CommitScheduler:
         self._snapshot_time = time.monotonic()
         self._is_periodic = False
         self._reset_measurements()
-        self._is_plan_uncommitted = False
         self._history = CommitHistory()
         self.requires_stop = False
         self.commit_count = 0
 
-    def begin_training(self, history: CommitHistory, is_plan_uncommitted: bool) -> None:
+    def begin_training(self, history: CommitHistory) -> None:
         self._history = self._recorder.commit_history = history
-        self._is_plan_uncommitted = is_plan_uncommitted
         self._snapshot_time = time.monotonic()
 
     def get_interval_seconds(self) -> float:
@@ -100,7 +98,7 @@ class CommitScheduler:
         self._checkpointer.prepare_update(row_keys)
 
     def take_snapshot(self, progress: TrainingProgress) -> None:
-        is_urgent = self.requires_stop or self._needs_repair()
+        is_urgent = self.requires_stop or self._checkpointer.needs_commit
         self.start_commit(progress, is_periodic=progress.step < self._step_count and not is_urgent)
 
     def start_commit(self, progress: TrainingProgress, is_periodic: bool = False) -> None:
@@ -115,7 +113,6 @@ class CommitScheduler:
         self._history = self._recorder.commit_history
         if is_periodic:
             self._history = replace(self._history, interval_seconds=elapsed_seconds)
-        self._is_plan_uncommitted = False
         self._snapshot_time = time.monotonic()
         self._is_periodic = is_periodic
         self._reset_measurements()
@@ -155,12 +152,10 @@ class CommitScheduler:
             costs = (*costs, self._estimate_cost())[-SMOOTHED_COMMIT_COUNT:]
         self._recorder.commit_history = replace(self._history, step=step, costs=costs)
 
-    def _needs_repair(self) -> bool:
-        return self._is_plan_uncommitted or self._checkpointer.needs_commit
-
     def _is_repair_due(self) -> bool:
         delay_seconds = choose_repair_delay(smooth_commit_cost(self._history.costs))
-        return self._needs_repair() and time.monotonic() - self._snapshot_time >= delay_seconds
+        is_due = time.monotonic() - self._snapshot_time >= delay_seconds
+        return is_due and self._checkpointer.needs_commit
 
     def _log_cost(self) -> None:
         self._events.append(

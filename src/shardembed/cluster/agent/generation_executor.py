@@ -448,7 +448,7 @@ class GenerationExecutor:
         self._meter = ResourceMeter(self.mesh, host.settings.worker_count)
         host.recorder.begin_training(command.progress)
         self.has_started_training = self.has_unfinished_work = True
-        self.hooks.begin_training(command.commit_history, command.is_plan_uncommitted)
+        self.hooks.begin_training(command.commit_history)
         if command.starts_with_commit:
             self.hooks.start_commit(command.progress)
         host.events.append(

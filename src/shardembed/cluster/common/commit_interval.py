@@ -86,7 +86,7 @@ def merge_histories(
 
 
 def choose_repair_delay(cost_seconds: float) -> float:
-    """Return the training time before a commit that restores redundancy or records a new plan."""
+    """Return the training time before a commit that restores redundancy."""
     return min(REPAIR_DELAY_COST_FACTOR * cost_seconds, MAX_REPAIR_DELAY_SECONDS)
 
 

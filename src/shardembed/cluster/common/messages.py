@@ -158,8 +158,6 @@ class RestoreResult(Struct, frozen=True):
 class Train(Struct, frozen=True, tag=True):
     progress: TrainingProgress
     starts_with_commit: bool
-    # The head has another plan or other members, so a commit follows after a few steps.
-    is_plan_uncommitted: bool
     commit_history: CommitHistory
 
 

@@ -202,22 +202,20 @@ class GenerationDriver:
             deadline=publisher.deadline,
         )
         self._update_state(warm_start_report=cluster_state.warm_start_report)
-        # Otherwise a commit waits until it saves new steps.
-        has_no_steps = progress.step >= prepared.step_count
-        starts_with_commit = (
-            self.request.requires_commit or not manifest or (has_no_steps and not is_unchanged)
-        )
+        # A commit that only records the plan writes no row. A repair first waits for new steps.
+        defers_repair = not commits.is_redundant and progress.step < prepared.step_count
+        starts_with_commit = self.request.requires_commit or not (is_unchanged or defers_repair)
         if self._state.has_live_state:
             parts = self.result_collector.gather_results(get_commit_key(0), CommitPart)
             self._commit_snapshot(commits, parts, cluster_state)
             self._update_state(has_live_state=False)
             if plan != placement.result.plan:
                 return None
-            starts_with_commit, is_unchanged = False, True
+            starts_with_commit = defers_repair = False
         if self._state.head and progress.step == prepared.step_count:
             self._update_state(finish_time=self._state.head.time)
 
-        requires_commit = starts_with_commit or not is_unchanged
+        requires_commit = starts_with_commit or defers_repair
         self._update_state(start_step=progress.step, requires_commit=requires_commit)
         histories = [result.commit_history for result in results]
         history = merge_histories(
@@ -227,7 +225,7 @@ class GenerationDriver:
         state = msgspec.structs.replace(self._state, confirmed_manifest=None)
         record = msgspec.msgpack.encode(TrainingRecord(state, placement, cluster_state))
         self._host.training_records.store_record(self.addresses[0], self._get_generation(), record)
-        self._broadcast_command(Train(progress, starts_with_commit, not is_unchanged, history))
+        self._broadcast_command(Train(progress, starts_with_commit, history))
         return self._follow_training(commits, cluster_state)
 
     def _follow_training(
