@@ -96,3 +96,13 @@ def test_member_that_is_lost_during_an_adoption_causes_a_recovery(harness, etcd)
     wait_until(lambda: len(harness.read_events("training_started")) > 3, "the next generation")
     finish_job(harness, agents, generation_count=2)
     assert not harness.read_events("generation_adopted")
+
+
+def test_dedicated_coordinator_leaves_on_sigterm_without_a_pause(harness, etcd):
+    agents = start_agents(harness, etcd)
+    harness.wait_for_event("step_committed", step=4)
+    coordinator = agents.pop(harness.get_coordinator_name())
+    coordinator.process.terminate()
+    coordinator.wait_for_exit(75)
+    wait_for_adopted_commit(harness)
+    finish_job(harness, agents)

@@ -216,6 +216,8 @@ def test_dedicated_coordinator_gets_no_shards_and_no_member_becomes_a_standby(
     running = replace(observation, generation=GenerationView(tuple(expected_members)))
     assert decide_action(running, policy) == decisions.Continue()
     assert set(select_standby_ids(running, policy)) == set("bcde") - set(expected_members)
+    if commit_members:  # The standbys stay between generations.
+        assert select_standby_ids(observation, policy) == select_standby_ids(running, policy)
 
 
 def test_recovery_waits_a_bounded_time_for_a_restarted_member():

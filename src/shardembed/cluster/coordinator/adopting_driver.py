@@ -21,7 +21,7 @@ class AdoptingDriver(GenerationDriver):
     def run(self) -> Outcome | None:
         host, previous = self._host, self.request.members[0].generation
         assert previous
-        self._update_state(phase="training")
+        self._update_state(phase="training", is_adopting=True)
         content = host.training_records.fetch_record(self.addresses[0], previous)
         record = msgspec.msgpack.decode(content, type=TrainingRecord)
         self._planning.adopt_placement(record.placement)
@@ -35,7 +35,7 @@ class AdoptingDriver(GenerationDriver):
             host.member, previous, self._cancellation.canceled
         )
         self._state = record.state
-        self._update_state(generation=generation, head=head)
+        self._update_state(generation=generation, head=head, is_adopting=True)
         reach_fault_point("cluster.adoption", stage="fenced")
         self._broadcast_command(Adopt(generation, host.member.address))
         reach_fault_point("cluster.adoption", stage="announced")
@@ -50,7 +50,6 @@ class AdoptingDriver(GenerationDriver):
             parts = self.result_collector.gather_results(key, CommitPart)
         plan, host_commits = record.placement.result.plan, [part.commit for part in parts]
         commits.adopt_generation(generation.number, plan, self.addresses, host_commits)
-        self._update_state(confirmed_manifest=commits.manifest)
         if commit_count and commits.manifest:
             self._update_state(
                 confirmed_head=head,
@@ -59,6 +58,7 @@ class AdoptingDriver(GenerationDriver):
                 committed_disk_ids=record.cluster_state.disk_ids,
                 commit_count=commit_count,
             )
+        self._update_state(confirmed_manifest=commits.manifest, is_adopting=False)
         host.events.append(GenerationAdoptedEvent(generation=generation.number))
         return self._follow_training(commits, record.cluster_state)
 

@@ -10,6 +10,7 @@ import msgspec
 from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
+from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.deadline import estimate_finish_seconds
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
@@ -37,7 +38,7 @@ class GenerationMonitor:
         self._preload: PreloadRound | None = None
         self._preloaded_ids: tuple[str, ...] = ()
         self.driver = driver
-        self.state = GenerationState()
+        self.state = GenerationState(is_adopting=isinstance(driver, AdoptingDriver))
         self.error: Exception | None = None
         self.is_stopping = False
         self.planned_ids: tuple[str, ...] = ()
@@ -100,6 +101,7 @@ class GenerationMonitor:
         return GenerationView(
             agent_ids=self.driver.agent_ids,
             phase=self.state.phase,
+            is_adopting=self.state.is_adopting,
             failures=tuple(failures),
             stalled_seconds=self._measure_stall(heartbeats),
             planned_ids=self.planned_ids,

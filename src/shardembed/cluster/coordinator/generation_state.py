@@ -27,6 +27,8 @@ MAX_TRANSFER_BYTES_PER_SECOND = 300e6
 class GenerationState(Struct, frozen=True, kw_only=True):
     phase: Phase = "planning"
     generation: GenerationRecord | None = None
+    # True while an adopting driver has not yet determined the fields below.
+    is_adopting: bool = False
     # The head in the metadata store, and the latest one that the hosts have fsynced.
     head: CommitHead | None = None
     confirmed_head: CommitHead | None = None

@@ -66,6 +66,7 @@ class GenerationView:
     phase: Phase = "training"
     # With the ID of the agent that reported it, or None if the coordinator found it.
     failures: tuple[tuple[str | None, Failure], ...] = ()
+    is_adopting: bool = False
     stalled_seconds: float = 0.0
     # The agents for which a background search has found the next plan.
     planned_ids: tuple[str, ...] = ()

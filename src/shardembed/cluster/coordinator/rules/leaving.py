@@ -11,6 +11,7 @@ from shardembed.cluster.coordinator.decisions import (
     Decision,
     HandOverFiles,
     Pause,
+    Resign,
     Stop,
     Wait,
 )
@@ -50,7 +51,7 @@ def find_current_hand_over(
 
 def handle_leaving_hosts(
     observation: Observation, generation: GenerationView, policy: Policy
-) -> Stop | Pause | Continue | None:
+) -> Stop | Pause | Resign | Continue | None:
     """End `generation` if it depends on a leaving host, or its commit may."""
     connected = select_connected(observation, policy)
     leaving = select_leaving(connected)
@@ -64,6 +65,9 @@ def handle_leaving_hosts(
     if generation.phase != "training" and not generation.has_live_state:
         return Pause(Failure(kind="peer", message=description))  # Every step is committed.
     if not generation.is_stopping:
+        has_leaving_member = any(agent.agent_id in generation.agent_ids for agent in leaving)
+        if generation.is_redundant and generation.phase == "training" and not has_leaving_member:
+            return Resign("the coordinator received a signal")  # Its successor adopts `generation`.
         return Stop(description)
     # The last steps are worth less than the earlier ones, which one leaving host cannot endanger.
     is_endangered = len(leaving) > 1 or not generation.is_redundant

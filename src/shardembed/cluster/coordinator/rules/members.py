@@ -94,9 +94,13 @@ def keep_host_indices(agents: Sequence[AgentView]) -> list[AgentView]:
 
 def select_standby_ids(observation: Observation, policy: Policy) -> tuple[str, ...]:
     """Return agents that can replace a dedicated coordinator without a change of members."""
-    if observation.generation is None:
+    used_ids = {observation.coordinator_id}
+    if observation.generation:
+        used_ids.update(observation.generation.agent_ids)
+    elif member_ids := [agent.agent_id for agent in observation.agents if agent.is_commit_member]:
+        used_ids.update(member_ids)
+    else:
         return ()
-    used_ids = {observation.coordinator_id, *observation.generation.agent_ids}
     ready = select_ready(select_connected(observation, policy))
     agent_ids = [agent.agent_id for agent in ready if agent.agent_id not in used_ids]
     return tuple(agent_ids[: policy.coordinator_host_count])

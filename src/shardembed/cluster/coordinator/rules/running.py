@@ -36,6 +36,8 @@ def decide_during_generation(
 ) -> Decision:
     if fault := find_fault(observation, generation, policy):
         return fault
+    if generation.is_adopting:
+        return Continue()
     connected = select_connected(observation, policy)
     ready = select_ready(connected)
     if refusal := find_refusal(ready):
