@@ -120,7 +120,7 @@ def run_action(action, released_path, context):
         from shardembed.cluster.coordinator import plan_search, responses
 
         plan_search.MIN_PROCESS_HOST_COUNT = responses.MIN_TREE_AGENT_COUNT = 1
-    elif action in ("try_grid_route", "limit_commit_time", "prefer_relocation"):
+    elif action in ("try_grid_route", "prefer_relocation"):
         from tests.support import plan_reviews
 
         getattr(plan_reviews, action)()
