@@ -37,6 +37,8 @@ WINDOW_SECONDS, WINDOW_STEP_COUNT = 5.0, 4
 # With fewer bytes per step, the rate of a connection is that of its round trips, not of its links.
 MIN_CONNECTION_BYTES = 2**18
 MIN_SPEED_FACTOR = 0.01
+# No plan shortens a stall, an evaluation or a wait for the input, so no window includes one.
+MAX_GAP_SECONDS, MAX_READ_FRACTION = 3.0, 0.2
 # A commit slows all links and cores, so its steps count only after this time without a window.
 MAX_COMMIT_SKIP_SECONDS = 30.0
 
@@ -73,6 +75,7 @@ class PlanReviewer:
         self._traffic = [TrafficCounters() for _ in profile.cluster.hosts]
         self._has_drifted = threading.Event()
         self._commit_seconds, self._commit_time = 0.0, -math.inf
+        self._step_time, self._stall_time = math.inf, -math.inf
         self._samples: list[Sample] = []
         self._quiet_window_time, self._has_commit = time.monotonic(), False
         self._has_searched = False
@@ -105,13 +108,21 @@ class PlanReviewer:
         self, heartbeats: Sequence[Heartbeat], speed_factors: Sequence[float], now: float
     ) -> None:
         """Call this when steps have finished. `speed_factors` are those of penalized hosts."""
+        gap_seconds, self._step_time = now - self._step_time, now
         if len(heartbeats) == 1 or (self._task and not self._task.done()) or self.get_proposal():
             return
         step = max(beat.progress.step for beat in heartbeats if beat.progress)
+        times = max((beat.times for beat in heartbeats), key=lambda times: times.read_seconds)
+        if gap_seconds > MAX_GAP_SECONDS + 2 * times.step_seconds:
+            self._stall_time = now
         if any(beat.is_commit_running for beat in heartbeats):
             self._commit_time = now
         is_committing = now - self._commit_time < LINK_AVERAGE_SECONDS
-        if is_committing and now - self._quiet_window_time < MAX_COMMIT_SKIP_SECONDS:
+        if (
+            now - self._stall_time < LINK_AVERAGE_SECONDS
+            or times.read_seconds > MAX_READ_FRACTION * times.step_seconds
+            or (is_committing and now - self._quiet_window_time < MAX_COMMIT_SKIP_SECONDS)
+        ):
             self._samples = []
             return
         samples = self._samples

@@ -15,7 +15,7 @@ from shardembed.telemetry.events import EventLog, StragglerFoundEvent
 
 CHECK_INTERVAL_SECONDS = 0.5
 # One long step is evidence for at most this time, unless the previous step was long too.
-MAX_EVIDENCE_SECONDS = 2.0
+MAX_EVIDENCE_SECONDS = 1.0
 
 
 def build_host_load(heartbeat: Heartbeat, estimate: HostEstimate) -> HostLoad:

@@ -1,0 +1,101 @@
+"""The coordinator's plans across changes of membership, and its measurement of a running plan."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from shardembed.cluster.common.job_metadata import MemberRecord
+from shardembed.cluster.common.messages import Heartbeat
+from shardembed.cluster.coordinator import plan_reviewer
+from shardembed.cluster.coordinator.planning import (
+    Hardware,
+    MemberPlacement,
+    Planning,
+    list_member_keys,
+)
+from shardembed.config.progress import TrainingProgress
+from shardembed.planner.correction import Correction
+from shardembed.planner.review import ChangeHistory, PlanReview
+from shardembed.system.cancellation import Cancellation
+from shardembed.telemetry.resource_usage import ResourceUsage
+from shardembed.telemetry.status import StepTimes
+from tests.support.planning import (
+    build_access_profile,
+    build_cluster,
+    create_checked_plan,
+    draw_workload,
+)
+
+CLUSTER = build_cluster(5, gigabits=1)
+HARDWARE = Hardware(CLUSTER.link, {}, Correction())
+
+
+def build_heartbeat(name, **fields):
+    member = MemberRecord(agent_id=name, name=name, address=f"{name}:1", disk_id=name)
+    return Heartbeat(member=member, worker_count=4, description=CLUSTER.hosts[0], **fields)
+
+
+@pytest.fixture(scope="module")
+def inputs():
+    job, statistics = draw_workload("marketplace", 16_000_000)
+    profile = build_access_profile(job, statistics, CLUSTER)
+    prepared = SimpleNamespace(layouts=profile.layouts, step_count=10**6)
+    host = SimpleNamespace(job=job, get_prepared_job=lambda: prepared)
+    return host, profile, create_checked_plan(job, statistics, CLUSTER)
+
+
+def test_returning_and_replaced_hosts_get_the_plans_before_their_losses(inputs):
+    host, profile, result = inputs
+    planning, keys = Planning(host), list_member_keys([*map(build_heartbeat, "abcde")])
+    planning.adopt_placement(MemberPlacement(keys, CLUSTER, HARDWARE, profile.statistics, result))
+    plans = []
+    for names in ("acde", "ace", "acde", "axcde"):
+        members = [*map(build_heartbeat, names)]
+        planning.start_search(members)
+        placement = planning.choose_placement(members, HARDWARE, None, None, Cancellation())
+        plans.append(placement.result.plan)
+    assert [plan.host_count for plan in plans] == [4, 3, 4, 5]
+    assert plans[2:] == [plans[0], result.plan]
+
+
+def measure_windows(inputs, monkeypatch, step_times, get_fields=lambda time: {}):
+    """Return the windows of hosts whose last link has 60 of 100 MB/s."""
+    windows = []
+    monkeypatch.setattr(PlanReview, "add_window", lambda _, window: windows.append(window))
+    monkeypatch.setattr(plan_reviewer, "start_thread", lambda _, run, *arguments: run(*arguments))
+    monkeypatch.setattr(plan_reviewer, "time", SimpleNamespace(monotonic=lambda: 0.0))
+    reviewer = plan_reviewer.PlanReviewer(*inputs, Correction(), ChangeHistory())
+    for step, time in enumerate(step_times):
+        heartbeats = []
+        for index, name in enumerate("abcde"):
+            peers = tuple(peer for peer in range(5) if peer != index)
+            rates = tuple(15_000_000 if 4 in (index, peer) else 28_333_333 for peer in peers)
+            fields = {"times": StepTimes(1.0, compute_seconds=0.1)} | get_fields(time)
+            usage = ResourceUsage(peers=peers, peer_bytes_per_second=rates, peer_count=4)
+            progress = TrainingProgress(step=step)
+            heartbeats.append(build_heartbeat(name, progress=progress, usage=usage, **fields))
+        reviewer.add_heartbeats(heartbeats, [1.0] * 5, float(time))
+    return windows
+
+
+def test_a_window_has_the_rates_of_the_links_and_omits_a_stall(inputs, monkeypatch):
+    windows = measure_windows(inputs, monkeypatch, [*range(8), *range(30, 42)])
+    assert [window.step_seconds for window in windows] == [1.0, 1.0]
+    conditions = windows[0].conditions
+    assert conditions.link_factors == pytest.approx(np.array([1, 1, 1, 1, 0.6]))
+    assert conditions.correction.byte_factor == pytest.approx(1.25)
+
+
+def test_no_window_is_measured_while_steps_wait_for_their_input(inputs, monkeypatch):
+    times = StepTimes(1.0, read_seconds=0.5, compute_seconds=0.1)
+    assert not measure_windows(inputs, monkeypatch, range(60), lambda _: {"times": times})
+
+
+@pytest.mark.parametrize(("step_count", "window_count"), [(30, 0), (41, 2)])
+def test_steps_during_a_commit_count_only_if_it_lasts(
+    inputs, monkeypatch, step_count, window_count
+):
+    fields = {"is_commit_running": True}
+    windows = measure_windows(inputs, monkeypatch, range(step_count), lambda _: fields)
+    assert len(windows) == window_count
