@@ -4,7 +4,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future
 
-import numpy as np
 from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import HostCommit
@@ -20,7 +19,7 @@ from shardembed.cluster.common.commit_interval import (
     estimate_seconds_between_faults,
     smooth_commit_cost,
 )
-from shardembed.cluster.common.messages import CommitPart, StepTiming
+from shardembed.cluster.common.messages import CommitPart
 from shardembed.cluster.common.step_recorder import StepRecorder
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
@@ -106,8 +105,6 @@ class CommitScheduler:
         elapsed_seconds = time.monotonic() - self._snapshot_time
         future: Future[HostCommit] = self._checkpointer.take_snapshot(progress)
         traffic, start_time = self._traffic, time.monotonic()
-        medians = np.median(self._step_times or [(0, 0)], axis=0).tolist()
-        timing = StepTiming(len(self._step_times), *medians)
         if self._is_periodic and self._host_index == 0:
             self._log_cost()
         self._history = self._recorder.commit_history
@@ -118,7 +115,7 @@ class CommitScheduler:
         self._reset_measurements()
         self._submit_commit(
             self.commit_count,
-            lambda: CommitPart(future.result(), traffic, timing, time.monotonic() - start_time),
+            lambda: CommitPart(future.result(), traffic, time.monotonic() - start_time),
         )
         self.commit_count += 1
 
@@ -129,9 +126,6 @@ class CommitScheduler:
         durations.add(report.step_seconds)
         self._blocked_seconds += report.commit_wait_seconds * is_busy
         self._update_history(report.progress.step)
-        wait_seconds = report.read_wait_seconds + report.commit_wait_seconds
-        step_seconds = max(report.step_seconds - wait_seconds, report.compute_seconds)
-        self._step_times.append((step_seconds, report.compute_seconds))
         self._traffic.add(
             report.sample_count,
             report.lookup_count,
@@ -189,7 +183,6 @@ class CommitScheduler:
 
     def _reset_measurements(self) -> None:
         self._traffic = TrafficCounters()
-        self._step_times: list[tuple[float, float]] = []
         self._busy = DurationStatistics()
         self._idle = DurationStatistics()
         self._blocked_seconds = 0.0

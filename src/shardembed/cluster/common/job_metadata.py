@@ -25,7 +25,6 @@ from shardembed.telemetry.outcome import Outcome
 RETRY_SECONDS = 0.2
 # A failed write that is not repeated in this time no longer blocks anything.
 WRITE_FAILURE_EXPIRY_SECONDS = 10.0
-MAX_RECOVERY_TIME_COUNT = 8
 
 Record = TypeVar("Record")
 
@@ -48,9 +47,6 @@ class GenerationRecord(Struct, frozen=True):
     nonce: str
     host_count: int
     recovery_count: int
-    # Unix times on the coordinators' clocks. They affect only the commit interval.
-    start_time: float = 0.0
-    recovery_times: tuple[float, ...] = ()
     # Each coordinator that adopts the running generation increments it.
     term: int = 0
 
@@ -194,16 +190,11 @@ class JobMetadata:
                 return previous, state.head
             check_coordinator(state, coordinator)
             recovery_count = previous.recovery_count if previous and not is_restart else 0
-            now, recovery_times = time.time(), previous.recovery_times if previous else ()
-            if is_recovery:
-                recovery_times = (*recovery_times, now)[-MAX_RECOVERY_TIME_COUNT:]
             generation = GenerationRecord(
                 max(min_number, previous.number + 1 if previous else 1),
                 nonce,
                 host_count,
                 recovery_count + is_recovery,
-                now,
-                recovery_times,
             )
             compared = ("coordinator", "generation", "head")
             puts = {"generation": generation}

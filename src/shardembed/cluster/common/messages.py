@@ -161,20 +161,11 @@ class Train(Struct, frozen=True, tag=True):
     commit_history: CommitHistory
 
 
-class StepTiming(Struct, frozen=True):
-    """The medians of a host's steps between two snapshots."""
-
-    step_count: int
-    step_seconds: float  # Without this host's waits for its input and for commits.
-    compute_seconds: float
-
-
 class CommitPart(Struct, frozen=True):
     """A host's files for one snapshot are durable."""
 
     commit: HostCommit
     traffic: TrafficCounters
-    timing: StepTiming
     commit_seconds: float  # Since the snapshot.
     # Those that this host decoded for the steps since the previous snapshot.
     skipped_samples: list[SkippedSample] = []

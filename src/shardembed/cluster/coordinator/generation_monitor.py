@@ -152,8 +152,7 @@ class GenerationMonitor:
         is_commit_running = any(beat.is_commit_running for beat in heartbeats)
         if commit_activity != self._commit_activity or not is_commit_running:
             self._commit_activity_time = now
-        # Steps may wait for a commit, and a rate-limited commit may be idle for part of its
-        # interval.
+        # Steps may wait for a commit. While they run, a commit may be idle for one more interval.
         if activity != self._activity or commit_activity != self._commit_activity:
             self._activity_time = now
         self._activity, self._commit_activity = activity, commit_activity
