@@ -13,6 +13,7 @@ from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy.remote import RemoteDirectory
 from shardembed.checkpoint.relocation import slot_loader, slot_map
+from shardembed.checkpoint.relocation.slot_assignment import NO_HOLDER, SLOT, fill_slots
 from shardembed.checkpoint.snapshot import tracker
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.storage.slots import NO_ROW, SlotChanges
@@ -237,6 +238,16 @@ def test_survivors_keep_their_rows_under_another_plan(cluster, numbers):
     kept = {row: name for row, name in holders.items() if int(name[-1]) in numbers}
     assert kept.items() <= cluster.list_holders().items()
     cluster.train(2)
+
+
+def test_rows_of_a_lost_host_fill_the_free_slots_evenly_and_in_order():
+    groups = np.array([[0, 40], [40, 60]])
+    versions, holders = np.zeros(60, np.uint16), np.full(60, NO_HOLDER, np.int16)
+    slots = np.zeros(60, SLOT)
+    slots["entry"], versions[10:40] = NO_ROW, 7
+    fill_slots(groups, versions, holders, slots)
+    assert slots[1::2].tolist() == [(entry, 7) for entry in range(10, 40)]
+    assert (slots["entry"][::2] == NO_ROW).all() and not versions.any()
 
 
 def test_joining_host_keeps_the_shards_that_it_preloaded(cluster, decoded_rows):

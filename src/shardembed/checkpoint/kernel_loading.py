@@ -9,6 +9,7 @@ from shardembed.checkpoint.format.chunk_kernels import ShardTarget, place_rows
 from shardembed.checkpoint.format.chunks import decode_chunk
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.stripes import encode_groups
+from shardembed.checkpoint.relocation.slot_assignment import SLOT, fill_slots
 from shardembed.checkpoint.relocation.slot_loader import copy_rows_to_slots
 from shardembed.checkpoint.snapshot.tracker import RowTracker, hash_local_rows
 from shardembed.config.job import DataConfig, Job, TableConfig
@@ -42,5 +43,7 @@ def load_checkpoint_kernels() -> None:
         place_rows(chunk, target, 0, False)
         copy_rows_to_slots(chunk, tracker.arrays.shards, rows, rows.astype(np.int32))
     round_chunk(layout, RowChunk(0, 0, rows, weights, state), "")
+    no_versions, no_holders = np.zeros(0, np.uint16), np.zeros(0, np.int16)
+    fill_slots(np.zeros((1, 2), np.int64), no_versions, no_holders, np.zeros(0, SLOT))
     hash_local_rows(local, rows, weights, state)
     encode_groups(np.zeros(2, np.uint8), 2, True)

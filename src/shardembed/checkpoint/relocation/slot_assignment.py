@@ -5,7 +5,7 @@ gives the row a slot on the host whose disk has its value, if one is free, and s
 part of the new map. See journal/local-rollback.md.
 """
 
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,12 +17,13 @@ from shardembed.checkpoint.redundancy.stripes import FileReader
 from shardembed.checkpoint.relocation.row_numbers import RowNumbering
 from shardembed.checkpoint.relocation.slot_map import SlotMap, list_blocks, read_slot_map
 from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION
+from shardembed.jit.compilation import kernel
 from shardembed.storage.slots import NO_ROW, SlotLayout
 from shardembed.system.linux import get_core_count
 from shardembed.system.threads import map_in_threads
 
 NO_HOLDER = -1
-# A commit has at most 16 segments per host.
+# A version fits 16 bits, since a commit has at most 16 segments with rows per host.
 STORED_ROW = np.dtype([("entry", "<i4"), ("version", "<u2"), ("holder", "<i2")])
 SLOT = np.dtype([("entry", "<i4"), ("version", "<u2")])
 
@@ -76,25 +77,57 @@ def count_managed_slots(layout: SlotLayout, stops: NDArray[np.int64]) -> NDArray
     return -((layout.host_index - stops) // layout.host_count)
 
 
-def match_slots(
-    rows: NDArray[np.int64], holders: NDArray[np.int16], free_slots: Sequence[NDArray[np.int64]]
-) -> Iterator[tuple[NDArray[np.int64], NDArray[np.int64]]]:
-    """Yield parts of the increasing `rows` of one class, and their slots among each host's."""
-    unheld_rows, *held_rows = split_by_key(rows, holders - NO_HOLDER, len(free_slots) + 1)
-    other_rows, other_slots = [unheld_rows], []
-    for host_rows, host_slots in zip(held_rows, free_slots, strict=True):
-        count = min(len(host_rows), len(host_slots))
-        yield host_rows[:count], host_slots[:count]
-        other_rows.append(host_rows[count:])
-        other_slots.append(host_slots[count:])
-    # Each host gets consecutive rows, in proportion to its free slots. The other managers choose
-    # about the same boundaries, so that few chunks are read by two hosts.
-    rows, slots = np.sort(np.concatenate(other_rows)), np.concatenate(other_slots)
-    yield rows, slots[np.arange(len(rows)) * len(slots) // max(1, len(rows))]
+@kernel
+def fill_slots(
+    groups: NDArray[np.int64],
+    row_versions: NDArray[np.uint16],
+    row_holders: NDArray[np.int16],
+    slots: NDArray[np.void],
+) -> None:
+    """Put the rows of one class that have a version into its empty `slots`, and clear that version.
+
+    `groups` has each host's first slot and the end of its pool. Rows are indexed by their entries.
+    """
+    cursors, row_count, free_count = groups[:, 0].copy(), 0, 0
+    for group in range(len(groups)):
+        for entry in range(groups[group, 0], groups[group, 1]):
+            free_count += slots[entry]["entry"] == NO_ROW
+    for group in range(len(groups)):
+        for entry in range(groups[group, 0], groups[group, 1]):
+            holder = row_holders[entry]
+            if row_versions[entry] == SEEDED_VERSION:
+                continue
+            row_count += 1
+            while holder != NO_HOLDER and cursors[holder] < groups[holder, 1]:
+                slot = slots[cursors[holder]]
+                cursors[holder] += 1
+                if slot["entry"] == NO_ROW:
+                    slot["entry"], slot["version"] = entry, row_versions[entry]
+                    row_versions[entry] = SEEDED_VERSION
+                    row_count, free_count = row_count - 1, free_count - 1
+                    break
+    # Each host gets consecutive rows of the rest, in proportion to its free slots. The other
+    # managers choose about the same boundaries, so that few chunks are read by two hosts.
+    row_group, entry, remainder = 0, groups[0, 0], 0
+    for group in range(len(groups)):
+        for index in range(groups[group, 0], groups[group, 1]):
+            slot = slots[index]
+            remainder += row_count * (slot["entry"] == NO_ROW)
+            if remainder < max(1, free_count):
+                continue
+            remainder -= free_count
+            while entry == groups[row_group, 1] or row_versions[entry] == SEEDED_VERSION:
+                if entry == groups[row_group, 1]:
+                    row_group += 1
+                    entry = groups[row_group, 0]
+                else:
+                    entry += 1
+            slot["entry"], slot["version"] = entry, row_versions[entry]
+            row_versions[entry] = SEEDED_VERSION
 
 
 def assign_slots(
-    layout: SlotLayout, stored_rows: NDArray[np.void], holders: Collection[int]
+    layout: SlotLayout, stored_rows: Iterable[NDArray[np.void]], holders: Collection[int]
 ) -> NDArray[np.void]:
     """Return the contents of the slots that this host manages.
 
@@ -102,36 +135,28 @@ def assign_slots(
     """
     starts = count_managed_slots(layout, layout.arrays.range_starts)
     stops = count_managed_slots(layout, layout.arrays.range_stops)
-    slots = np.zeros(starts[-1], SLOT)
-    slots["entry"] = np.arange(len(slots), dtype=np.int32)
-    entries = stored_rows["entry"]
-    row_holders = np.full(len(slots), NO_HOLDER, np.int16)
-    row_holders[entries], slots["version"][entries] = stored_rows["holder"], stored_rows["version"]
-    if np.count_nonzero(slots["version"]) != len(stored_rows):
+    versions, row_holders = np.zeros(starts[-1], np.uint16), np.zeros(starts[-1], np.int16)
+    row_count = 0
+    for rows in stored_rows:
+        versions[rows["entry"]], row_holders[rows["entry"]] = rows["version"], rows["holder"]
+        row_count += len(rows)
+    if np.count_nonzero(versions) != row_count:
         raise CorruptFileError("a row is in several slots of the commit's slot maps")
-    owner_slots, is_free = slots.copy(), slots["version"] != SEEDED_VERSION
-    # By class and host, the range of the shards' slots and the end of the pool that follows them.
-    groups: list[list[tuple[int, int, int]]] = [[] for _ in range(layout.class_count)]
-    start = 0
+    slots = np.zeros(len(versions), SLOT)
+    slots["entry"] = np.arange(len(slots), dtype=np.int32)
+    groups, start = np.empty((layout.class_count, layout.host_count, 2), np.int64), 0
     for index, item in enumerate(layout.ranges):
-        if item.is_pool:
-            pool_start, stop = starts[index], stops[index]
-            groups[item.class_index].append((start, pool_start, stop))
-            is_free[start:pool_start] &= item.host_index in holders
-            is_free[pool_start:stop], start = True, starts[index + 1]
-    slots[is_free] = (NO_ROW, SEEDED_VERSION)
+        if item.is_pool:  # It follows the host's shards of its class.
+            owned = slice(start, starts[index])
+            if item.host_index in holders:
+                np.copyto(slots["entry"][owned], NO_ROW, where=versions[owned] != SEEDED_VERSION)
+            else:
+                slots["version"][owned], versions[owned] = versions[owned], SEEDED_VERSION
+            slots["entry"][starts[index] : stops[index]] = NO_ROW
+            groups[item.class_index, item.host_index] = start, stops[index]
+            start = starts[index + 1]
     for class_groups in groups:
-        free_slots = [
-            start + np.flatnonzero(is_free[start:stop]) for start, _, stop in class_groups
-        ]
-        rows = np.concatenate(
-            [
-                host_slots[: host_slots.searchsorted(pool_start)]
-                for host_slots, (_, pool_start, _) in zip(free_slots, class_groups, strict=True)
-            ]
-        )
-        for part, part_slots in match_slots(rows, row_holders[rows], free_slots):
-            slots[part_slots] = owner_slots[part]
+        fill_slots(class_groups, versions, row_holders, slots)
     return slots
 
 
@@ -153,8 +178,9 @@ def reassign_rows(
             slot_map = read_slot_map(reader, segment, old_layout, view.segments)
             blocks += list_stored_rows(slot_map, holder, old_layout, layout)
     messages = [np.concatenate(parts).tobytes() for parts in zip(*blocks, strict=True)]
-    stored_rows = np.frombuffer(b"".join(exchange("stored rows", messages)), STORED_ROW)
-    del blocks, messages
+    del blocks
+    stored_rows = (np.frombuffer(part, STORED_ROW) for part in exchange("stored rows", messages))
+    del messages
     managed_slots = assign_slots(layout, stored_rows, set(holders.values()))
     host_stops = count_managed_slots(layout, layout.arrays.host_starts[1:-1])
     messages = [part.tobytes() for part in np.split(managed_slots, host_stops)]
