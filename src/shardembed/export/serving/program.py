@@ -102,7 +102,8 @@ def export_program(runner: DenseRunner) -> DenseProgram:
         torch.zeros(size, spec.padded_width),
         torch.ones(size, len(spec.features), dtype=torch.int64),
     )
-    sequence_shapes = tuple({0: auto, 1: None if each.max_length else auto} for each in features)
+    static = torch.export.Dim.STATIC
+    sequence_shapes = tuple({0: auto, 1: static if each.max_length else auto} for each in features)
     with (
         report_model_errors("torch.export of the model"),
         torch.no_grad(),
