@@ -167,6 +167,8 @@ def test_noise_is_no_drift_on_any_host_count_but_one_hot_host_is(host_count):
     for _ in range(20):
         factors = random.normal(1, 0.04, (host_count, len(COUNTER_NAMES)))
         assert not detector.check_counters(count_traffic(estimate, host_count, factors))
+    factors[3:5, COUNTER_NAMES.index("lookup_count")] = 0.75, 1.25
+    assert not detector.check_counters(count_traffic(estimate, host_count, factors))
     factors[3, COUNTER_NAMES.index("served_row_count")] = 1.3
     assert detector.check_counters(count_traffic(estimate, host_count, factors))
 

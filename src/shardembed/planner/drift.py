@@ -78,7 +78,12 @@ class DriftDetector:
             # Moves change the requests, and which host updates a row, in the course of a commit.
             columns = [COUNTER_NAMES.index(name) for name in ("lookup_count", "updated_row_count")]
             expected, measured = (each[:, columns].sum(0)[None] for each in (expected, measured))
-        deviations = np.abs(measured - expected) / np.maximum(expected.mean(axis=0), 1)
+        errors = (measured - expected) / np.maximum(expected.mean(axis=0), 1)
+        if not self._is_relocated:
+            # These follow the samples, which the running job moves between hosts.
+            columns = [COUNTER_NAMES.index(name) for name in ("lookup_count", "request_count")]
+            errors[:, columns] = errors[:, columns].mean(axis=0)
+        deviations = np.abs(errors)
         descending = np.pad(-np.sort(-deviations, axis=0), ((0, OUTLIER_COUNT), (0, 0)))
         outliers = descending[0] - descending[OUTLIER_COUNT]
         has_drifted = max(deviations.mean(axis=0).max(), outliers.max()) > DRIFT_THRESHOLD
