@@ -84,7 +84,7 @@ def test_backoff_doubles_and_is_bounded():
     for _ in range(8):
         start_time = clock.time
         registry.count_failure("a", tolerated_failure_count=1)
-        while registry.build_views((), (), clock.time)[0].is_backing_off:
+        while registry.build_views((), {}, clock.time)[0].is_backing_off:
             clock.time += 1
         durations.append(clock.time - start_time)
     assert durations == [0, 1, 2, 4, 8, 16, 30, 30]

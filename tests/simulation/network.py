@@ -8,6 +8,7 @@ import numpy as np
 from shardembed.transport import rpc
 from shardembed.transport.sockets import parse_address
 from tests.support.etcd import reserve_addresses
+from tests.support.mesh import create_silent_listener
 
 FIRST_PORT = 10000  # Below the ephemeral ports.
 
@@ -22,8 +23,7 @@ class Network:
     def __init__(self, agent_count):
         self._ip_address = parse_address(reserve_addresses(1)[0])[0]
         self.is_broken = allocate_shared((agent_count, agent_count), bool)
-        # Nothing accepts its connections, so a call to it times out, as on a link without packets.
-        self._silent_listener = socket.create_server((self._ip_address, 0), backlog=1)
+        self._silent_listener = create_silent_listener(self._ip_address)
 
     def get_address(self, agent_index):
         return f"{self._ip_address}:{FIRST_PORT + agent_index}"

@@ -27,7 +27,7 @@ class InMemoryNetwork:
         self.control_clients = {address: self._create_client(address) for address in self.tables}
 
     def _create_client(self, source):
-        async def call_async(target, method, header, payload, timeout, is_pooled=True):
+        async def call_async(target, method, header, payload, timeout, is_pooled=True, **_):
             self.ping_counts[source] += method == "cluster.ping"
             if method == DELIVER_METHOD:
                 sender_id = msgspec.msgpack.decode(header, type=RoutedCall).sender_id

@@ -1,6 +1,7 @@
 """Meshes of several hosts in one process, on loopback."""
 
 import contextlib
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 from shardembed.transport.event_loop import run_blocking
@@ -41,3 +42,10 @@ def connect_meshes(host_count, routes=("host",), **options):
 
 def request_connection(connection, hello):
     run_blocking(Handshake(Stream(connection), TOKEN, TIMEOUT_SECONDS).request_connection(hello))
+
+
+def create_silent_listener(ip_address):
+    """Return a listener with a full queue. It drops all packets, as a broken link does."""
+    listener = socket.create_server((ip_address, 0), backlog=0)
+    socket.create_connection(listener.getsockname()).close()
+    return listener

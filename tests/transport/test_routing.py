@@ -1,20 +1,19 @@
 """Calls around broken links."""
 
 import contextlib
-import socket
 import threading
 
 import msgspec
 import pytest
 
 from shardembed.errors import InvalidInputError, PeerError
-from shardembed.transport import rpc as rpc_module
+from shardembed.transport import routing
 from shardembed.transport.calls import Envelope
 from shardembed.transport.event_loop import start_coroutine
 from shardembed.transport.routing import DELIVER_METHOD, FORWARD_METHOD, RoutedCall, Router
 from shardembed.transport.rpc import RpcClient, UnreachableError
 from tests.support.clusters import wait_until
-from tests.support.mesh import JOB_ID, TIMEOUT_SECONDS, TOKEN, start_servers
+from tests.support.mesh import JOB_ID, TIMEOUT_SECONDS, TOKEN, create_silent_listener, start_servers
 
 
 class Host:
@@ -26,10 +25,10 @@ class Host:
         self.may_reply = threading.Event()
         self.may_reply.set()
 
-        def call_async(address, method, *arguments):
+        def call_async(address, method, *arguments, **options):
             self.sent_methods.append(method)
             address = silent_address if address in self.unreachable_addresses else address
-            return rpc_module.RpcClient.call_async(client, address, method, *arguments)
+            return RpcClient.call_async(client, address, method, *arguments, **options)
 
         client.call_async = call_async
         server.register_method("record", self._record_request)
@@ -44,7 +43,7 @@ class Host:
 
 @pytest.fixture
 def hosts():
-    with start_servers(4) as servers, socket.create_server(("127.0.0.1", 0)) as silent_listener:
+    with start_servers(4) as servers, create_silent_listener("127.0.0.1") as silent_listener:
         silent_address = f"127.0.0.1:{silent_listener.getsockname()[1]}"
         hosts = [Host(server, silent_address) for server in servers]
         with contextlib.ExitStack() as stack:
@@ -66,7 +65,17 @@ def test_call_avoids_a_broken_link_and_a_failed_intermediary(hosts):
     assert destination.requests == [b"first", b"second", b"invalid"]
 
 
-def test_slow_handler_runs_once_although_its_call_takes_all_routes(hosts):
+def test_call_of_a_slow_handler_takes_no_other_route(hosts):
+    source, destination, *_ = hosts
+    destination.may_reply.clear()
+    with pytest.raises(UnreachableError, match="no progress"):
+        source.router.call(destination.address, "record", b"slow", timeout=1)
+    destination.may_reply.set()
+    assert source.sent_methods == [DELIVER_METHOD]
+
+
+def test_call_whose_reply_may_be_lost_takes_all_routes_and_runs_once(hosts, monkeypatch):
+    monkeypatch.setattr(routing, "LOST_REPLY_SECONDS", 0)
     source, destination, *intermediaries = hosts
     destination.may_reply.clear()
     call = start_coroutine(source.router.call_async(destination.address, "record", b"slow"))

@@ -1,13 +1,15 @@
 """Calls that reach their destination through a third host if the direct link is broken.
 
-A link that drops packets cannot be told from a slow handler, so a call without a prompt reply is
-also sent through intermediaries. The destination runs it once. See journal/control-plane.md.
+A call whose packets get no acknowledgement is also sent through intermediaries, and the destination
+runs it once. Doing so for every late reply would multiply the load of an overloaded destination.
+See journal/control-plane.md.
 """
 
 import asyncio
 import itertools
 import random
 import secrets
+import time
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -20,10 +22,13 @@ from shardembed.transport.event_loop import start_coroutine
 from shardembed.transport.frames import Buffer
 from shardembed.transport.handlers import MethodTable, Reply
 from shardembed.transport.rpc import RpcClient, UnreachableError
+from shardembed.transport.streams import Stream
 
 DELIVER_METHOD = "routing.deliver"
 FORWARD_METHOD = "routing.forward"
 INTERMEDIARY_COUNT = 3
+# A link can also break after it has delivered a request, and then only the reply is missing.
+LOST_REPLY_SECONDS = 15.0
 
 
 class RoutedCall(msgspec.Struct, frozen=True, array_like=True):
@@ -46,7 +51,7 @@ class Router:
     """Has the `call` and `call_async` of an RpcClient. Only the event loop accesses its state."""
 
     def __init__(self, methods: MethodTable, client: RpcClient, delay_seconds: float) -> None:
-        """`delay_seconds` is the time after which a call is also sent on the next route."""
+        """`delay_seconds` is the time after which a call may also be sent on the next route."""
         self._methods, self._client, self._delay_seconds = methods, client, delay_seconds
         self._sender_id = secrets.token_hex(8)
         self._indices = itertools.count()
@@ -86,10 +91,17 @@ class Router:
         """Add running tasks to `attempts`, each with its intermediary, until one has a reply."""
         address, header = call.destination, msgspec.msgpack.encode(call)
 
+        streams: list[Stream] = []
+        lost_reply_time = time.monotonic() + LOST_REPLY_SECONDS
+
         def start_attempt(intermediary: str | None) -> None:
             method = FORWARD_METHOD if intermediary else DELIVER_METHOD
             arguments = (intermediary or address, method, header, payload, call.timeout)
-            attempt = asyncio.create_task(self._client.call_async(*arguments))
+            attempt = asyncio.create_task(
+                self._client.call_async(
+                    *arguments, on_stream=None if intermediary else streams.append
+                )
+            )
             attempt.add_done_callback(lambda task: task.cancelled() or task.exception())
             attempts[attempt] = intermediary
 
@@ -111,6 +123,9 @@ class Router:
                 self._detours[address] = None
                 if attempt is direct_attempt and isinstance(error.__cause__, TimeoutError):
                     raise error
+            is_delivered = not direct_attempt.done() and any(map(Stream.is_link_working, streams))
+            if is_delivered and time.monotonic() < lost_reply_time:
+                continue
             if candidates is None:
                 candidates = self._choose_intermediaries(address, detour)
             if candidates:

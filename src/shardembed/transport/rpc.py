@@ -4,6 +4,7 @@ import select
 import socket
 import threading
 from collections import defaultdict
+from collections.abc import Callable
 from typing import Protocol
 
 from shardembed.errors import AbortedError, PeerError
@@ -64,10 +65,11 @@ class RpcClient:
         payload: Buffer = b"",
         timeout: float = 30.0,
         is_pooled: bool = True,
+        on_stream: Callable[[Stream], object] | None = None,
     ) -> tuple[bytes, memoryview]:
         """Like `call`, in the event loop. Unless `is_pooled`, it opens and closes a connection."""
         request = Envelope(method, header)
-        return await self._run_call(address, request, payload, timeout, False, is_pooled)
+        return await self._run_call(address, request, payload, timeout, False, is_pooled, on_stream)
 
     def close(self) -> None:
         """Fail current and later calls with AbortedError."""
@@ -86,15 +88,18 @@ class RpcClient:
         timeout: float,
         is_blocking: bool,
         is_pooled: bool = True,
+        on_stream: Callable[[Stream], object] | None = None,
     ) -> tuple[bytes, memoryview]:
         channel, is_reusable = None, False
         try:
-            if is_pooled and (channel := self._take_idle_channel(address)):
-                channel.stream.set_mode(is_blocking, timeout)
-            else:
+            channel = idle_channel = self._take_idle_channel(address) if is_pooled else None
+            if channel is None:
                 family, socket_address = resolve_address(address)
                 channel = CallChannel(Stream(socket.socket(family)), self._job_id)
-                channel.stream.set_mode(is_blocking, timeout)
+            channel.stream.set_mode(is_blocking, timeout)
+            if on_stream:
+                on_stream(channel.stream)
+            if idle_channel is None:
                 await self._connect_channel(channel, socket_address, timeout)
             await channel.send(request, payload)
             reply, reply_payload = await channel.receive_envelope(), await channel.receive_payload()

@@ -9,6 +9,8 @@ from typing import Any
 
 from shardembed.transport.sockets import configure_socket
 
+TCP_ESTABLISHED = 1
+
 
 def resolve_future(future: asyncio.Future[bool], is_ready: bool) -> None:
     if not future.done():
@@ -43,6 +45,13 @@ class Stream:
         if self.connection.getblocking():
             self.set_mode(True, timeout)
         self._timeout = timeout
+
+    def is_link_working(self) -> bool:
+        """Return whether the peer's kernel has acknowledged in time what was sent to it."""
+        if self.connection.fileno() < 0:
+            return False
+        state, _, timeout_count = self.connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)
+        return state == TCP_ESTABLISHED and not timeout_count
 
     def unregister(self) -> None:
         """Call this in the event loop, before the socket is closed or passed to another thread."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 import socket
 import sys
 from pathlib import Path
@@ -40,6 +41,11 @@ def tune_connection(connection: socket.socket, tuning: MeshTuning) -> None:
         limit_send_buffer(connection, tuning.queued_bytes)
 
 
+@functools.cache
+def read_send_buffer_limit() -> int:
+    return int(SEND_BUFFER_LIMIT_PATH.read_text())
+
+
 def limit_send_buffer(connection: socket.socket, queued_bytes: int = QUEUED_BYTES) -> None:
     """Allow `queued_bytes` more than the bandwidth-delay product of an established connection."""
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, MIN_ROUND_TRIP_OFFSET + 4)
@@ -48,5 +54,5 @@ def limit_send_buffer(connection: socket.socket, queued_bytes: int = QUEUED_BYTE
     # The kernel doubles SO_SNDBUF, after truncating it to wmem_max. A truncated size could limit
     # the throughput, so automatic sizing then remains in effect.
     with contextlib.suppress(FileNotFoundError):  # Some kernels hide the file in a namespace.
-        if buffer_bytes // 2 <= int(SEND_BUFFER_LIMIT_PATH.read_text()):
+        if buffer_bytes // 2 <= read_send_buffer_limit():
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, buffer_bytes // 2)

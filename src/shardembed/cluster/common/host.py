@@ -145,7 +145,9 @@ class Host:
             self.retry_storage(lambda: check_output(output))
         local_host_count = settings.min_host_count if settings.local_agent_count else 1
         description = describe_host(settings.worker_count, self.directory, local_host_count)
-        listings = self.retry_storage(lambda: self.listing_provider.load_listings(self.timeouts))
+        listings = self.retry_storage(
+            lambda: self.listing_provider.load_listings(self.timeouts, settings.min_host_count)
+        )
         listing = listings.train
         input_kernels = start_thread("kernels", load_input_kernels, listing, listings.eval)
         model = self._wait_for_kernels(start_thread("workers", workers.describe_model))

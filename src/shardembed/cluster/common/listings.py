@@ -45,6 +45,7 @@ from shardembed.telemetry.events import EventLog, InputListedEvent
 SPLITS: tuple[Split, ...] = ("train", "eval")
 MIN_POLL_SECONDS = 0.02
 MAX_POLL_SECONDS = 2.0
+MAX_POLLS_PER_SECOND = 400  # Of all hosts together.
 PROGRESS_INTERVAL_SECONDS = 2.0
 
 
@@ -72,14 +73,16 @@ class ListingProvider:
         self._describer = FileDescriber(job, hashes_content=True, on_progress=self._record_activity)
         self._queue: ListingQueue | None = None
         self._opened_file_count = 0
+        self._min_poll_seconds = MIN_POLL_SECONDS
         self.coordinator: MemberRecord | None = None
         self.listings: Listings | None = None
         # Increases while this host lists, even within a large file.
         self.activity_counter = 0
         control_rpc.register_method("listing", GroupRequest, self._handle_request)
 
-    def load_listings(self, timeouts: Timeouts) -> Listings:
+    def load_listings(self, timeouts: Timeouts, host_count: int = 1) -> Listings:
         job, start_time = self._job, time.monotonic()
+        self._min_poll_seconds = max(MIN_POLL_SECONDS, host_count / MAX_POLLS_PER_SECOND)
         self._on_progress("finding input files")
         source_keys = dict.fromkeys(get_source_key(job, split) for split in SPLITS)
         groups = {source_key: self._find_groups(source_key) for source_key in source_keys}
@@ -161,7 +164,9 @@ class ListingProvider:
             if key := reply.assigned_key:
                 task = start_thread("listing", self._describe_group, key, groups[key], timeouts)
             if missing and len(reply.results) < MAX_RETURNED_GROUP_COUNT:
-                poll_seconds = min(MIN_POLL_SECONDS + (now - start_time) / 20, MAX_POLL_SECONDS)
+                poll_seconds = min(
+                    self._min_poll_seconds + (now - start_time) / 20, MAX_POLL_SECONDS
+                )
                 if task:
                     wait([task], poll_seconds)
                 else:

@@ -63,7 +63,7 @@ class Membership:
         self._election_delay_seconds = 0.0
         self._leaderless_start_time: float | None = None
         # Nonzero in a large cluster, whose agents must not all list the members at once.
-        self._jitter_seconds = random.uniform(0, max(0.0, watch_seconds - lease_seconds / 4))
+        self._jitter_seconds = random.uniform(0, 2 * max(0.0, watch_seconds - lease_seconds / 4))
         self._answer_time = time.monotonic()
         self._is_coordinator_alive = False
         self._coordinator: MemberRecord | None = None
