@@ -148,14 +148,17 @@ def test_run_says_when_no_gate_is_active(tmp_path, caplog):
 
 
 @pytest.mark.parametrize(
-    ("sample_count", "mean_logit", "weight_sigma"), [(400, -1, 0), (3000, -5, 0), (2000, -2, 1.5)]
+    ("sample_count", "mean_logit", "weight_sigma", "session_length"),
+    [(400, -1, 0, 1), (3000, -5, 0, 1), (2000, -2, 1.5, 1), (4000, -1, 0, 100)],
 )
 def test_sampling_error_withholds_at_most_one_night_in_100(
-    tmp_path, sample_count, mean_logit, weight_sigma
+    tmp_path, sample_count, mean_logit, weight_sigma, session_length
 ):
     job, rng, withheld_count = create_job(tmp_path), np.random.default_rng(0), 0
     for _ in range(200):
-        own, old, new = evaluate_simulated_models(rng, sample_count, mean_logit, weight_sigma)
+        own, old, new = evaluate_simulated_models(
+            rng, sample_count, mean_logit, weight_sigma, session_length=session_length
+        )
         baseline = Baseline(old, "", RecordedEvaluation(sample_count, own.labels))
         withheld_count += find_gate_failure(job, new, baseline, None) is not None
     assert withheld_count <= 2

@@ -7,12 +7,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
+from shardembed.models.evaluation_result import RUN_LENGTHS, EvaluationResult, LabelMetrics
+
+# Of the variance. Samples that are sorted by their label would have an arbitrarily large one.
+MAX_DESIGN_EFFECT = 4
 
 
 class MeanLoss(NamedTuple):
     value: float
-    # Each partition's contribution to the error of `value`. None in commits before release 0.4.0.
+    # [division, partition]: the contributions to the error of `value`. None before release 0.4.0.
     residuals: NDArray[np.float64] | None = None
 
     def compute_standard_error(self, paired: "MeanLoss | None" = None) -> float:
@@ -22,14 +25,21 @@ class MeanLoss(NamedTuple):
             return 0.0
         if paired and paired.residuals is not None:
             residuals = residuals - paired.residuals
-        return float(np.std(residuals, ddof=1) * math.sqrt(len(residuals)))
+        return math.sqrt(np.var(residuals, axis=1, ddof=1).max() * residuals.shape[1])
+
+    def compute_design_effect(self) -> float:
+        """Return the factor by which correlated neighbors raise the variance of `value`."""
+        if self.residuals is None or not (variances := np.var(self.residuals, axis=1))[0]:
+            return 1.0
+        return min(float(variances.max() / variances[0]), MAX_DESIGN_EFFECT)
 
 
 def compute_mean_loss(sums: Sequence[float], weights: Sequence[float]) -> MeanLoss | None:
     if (total_weight := math.fsum(weights)) <= 0:
         return None
     mean = math.fsum(sums) / total_weight
-    return MeanLoss(mean, (np.array(sums) - mean * np.array(weights)) / total_weight)
+    residuals = (np.array(sums) - mean * np.array(weights)) * len(RUN_LENGTHS) / total_weight
+    return MeanLoss(mean, residuals.reshape(len(RUN_LENGTHS), -1))
 
 
 def get_label_loss(result: EvaluationResult, name: str) -> MeanLoss | None:
@@ -60,12 +70,13 @@ def get_normalized_loss(metrics: LabelMetrics) -> float | None:
     return metrics.normalized_entropy if metrics.r_squared is None else 1 - metrics.r_squared
 
 
-def get_effective_fraction(result: EvaluationResult) -> float:
-    """Return the effective sample count of the weighted samples, divided by their number."""
-    losses = result.losses
-    if not losses or not losses.squared_weight or not result.sample_count:
+def get_effective_fraction(result: EvaluationResult, name: str) -> float:
+    """Return the number of independent, equally weighted samples that one sample is worth."""
+    losses, loss = result.losses, get_label_loss(result, name)
+    if not (losses and loss and losses.squared_weight and result.sample_count):
         return 1.0
-    return math.fsum(losses.weights) ** 2 / losses.squared_weight / result.sample_count
+    weighted_count = (math.fsum(losses.weights) / len(RUN_LENGTHS)) ** 2 / losses.squared_weight
+    return weighted_count / result.sample_count / loss.compute_design_effect()
 
 
 def compute_minority_rate(metrics: LabelMetrics) -> float | None:

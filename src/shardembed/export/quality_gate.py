@@ -139,7 +139,7 @@ def find_label_shift(
         recorded.labels[name],
         get_critical_value(job),
     )
-    fraction = get_effective_fraction(result)
+    fraction = get_effective_fraction(result, name)
     if (rate := compute_minority_rate(old)) and metrics.auc is None:
         expected_count = rate * fraction * min(result.sample_count, recorded.sample_count)
         return "no AUC, unlike" if expected_count > MIN_EXPECTED_CLASS_COUNT else None
@@ -175,7 +175,8 @@ def find_data_shift(job: Job, baseline: Baseline) -> str | None:
         if recorded and name in recorded.labels:
             finding = find_label_shift(job, result, name, recorded, limit)
         elif recorded is None and job.model.loss is None and metrics.auc is not None:
-            error = compute_auc_error(metrics, get_effective_fraction(result) * result.sample_count)
+            sample_count = get_effective_fraction(result, name) * result.sample_count
+            error = compute_auc_error(metrics, sample_count)
             if metrics.auc + get_critical_value(job) * error < INVERTED_AUC:
                 return (
                     f"the warm start has an AUC of {metrics.auc:.4f} for label {name!r} on this "

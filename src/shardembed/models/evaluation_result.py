@@ -33,8 +33,15 @@ METRIC_TITLES = {
 }
 
 
+# Consecutive samples that share a partition. Those of one session or user are correlated.
+RUN_LENGTHS = (1, 64)
+
+
 class LossSums(Struct, frozen=True):
-    """Weighted sums over each partition of the samples. Their spread gives the sampling error."""
+    """Weighted sums over the partitions of the samples. Their spread gives the sampling error.
+
+    Each tuple has the partitions of one division for each of `RUN_LENGTHS` in turn.
+    """
 
     weights: tuple[float, ...]
     labels: dict[str, tuple[float, ...]]  # Cross-entropy, or the squared error of a raw output.

@@ -17,13 +17,18 @@ from numpy.typing import NDArray
 
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import NumericError, PeerError
-from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics, LossSums
+from shardembed.models.evaluation_result import (
+    RUN_LENGTHS,
+    EvaluationResult,
+    LabelMetrics,
+    LossSums,
+)
 from shardembed.models.exact_sums import ExactSums
 
 # AUC treats the logits in one bin as ties. A bin is 6e-5 wide at logit 0, and 2e-4 at logit 4.
 BIN_COUNT = 2**17
 BIN_LOGIT_SCALE = 4.0
-# Sample `i` is in partition `i % PARTITION_COUNT`. A prime is unlikely to be a period of the input.
+# Run `i` is in partition `i % PARTITION_COUNT`. A prime is unlikely to be a period of the input.
 PARTITION_COUNT = 61
 # The weight, the squared weight, `model.loss`, and the weight of the samples that lack that loss.
 SHARED_COLUMN_COUNT = 4
@@ -66,7 +71,8 @@ class MetricAccumulator:
         # Per label: the groups' weights times their AUCs, and their weights.
         self._groups = ExactSums(2 * len(label_names))
         # Per partition: the shared columns, and the loss of each label.
-        self._partitions = ExactSums(PARTITION_COUNT * (SHARED_COLUMN_COUNT + len(label_names)))
+        column_count = SHARED_COLUMN_COUNT + len(label_names)
+        self._partitions = ExactSums(len(RUN_LENGTHS) * PARTITION_COUNT * column_count)
 
     def add(
         self,
@@ -114,8 +120,10 @@ class MetricAccumulator:
         is_finite = np.isfinite(custom)
         shared = [np.ones(len(weights)), weights, np.where(is_finite, custom, 0), ~is_finite]
         terms = np.column_stack([*shared, losses]).astype(np.float64) * weights[:, None]
-        indices = positions[:, None] % PARTITION_COUNT * terms.shape[1] + np.arange(terms.shape[1])
-        self._partitions.add_values(indices, terms)
+        for division, run_length in enumerate(RUN_LENGTHS):
+            partitions = division * PARTITION_COUNT + positions // run_length % PARTITION_COUNT
+            indices = partitions[:, None] * terms.shape[1] + np.arange(terms.shape[1])
+            self._partitions.add_values(indices, terms)
 
     def add_groups(
         self, label_index: int, aucs: NDArray[np.float64], weights: NDArray[np.float64]
@@ -162,13 +170,18 @@ class MetricAccumulator:
         )
 
     def _get_loss_sums(self) -> LossSums | UnsetType:
-        columns = self._partitions.get_sums().reshape(PARTITION_COUNT, -1).T.tolist()
+        columns = (
+            self._partitions.get_sums().reshape(len(RUN_LENGTHS) * PARTITION_COUNT, -1).T.tolist()
+        )
         weights, squared_weights, custom, missing_weights, *losses = map(tuple, columns)
         if not any(weights):
             return UNSET
         labels = dict(zip(self.label_names, losses, strict=True))
         return LossSums(
-            weights, labels, () if any(missing_weights) else custom, sum(squared_weights)
+            weights,
+            labels,
+            () if any(missing_weights) else custom,
+            sum(squared_weights[:PARTITION_COUNT]),
         )
 
 
