@@ -80,7 +80,7 @@ def test_a_slow_link_gets_fewer_bytes_after_one_change(relocation):
     assert job.change_times == [75]
     assert job.history.unpaid_count == 0
     *others, slow = (host.sent_bytes for host in job.result.estimate.hosts)
-    assert slow / np.mean(others) == pytest.approx(0.6, abs=0.05)
+    assert 0.5 < slow / np.mean(others) < 0.6
 
 
 @pytest.mark.parametrize(("gigabits", "change_count"), [(0.05, 0), (100, 1)])

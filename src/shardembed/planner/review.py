@@ -200,10 +200,12 @@ class PlanReview:
             for each in (old, new)
         )
         self._search_countdown -= 1
+        # A candidate from the first window of a slowdown underestimates it.
+        imbalance_factor = SEARCH_IMBALANCE_FACTOR ** (0.5 if self._candidate else 1)
         is_due = (
             self._has_new_statistics
             or self._search_countdown <= 0
-            or self._compute_imbalance(new) > SEARCH_IMBALANCE_FACTOR * self._compute_imbalance(old)
+            or self._compute_imbalance(new) > imbalance_factor * self._compute_imbalance(old)
             or np.abs(np.log(new_speeds / old_speeds)).max() > np.log(SEARCH_SPEED_FACTOR)
         )
         remaining_seconds = window.remaining_step_count * window.step_seconds

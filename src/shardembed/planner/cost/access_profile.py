@@ -44,6 +44,9 @@ CORE_SPEED_NOISE = 1.1
 MIN_OVERHEAD_SPEED = 1 / 3
 # The bytes of a dense parameter and its gradient, relative to those of an embedding value.
 DENSE_VALUE_FACTOR = 1.4
+# A slow link gets less than its share. It stores as many commit stripes as the others, and any
+# excess delays all hosts, whereas they divide a shortfall. See journal/plan-changes.md.
+SLOW_LINK_MARGIN_EXPONENT = 0.25
 
 
 def get_plan_setting(job: Job, table: TableConfig, name: str) -> Any:
@@ -216,7 +219,9 @@ class AccessProfile:
         fixed_fraction = (
             DENSE_VALUE_FACTOR * dense_count / max(float(vector_counts @ self.widths), 1)
         )
-        return divide_by_link_rates(self.link_rates, fixed_fraction * self.remote_share)
+        rates = self.link_rates / np.median(self.link_rates)
+        rates *= np.minimum(rates, 1) ** SLOW_LINK_MARGIN_EXPONENT
+        return divide_by_link_rates(rates, fixed_fraction * self.remote_share)
 
     @cached_property
     def row_counts(self) -> IntArray:
