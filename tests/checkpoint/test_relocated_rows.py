@@ -282,8 +282,9 @@ def test_commit_without_changed_rows_has_slot_maps(cluster):
     cluster.train(2)
     cluster.commit()
     locations = dict(cluster.locations)
+    cluster.stop_hosts(*range(4))
     cluster.destroy_hosts(1)
-    cluster.begin_relocation(range(4), is_full=True)
+    cluster.begin_relocation(range(4))
     assert cluster.locations == locations
     with open_commit([cluster.directory]) as commit:
         assert verify_commit(commit)["model_digest"] == cluster.head.model_digest
@@ -299,13 +300,16 @@ def test_commit_without_changed_rows_has_slot_maps(cluster):
         lambda stored: replace(stored, entries=memoryview(bytes(len(stored.entries)))),
     ],
 )
-def test_invalid_slot_map_is_refused(cluster, monkeypatch, change):
+def test_invalid_slot_map_is_refused_and_a_full_restore_ignores_it(cluster, monkeypatch, change):
     cluster.begin_relocation(range(3))
     cluster.train(2)
+    cluster.stop_hosts(*range(3))
     decode_record = slot_map.decode_record
     monkeypatch.setattr(slot_map, "decode_record", lambda *args: change(decode_record(*args)))
     with pytest.raises(CorruptFileError):
-        cluster.begin_relocation(range(3), is_full=True)
+        cluster.begin_relocation(range(3))
+    cluster.begin_relocation(range(3), is_full=True)
+    assert all(owner_slot == slot for owner_slot, slot in cluster.locations.items())
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -36,6 +36,25 @@ def test_relocated_rows_survive_a_rollback_and_the_loss_of_two_disks(harness):
     assert verify_export(harness.output_directory)["model_digest"] == summary["model_digest"]
 
 
+def test_relocating_job_gains_and_loses_a_host_and_repairs_with_new_steps(harness, etcd):
+    write_relocating_job(harness, 300)
+    harness.add_step_delay()
+    agents = {name: harness.start_agent(name, etcd, 3, "--host-timeout", 4) for name in "abc"}
+    harness.wait_for_event("step_committed", step=4)
+    agents["d"] = harness.start_agent("d", etcd, 3, "--host-timeout", 4)
+    join = harness.wait_for_event("training_started", host_count=4)
+    harness.wait_for_event("step_committed", lambda event: event["step"] > join["step"])
+    agents.pop(min(set("abc") - {harness.get_coordinator_name()})).kill()
+    start = harness.wait_for_event(
+        "training_started", lambda event: event["generation"] > join["generation"], host_count=3
+    )
+    repair = harness.wait_for_event("step_committed", lambda event: event["time"] > start["time"])
+    assert repair["step"] > start["step"]
+    harness.faults.release("delay")
+    for agent in agents.values():
+        harness.check_result(agent)
+
+
 def test_idle_workers_are_not_hung_during_a_slow_export(harness):
     """The workers have left the engine before the rows return to their shards."""
     write_relocating_job(harness, 4)

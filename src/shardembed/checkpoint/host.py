@@ -183,8 +183,9 @@ class HostCheckpointer:
     ) -> int:
         """Make `store` hold this host's shards of `plan` as of the head. Return their digest.
 
-        Shards that the host already has keep their unchanged rows, unless `is_full`. With
-        relocation, all members must call this at the same time.
+        Shards that the host already has keep their unchanged rows, and relocated rows their hosts.
+        With `is_full`, neither the memory nor a slot map is trusted. With relocation, all members
+        must call this at the same time.
         """
         view, cancellation = self._view, self.cancellation
         load_checkpoint_kernels()
@@ -194,14 +195,12 @@ class HostCheckpointer:
         retained_state = self._take_retained_state(get_next_sequence(view.head) - 1)
         store.assign_shards(plan, host_index)
         reader = self.create_reader()
-        slot_map = self._find_slot_map(view, store.slots, reader, cancellation)
+        if is_full:
+            retained_state = slot_map = None
+        else:
+            slot_map = self._find_slot_map(view, store.slots, reader, cancellation)
         tracker = self._load_shards(
-            store,
-            view.segments,
-            slot_map,
-            None if is_full else retained_state,
-            reader,
-            cancellation,
+            store, view.segments, slot_map, retained_state, reader, cancellation
         )
         self._create_committer(tracker, view, host_index)
         return tracker.digest
