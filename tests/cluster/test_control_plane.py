@@ -67,7 +67,7 @@ def test_probes_of_1000_hosts_are_bounded_and_include_reported_pairs():
     assert all(count <= MAX_PROBE_TARGET_COUNT for count in network.ping_counts.values())
 
 
-@pytest.mark.parametrize(("host_count", "suspected"), [(100, {}), (260, {"1": {"2"}})])
+@pytest.mark.parametrize(("host_count", "suspected"), [(100, {}), (260, {"3": {"53"}}), (260, {})])
 def test_one_probe_finds_all_broken_links(host_count, suspected):
     network = InMemoryNetwork(host_count, is_silent=False)
     links = {frozenset(pair) for pair in [("1", "2"), ("3", "53"), ("99", "7")]}

@@ -1,16 +1,21 @@
 """The links between simulated agents, in memory that all of their processes share."""
 
 import mmap
+import random
 import socket
 
 import numpy as np
 
+from shardembed.cluster.common.rpc import ControlRpcClient
+from shardembed.cluster.coordinator import port_probes
 from shardembed.transport import rpc
 from shardembed.transport.sockets import parse_address
 from tests.support.etcd import reserve_addresses
 from tests.support.mesh import create_silent_listener
 
 FIRST_PORT = 10000  # Below the ephemeral ports.
+MAX_FULL_PROBE_COUNT = 16
+SAMPLED_LINK_COUNT = 2
 
 
 def allocate_shared(shape, dtype):
@@ -42,7 +47,21 @@ class Network:
         def is_broken(address):
             return self.is_broken[agent_index, self.get_agent_index(address)]
 
-        rpc.resolve_address = lambda address: (
+        async def handle_probe(control_rpc, request):
+            """All pairs of 1,000 agents would take minutes here, so omit most working links."""
+            addresses, timeout = request
+            if len(addresses) > MAX_FULL_PROBE_COUNT:
+                addresses = {
+                    *filter(is_broken, addresses),
+                    *random.sample(addresses, SAMPLED_LINK_COUNT),
+                }
+            return await probe_addresses(control_rpc, (list(addresses), timeout))
+
+        probe_addresses, ControlRpcClient._handle_probe = (
+            ControlRpcClient._handle_probe,
+            handle_probe,
+        )
+        rpc.resolve_address = port_probes.resolve_address = lambda address: (
             (socket.AF_INET, self._silent_listener.getsockname())
             if is_broken(address)
             else resolve_address(address)

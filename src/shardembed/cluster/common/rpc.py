@@ -21,6 +21,8 @@ BROADCAST_FANOUT = 16
 # A call without a reply after this time is also sent through another host.
 DETOUR_DELAY_SECONDS = 1.0
 MAX_CONCURRENT_CALLS = 128
+# More pings would wait for each other, and time out although their links work.
+MAX_CONCURRENT_PINGS = 32
 METHOD_PREFIX = "cluster."
 
 
@@ -128,7 +130,13 @@ class ControlRpcClient:
 
     async def _handle_probe(self, request: tuple[Sequence[str], float]) -> list[str]:
         addresses, timeout = request
-        results = await asyncio.gather(*(self.is_reachable(each, timeout) for each in addresses))
+        semaphore = asyncio.Semaphore(MAX_CONCURRENT_PINGS)
+
+        async def ping_address(address: str) -> bool:
+            async with semaphore:
+                return await self.is_reachable(address, timeout)
+
+        results = await asyncio.gather(*map(ping_address, addresses))
         return [address for address, result in zip(addresses, results, strict=True) if not result]
 
     async def _forward_command(

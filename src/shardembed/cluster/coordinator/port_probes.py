@@ -3,14 +3,19 @@
 import socket
 from concurrent.futures import Future
 
-from shardembed.system.threads import start_thread
-from shardembed.transport.sockets import parse_address
+from shardembed.transport.event_loop import start_coroutine
+from shardembed.transport.sockets import resolve_address
+from shardembed.transport.streams import Stream
 
 
-def is_port_open(address: str, timeout: float) -> bool | None:
+async def is_port_open(address: str, timeout: float) -> bool | None:
     """Return None if the machine neither accepts nor refuses a connection."""
     try:
-        socket.create_connection(parse_address(address), timeout).close()
+        family, socket_address = resolve_address(address)
+        with socket.socket(family) as connection:
+            stream = Stream(connection)
+            stream.set_mode(is_blocking=False, timeout=timeout)
+            await stream.connect(socket_address)
     except ConnectionRefusedError:
         return False
     except OSError:
@@ -31,5 +36,5 @@ class PortProbes:
         if self._task and self._task.done():
             self.result = self._task.result()
         if self._task is None or (self._task.done() and now - self._start_time > self._timeout):
-            self._task = start_thread("port probe", is_port_open, self._address, self._timeout)
+            self._task = start_coroutine(is_port_open(self._address, self._timeout))
             self._start_time = now

@@ -3,15 +3,19 @@
 import random
 from collections.abc import Collection, Mapping, Sequence
 
-from shardembed.cluster.common.rpc import ControlRpcClient
+from shardembed.checkpoint.redundancy.locations import list_candidates
+from shardembed.cluster.common.rpc import MAX_CONCURRENT_PINGS, ControlRpcClient
 from shardembed.cluster.coordinator.observation import ProbeResult
 from shardembed.errors import PeerError
 
 # Up to this many agents, each probes all others. Up to the next, each pair is probed once.
 MAX_PROBE_TARGET_COUNT = 32
 MAX_ALL_PAIRS_AGENT_COUNT = 256
-# In a larger cluster each host first probes a sample, and the pairs that have failed before.
+# In a larger cluster each host first probes a sample, the pairs that have failed before, and the
+# hosts that store its commits, to which the mesh may have no connection.
 LARGE_CLUSTER_SAMPLE_COUNT = 4
+# Allowed for each ping that waits for others. One takes about 1 ms of CPU.
+QUEUED_PING_SECONDS = 0.04
 
 
 def list_successors(addresses: Sequence[str], index: int) -> list[str]:
@@ -37,7 +41,9 @@ def probe_agents(
 
     def find_broken_pairs(targets: Mapping[str, Sequence[str]]) -> set[tuple[str, str]]:
         requests = {key: (sorted(set(targets[key]) - {key}), timeout) for key in targets}
-        replies = control_rpc.start_calls("probe", requests, list[str], 1.5 * timeout).result()
+        queued_count = max(0, max(map(len, targets.values()), default=0) - MAX_CONCURRENT_PINGS)
+        call_timeout = 1.5 * timeout + QUEUED_PING_SECONDS * queued_count
+        replies = control_rpc.start_calls("probe", requests, list[str], call_timeout).result()
         failed.update(key for key, reply in replies.items() if isinstance(reply, PeerError))
         return {(key, target) for key in replies.keys() - failed for target in replies[key]}
 
@@ -48,7 +54,7 @@ def probe_agents(
         if len(addresses) <= MAX_ALL_PAIRS_AGENT_COUNT:
             return suspected + list_successors(addresses, index)
         sample = random.sample(addresses, LARGE_CLUSTER_SAMPLE_COUNT)
-        return suspected[:MAX_PROBE_TARGET_COUNT] + sample
+        return [*suspected[:MAX_PROBE_TARGET_COUNT], *sample, *list_candidates(addresses, index)]
 
     pairs = find_broken_pairs({a: choose_targets(i, a) for i, a in enumerate(addresses)})
     has_new_pair = any(
