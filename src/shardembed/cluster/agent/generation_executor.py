@@ -14,6 +14,7 @@ from shardembed.calibration.kernels import measure_kernels
 from shardembed.calibration.links import measure_link
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
 from shardembed.cluster.agent.live_rows import LiveRows
+from shardembed.cluster.agent.memory_warmer import create_memory_warmer
 from shardembed.cluster.agent.resource_meter import ResourceMeter
 from shardembed.cluster.agent.result_sender import ResultSender
 from shardembed.cluster.agent.warm_start_loader import load_warm_start
@@ -238,12 +239,20 @@ class GenerationExecutor:
         with self._host.shard_lock:
             self._run_commands()
 
+    def _take_command(self) -> Command | None:
+        while self._commands.empty() and self._warmer.touch_chunk():
+            pass
+        return self._commands.get()
+
     def _run_commands(self) -> None:
+        is_coordinator = self._coordinator_address == self._host.member.address
+        arguments = (self._host, self._prepared, len(self.addresses), is_coordinator)
+        self._warmer = create_memory_warmer(*arguments)
         try:
             with self._lock:
                 self._cancellation.raise_if_canceled()
                 self._owns_resources = True
-            while command := self._commands.get():
+            while command := self._take_command():
                 self._cancellation.raise_if_canceled()
                 self.command_name = name = type(command).__name__
                 reach_fault_point("cluster.command", command=name, host_index=self.host_index)
@@ -257,6 +266,7 @@ class GenerationExecutor:
     def _release_resources(self) -> None:
         with self._lock:  # Wait for an `abort` in another thread.
             trainer, mesh, self.trainer, self.mesh = self.trainer, self.mesh, None, None
+        self._warmer.release_chunks()
         self._host.checkpointer.fence_generation()
         if trainer:
             self._is_replacing_workers = True
@@ -356,6 +366,7 @@ class GenerationExecutor:
         start_time = time.monotonic()
         mesh = self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
         connect_time = time.monotonic()
+        self._warmer.release_chunks()
         self._plan, live_progress = plan, command.live_progress
         if live_progress:
             result = RestoreResult(self._resume_live_state(plan, live_progress))
