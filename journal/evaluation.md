@@ -42,8 +42,8 @@ groups of that host. Weights are therefore rounded to integers within each group
 - **The metrics stored in the export** are from other data.
 - **Scoring the export with `load_model`** needs its old code, and all tables on one machine.
 - **Evaluating step 0 on the cluster** (chosen) needs neither. The result is stored in the manifest,
-  since the export may be gone at a recovery. Its weakness remains: if the job initializes a dense
-  tensor or drops a table, step 0 is worse than the published model, and the gate is more lenient.
+  since the export may be gone at a recovery. If the job initializes a dense tensor or drops a
+  table, step 0 is worse than the published model. [quality-gate.md](quality-gate.md) closes that gap.
 
 The limit is a fraction, because an absolute 0.02 would never stop a label with a log loss of 0.01.
 

@@ -16,7 +16,7 @@ A run of one step deleted the good export that it replaced.
 A rollback is a publication of the saved bytes, so the tombstone protocol covers it. It swaps the two
 exports because the alternative, a stack, deletes a model. A repeated export of one model inherits
 the previous index: otherwise a coordinator failover just after publication would evict the good
-model. The price is the space of a second export.
+model. The price is the space of a second export. In 0.4.0 a [history](publication.md) replaced the swap.
 
 ## Model code
 

@@ -57,3 +57,24 @@ AUC on the second night of `examples/movielens/three_nights.py`, at step 0 and a
 
 `deepfm` keeps its shapes. Loading with the mapping takes 24 ms for 1 million parameters, and 184 ms
 for 10 million.
+
+## Loading in place
+
+The loader of 0.3.0 copied each block, regenerated its seeded values, rounded it with a scalar kernel,
+and left the scatter into the shard to one thread. The shard already holds the seeded values.
+
+| Option | Outcome |
+|---|---|
+| One pass that rounds, compares and stores, and marks the changed rows afterwards | A probe measured 2.3 against 1.1 CPU s/GB. Rejected: after an abort between the store and the mark, no restore resets those rows. The next attempt finds them equal to "their seeded values", and never commits them. It also covered only whole rows in the export's order |
+| Compare, mark, then store, in each block's thread (chosen) | The block is still cached for the second pass. Row indices make it one path for column shards and grown tables too. A row with optimizer state needs no comparison |
+
+`marketplace` with 3.13 GB from the page cache, on 4 cores of an AMD EPYC virtual machine, without the
+marking of rows. Eleven alternating runs each gave the same bytes:
+
+| Loader | Wall seconds: median (range) | CPU seconds |
+|---|---|---|
+| 0.3.0 | 2.02 (1.78 to 3.74) | 4.18 (3.75 to 5.48) |
+| In place | 1.34 (1.02 to 2.35) | 2.54 (2.05 to 3.53) |
+
+The machine was noisy: the first five pairs alone had medians of 2.02 and 1.96 s. An uncached export
+was not measured; its disk or link should be the limit.

@@ -5,6 +5,7 @@ import pytest
 
 from shardembed.errors import QualityGateError
 from shardembed.export.baseline import Baseline, RecordedEvaluation
+from shardembed.export.loss_statistics import get_label_loss
 from shardembed.export.quality_gate import find_gate_failure
 from shardembed.export.scoring import ScoringRequest, evaluate_files
 from tests.support.jobs import create_job
@@ -162,6 +163,17 @@ def test_sampling_error_withholds_at_most_one_night_in_100(
         baseline = Baseline(old, "", RecordedEvaluation(sample_count, own.labels))
         withheld_count += find_gate_failure(job, new, baseline, None) is not None
     assert withheld_count <= 2
+
+
+@pytest.mark.parametrize("session_length", [1, 64])
+def test_standard_error_is_the_spread_of_the_difference(session_length):
+    rng, differences, errors = np.random.default_rng(0), [], []
+    for _ in range(200):
+        results = evaluate_simulated_models(rng, 6400, -1, 0, session_length=session_length)
+        old, new = (get_label_loss(result, "label") for result in results[1:])
+        differences.append(new.value - old.value)
+        errors.append(new.compute_standard_error(old))
+    assert np.mean(errors) == pytest.approx(np.std(differences), rel=0.2)
 
 
 def test_small_regression_is_withheld_on_a_large_holdout(tmp_path):
