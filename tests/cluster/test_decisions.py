@@ -279,6 +279,10 @@ def test_signal_to_all_running_hosts_waits_a_bounded_time_for_an_absent_member()
     for seconds, expected_type in ((1, decisions.Wait), (21, decisions.End)):
         observation = observe_leaving("abcde", seconds, committed_host_count=6)
         assert isinstance(decide_action(observation, POLICY), expected_type)
+    exited = AgentView("f", "f", heartbeat_age_seconds=30, is_leaving=True, leaving_seconds=1)
+    observation = observe_leaving("abcde", 21, committed_host_count=7)
+    observation = replace(observation, agents=(*observation.agents, exited))
+    assert isinstance(decide_action(observation, POLICY), decisions.End)
 
 
 @pytest.mark.parametrize(

@@ -104,7 +104,7 @@ def is_member_expected(observation: Observation, policy: Policy) -> bool:
     if policy.fixed_agent_count or policy.has_shared_storage or not observation.has_head:
         return False
     leaving = [agent for agent in observation.agents if agent.is_leaving]
-    seconds = min(agent.leaving_seconds for agent in leaving)
+    seconds = min(agent.leaving_seconds + agent.heartbeat_age_seconds for agent in leaving)
     is_member_absent = len(leaving) < observation.committed_host_count or any(
         agent.is_commit_member and not (agent.is_leaving or agent.is_replaced)
         for agent in observation.agents
@@ -125,7 +125,6 @@ def select_released_ids(
         hand_over = find_current_hand_over(observation, connected)
         if hand_over is None or hand_over.is_running or hand_over.error_message:
             return frozenset()
-        is_settled = observation.term_seconds > policy.timeouts.host_seconds
-        if not (is_settled and isinstance(decision, Wait)):
+        if not isinstance(decision, Wait):
             leaving = [a for a in leaving if a.leaving_seconds > MAX_OPTIONAL_STAY_SECONDS]
     return frozenset(agent.agent_id for agent in leaving)
