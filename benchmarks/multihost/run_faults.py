@@ -193,7 +193,7 @@ def run_schedule(arguments: argparse.Namespace) -> None:
                 host.record_event("fault_injected", kind=kind, is_coordinator=host.is_coordinator())
                 FAULTS[kind](host)
             fault_time += arguments.interval_seconds
-        time.sleep(max(0.0, fault_time - time.monotonic()))
+        time.sleep(max(0.0, fault_time + arguments.final_seconds - time.monotonic()))
         host.record_event("schedule_finished")
     finally:
         if arguments.broken_link_index is not None:
@@ -214,6 +214,7 @@ def main() -> None:
     add_option("--faults", nargs="*", choices=FAULTS, default=DEFAULT_FAULTS)
     add_option("--quiet-seconds", type=float, default=230, help="from launch to the first fault")
     add_option("--interval-seconds", type=float, default=150)
+    add_option("--final-seconds", type=float, default=0, help="after the last interval")
     add_option("--suspension-seconds", type=float, default=20)
     add_option("--preempted-host-count", type=int, default=1)
     add_option("--power-host-count", type=int, default=1)
