@@ -265,6 +265,7 @@ def test_leaving_host_stays_a_bounded_time_for_the_repair():
     assert decide_action(observe_leaving("e", **fields), POLICY) == decisions.Continue()
     assert list_released(observe_leaving("e", **fields)) == ""
     assert list_released(observe_leaving("e", 21, **fields)) == "e"
+    assert list_released(observe_leaving("e", transfer_seconds=10, **fields)) == "e"
     assert list_released(observe_leaving("e", generation=GenerationView(IDS))) == "e"
     assert list_released(observe_leaving("de", 21, generation=GenerationView(IDS))) == ""
 
@@ -316,6 +317,17 @@ def test_returned_member_ends_a_generation_only_while_that_is_cheaper():
     assert isinstance(decide(5), decisions.Pause)
     for decision in (decide(20), decide(5, absence_seconds=50), decide(5, is_unreachable=True)):
         assert not isinstance(decision, decisions.Pause)
+
+
+@pytest.mark.parametrize(("phase", "is_paused"), [("restoring", True), ("training", False)])
+def test_member_that_returns_after_a_signal_causes_no_replay(phase, is_paused):
+    changes = {
+        "b": {"is_commit_member": True, "has_trained": False, "age_seconds": 1},
+        "e": {"is_commit_member": True, "is_leaving": True, "heartbeat_age_seconds": 600},
+    }
+    generation = GenerationView(tuple("acd"), phase, age_seconds=9)
+    observation = observe("abcde", changes, generation=generation, transfer_seconds=10)
+    assert isinstance(decide_action(observation, POLICY), decisions.Pause) == is_paused
 
 
 def test_survivors_keep_their_indices_and_a_spare_takes_the_lost_one():

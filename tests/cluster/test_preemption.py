@@ -1,5 +1,7 @@
 """Hosts get SIGTERM, and their disks are deleted when their agents exit."""
 
+import collections
+import contextlib
 import json
 import os
 import shutil
@@ -7,8 +9,10 @@ import signal
 
 import pytest
 
+from shardembed.launcher.control import fetch_status, read_directory_status
+from shardembed.metadata.etcd import EtcdStore
 from tests.support.checkpoints import flip_byte
-from tests.support.clusters import wait_until
+from tests.support.clusters import JOB_ID, TOKEN, wait_until
 
 OPTIONS = ("--host-timeout", 4)
 
@@ -187,6 +191,28 @@ def test_signal_during_a_worker_crash_replays_nothing(harness, etcd):
     delete_disks(harness, leaving)
     finish_job(harness, etcd, agents, "ef")
     assert harness.read_events("training_started")[-1]["step"] >= 6
+
+
+def test_status_never_shows_an_older_commit_while_coordinators_change(harness, etcd):
+    agents = start_job(harness, etcd, "abcd", "--coordinator-hosts", 1, *OPTIONS)
+    steps = collections.defaultdict(list)
+
+    def record_steps():
+        statuses = {name: read_directory_status(harness.state_directory / name) for name in agents}
+        statuses["etcd"] = fetch_status(store, JOB_ID, TOKEN)
+        for name, status in statuses.items():
+            steps[name].append(-1 if status.committed_step is None else status.committed_step)
+        return statuses["etcd"]
+
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        for _ in range(2):
+            name, step = harness.get_coordinator_name(), record_steps().committed_step
+            agents[name].kill()
+            agents[name] = harness.start_agent(name, etcd, 4, "--coordinator-hosts", 1, *OPTIONS)
+            wait_until(
+                lambda step=step: (record_steps().committed_step or 0) > step + 4, "two commits"
+            )
+    assert all(values == sorted(values) for values in steps.values())
 
 
 def test_signal_to_all_agents_needs_no_hand_over_even_before_they_train(harness, etcd):

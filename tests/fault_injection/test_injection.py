@@ -39,6 +39,7 @@ def test_short_fault_injection_has_no_violation(tmp_path):
         "pause_coordinator_at_write",
         "fail_etcd_leader",
         "lose_power_and_etcd",
+        "preempt_hosts",
     )
     result = run_fault_injection(tmp_path, 1, 4, scenario_names, "--no-export")
     assert result["violations"] == []

@@ -29,6 +29,8 @@ from shardembed.cluster.coordinator.rules.live_state import interrupt_evaluation
 # After the hand-over, a host still adds redundancy until the others have restored theirs. It stays
 # for that until this long after its signal, since two of three large clouds give 30 s of notice.
 MAX_OPTIONAL_STAY_SECONDS = 20.0
+# With longer transfers, a commit, a restore and a repair do not end in that time.
+MAX_QUICK_TRANSFER_SECONDS = MAX_OPTIONAL_STAY_SECONDS / 5
 HAND_OVER_RETRY_SECONDS = 1.0
 
 
@@ -125,6 +127,8 @@ def select_released_ids(
         hand_over = find_current_hand_over(observation, connected)
         if hand_over is None or hand_over.is_running or hand_over.error_message:
             return frozenset()
-        if not isinstance(decision, Wait):
+        # A host that exits at once may be back before the others have restored the commit.
+        is_repair_quick = observation.transfer_seconds < MAX_QUICK_TRANSFER_SECONDS
+        if is_repair_quick and not isinstance(decision, Wait):
             leaving = [a for a in leaving if a.leaving_seconds > MAX_OPTIONAL_STAY_SECONDS]
     return frozenset(agent.agent_id for agent in leaving)

@@ -121,6 +121,10 @@ def handle_returned_hosts(
     # Going back costs the steps so far and a new start. It saves at least the two repairs.
     lost_seconds = generation.replay_seconds + policy.timeouts.probe_seconds
     is_cheaper = lost_seconds < (MOVE_TRANSFER_COUNT - 1) * observation.transfer_seconds
+    if generation.phase == "training" and any(
+        agent.is_commit_member and agent.is_leaving for agent in observation.agents
+    ):
+        return None  # A signal never causes a replay.
     returned = [
         agent
         for agent in select_returned(observation, policy, select_connected(observation, policy))
