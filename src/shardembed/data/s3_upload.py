@@ -72,20 +72,23 @@ def describe_body(content: bytearray) -> dict[str, Any]:
 
 @contextlib.contextmanager
 def translate_client_errors() -> Iterator[None]:
-    """Raise OSError. A transient failure has the error number EIO, which `is_outage` accepts."""
+    """Raise OSError. A transient failure has the error number EIO, which `is_outage` accepts.
+
+    Its message begins like those of Arrow, so one search of the logs finds every outage.
+    """
     try:
         yield
     except (botocore.exceptions.ConnectionError, botocore.exceptions.HTTPClientError) as error:
         if "CERTIFICATE_VERIFY_FAILED" in str(error):
             raise OSError(f"{error}. Set AWS_CA_BUNDLE for a private CA") from error
-        raise OSError(errno.EIO, str(error)) from error
+        raise OSError(errno.EIO, f"AWS Error: {error}") from error
     except botocore.exceptions.ClientError as error:
         if error.response["Error"].get("Code") == "NoSuchKey":
             raise FileNotFoundError(str(error)) from error
         status = error.response["ResponseMetadata"]["HTTPStatusCode"]
         is_timeout = error.response["Error"].get("Code") == "RequestTimeout"
         if status >= 500 or status == 429 or is_timeout:
-            raise OSError(errno.EIO, str(error)) from error
+            raise OSError(errno.EIO, f"AWS Error: {error}") from error
         raise OSError(str(error)) from error
     except botocore.exceptions.BotoCoreError as error:
         raise OSError(str(error)) from error
