@@ -1,5 +1,7 @@
 # Correcting a plan while the job runs
 
+This design was removed after 0.3.0. [plan-changes.md](plan-changes.md) says why.
+
 ## Problem
 
 The link probe takes a fraction of a second. In 13 starts on the same 64 machines it read 26 to 49

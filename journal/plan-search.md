@@ -95,6 +95,8 @@ and no split, so about 130 packed, and the dense model adds 40. No plan without 
 
 ## After a failure
 
+This was the design until 0.3.0. [plan-repair.md](plan-repair.md) has its successor.
+
 | Change | Moved, relative to the lost host's shards | Search |
 |---|---|---|
 | 4 to 3 hosts | 0.97 (the rest is bookkeeping) | 0.3 s |
@@ -118,3 +120,11 @@ Commits and restores were then a third slower than necessary, so an empty host n
 | 16 | `marketplace` | 1.1 to 2.3 s; 2.6 to 3.9 s while every candidate, not only the best, got 200 more swaps |
 | 64 | 4 billion rows | 1.9 to 2.8 s; the whole `plan` command with its alternatives 8 to 10 s and 0.95 GB |
 | 1,000 of 4 GiB | 4 billion rows | 2.7 to 6.2 s |
+
+## Many tables
+
+Each swap compared all shards of one host with all shards of its partners, so `shardembed plan` took
+142 CPU seconds for 10,000 tables on 4 hosts. A swap now samples 256 shards of each side, which leaves
+600 tables on 4 hosts within 1% of balance. The whole command, with its alternatives, takes 8 s and
+0.5 GB for 2,500 tables, 21 s and 1.0 GB for 10,000, and 54 s and 2.3 GB for 40,000. The last figure was
+208 s while the threads of NumPy's BLAS spun between small products.

@@ -61,3 +61,31 @@ commit interval after a recovery. Each fault was run either with a spare or with
 
 Both rollbacks with a spare were expensive, 114 and 90 steps, and the commit that preceded them never
 finished. Rolling back at once would have saved 9 s each time.
+
+## False alarms on large clusters
+
+On 1,000 hosts, 0.3.0 named 13 healthy ones, eight of them while no step ran. On 8 machines it removed a
+host whose link looked 3.5 times slower during one commit at full speed.
+
+The slowest of n healthy hosts is further from the median the larger n is. We considered three limits:
+
+| Limit | Outcome |
+|---|---|
+| The spread of the hosts, times the normal quantile for n | Rejected on paper: virtual machines have heavier tails than that |
+| A multiple of the 90th percentile | Rejected on paper: the maximum still grows relative to it |
+| A multiple of the ninth slowest host | Chosen. That ratio does not grow with n even for a power law, and nothing changes up to 16 hosts |
+
+Suspicions per check among simulated healthy hosts, with log-normal speeds (0.15 for cores, 0.4 for
+links, 0.5 for disks), mean of 200 checks:
+
+| Hosts | 8 | 16 | 64 | 256 | 1,000 |
+|---|---|---|---|---|---|
+| Against the median | 0.2 | 0.3 | 1.0 | 3.2 | 12.2 |
+| Against the ninth slowest | 0.2 | 0.3 | 0.03 | 0.005 | 0 |
+
+The price: nine equally slow hosts hide each other. The [review](plan-changes.md) still gives slow links
+fewer bytes. Drift of the input uses the same rank, and needs 2,048 samples per host.
+
+Evidence now accumulates only when a step has finished, except for disks, which can be the reason that
+none does. One long step counts for a second, so a suspension names nobody; consecutive long steps count
+fully, or a dead link would never be named. During a commit a link must be 6 times slower.

@@ -27,8 +27,8 @@ CONCURRENT_EXCHANGE_COUNT = 4
 # With fewer, the start and the end of the series lower the measured rate.
 MIN_EXCHANGE_COUNT = 8
 MIN_MESSAGE_SECONDS = 5e-6
-# On all measured clusters a message cost less than the larger of this time and the transfer of
-# these bytes. A higher reading is a stall of some host, and would wrongly select the grid.
+# On 64 and 256 hosts a message cost at most the larger of this time and the transfer of these
+# bytes. A higher reading is the delay of some host, and would wrongly select the grid.
 MAX_MESSAGE_SECONDS, MAX_MESSAGE_COST_BYTES = 100e-6, 2**15
 # Other load only lengthens an all-to-all.
 LATENCY_QUANTILE = 0.25

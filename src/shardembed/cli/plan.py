@@ -1,5 +1,6 @@
 """`shardembed plan`."""
 
+import os
 from typing import Annotated
 
 import typer
@@ -12,6 +13,7 @@ from shardembed.cli.options import (
     OverridesOption,
     WorkersPerHostOption,
 )
+from shardembed.cluster.common.settings import AGENT_ENVIRONMENT
 from shardembed.system.linux import get_core_count
 
 
@@ -44,6 +46,8 @@ def run_plan(
 
     Example: shardembed plan job.toml --hosts 64 --workers-per-host 8 --host-memory 96GiB
     """
+    os.environ.update(AGENT_ENVIRONMENT)
+
     import msgspec
 
     from shardembed.cli.plan_rendering import render_plan
