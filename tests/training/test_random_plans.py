@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from shardembed.training import split_rows
 from tests.support.hosts import ThreadCluster, draw_plan, train_reference
 from tests.support.jobs import create_job
 
@@ -30,7 +31,8 @@ def draw_table(rng, index):
 
 
 @pytest.mark.parametrize(("seed", "exchange_bits"), list(enumerate(EXCHANGE_BITS)))
-def test_random_plans_equal_the_reference(tmp_path, seed, exchange_bits):
+def test_random_plans_equal_the_reference(tmp_path, monkeypatch, seed, exchange_bits):
+    monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", 1 if seed % 4 else 8)
     rng = np.random.default_rng(seed)
     job = create_job(
         tmp_path,

@@ -14,14 +14,16 @@ from shardembed import faults
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.reference.trainer import ReferenceTrainer
+from shardembed.training import split_rows
 from shardembed.training.hooks import CommitFlags
 from shardembed.training.host_trainer import HostTrainer
 from shardembed.transport.tuning import MeshTuning
-from tests.support import hosts, task_delays
+from tests.support import host_delays, hosts, task_delays
 from tests.support.jobs import create_job, draw_samples
 from tests.support.mesh import connect_meshes
 
 PLANS_PER_JOB = 3
+SCHEMES = ("pooled", "dedup")
 BATCH_SIZE = 48
 STEP_COUNT = 20
 TABLES = [
@@ -73,7 +75,8 @@ def create_job_with_redone_steps(directory, seed):
 
 def compute_reference(job):
     """Return the digests and the evaluations by step."""
-    trainer, digests, evaluations = ReferenceTrainer(job), {}, {}
+    trainer, evaluations = ReferenceTrainer(job), {}
+    digests = {0: trainer.get_digest()}
     for step, batch in enumerate(iterate_batches(job, list_dataset(job, "train"), "train"), 1):
         trainer.run_step(batch)
         digests[step] = trainer.get_digest()
@@ -96,17 +99,21 @@ def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed):
         return train(trainer, listing, progress, evaluate_model=evaluate_model)
 
     faults.load_environment_handlers()  # It is cached, so only the workers get the handler.
-    monkeypatch.setenv(faults.FAULT_HANDLER_VARIABLE, task_delays.HANDLER_REFERENCE)
+    monkeypatch.setenv(faults.FAULT_HANDLER_VARIABLE, host_delays.HANDLER_REFERENCE)
     monkeypatch.setenv(task_delays.SEED_VARIABLE, str(seed))
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     monkeypatch.setattr(hosts, "RecordingHooks", DelayedHooks)
     tuning = MeshTuning(background_bytes=1, min_background_bytes=1)  # One frame at a time.
     monkeypatch.setattr(hosts, "connect_meshes", functools.partial(connect_meshes, tuning=tuning))
+    monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", 1)
+    monkeypatch.setattr(split_rows, "HOSTS_PER_STRIPE", 1)
     monkeypatch.setattr(HostTrainer, "train", train_and_evaluate)
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     with hosts.ThreadCluster(job, worker_counts=[3, 4, 2]) as cluster:
-        for index in range(PLANS_PER_JOB):
-            plan = hosts.draw_plan(rng, cluster.layouts, host_count=3 - index % 3)
+        plans = [hosts.draw_plan(rng, cluster.layouts, 3 - i % 3) for i in range(PLANS_PER_JOB)]
+        # Without replicas, the updates of column shards can be late.
+        plans.append(hosts.build_plan(cluster.layouts, 3, 2, 2, {"scheme": SCHEMES[seed % 2]}))
+        for plan in plans:
             evaluations.clear()
             cluster.train(plan, lambda step, _: CommitFlags(requests_commit=step % 5 == 2))
             assert cluster.get_snapshot_digests().items() <= expected_digests.items(), plan

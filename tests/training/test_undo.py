@@ -18,6 +18,7 @@ from shardembed.data.listing import list_dataset
 from shardembed.errors import WorkerError
 from shardembed.exchange.routing import list_routes
 from shardembed.numerics.digest import format_digest
+from shardembed.training import split_rows
 from shardembed.training.hooks import CommitFlags
 from shardembed.training.host_trainer import HostTrainer
 from tests.fault_injection import handler
@@ -148,10 +149,11 @@ def draw_plan(rng, layouts, is_relocating):
 
 
 @pytest.mark.parametrize(("seed", "pre_images"), [(0, True), (1, True), (2, True), (4, False)])
-def test_crash_in_each_task_is_undone(tmp_path, trigger_directory, seed, pre_images):
+def test_crash_in_each_task_is_undone(tmp_path, monkeypatch, trigger_directory, seed, pre_images):
     job, rng = create_job_with_redone_steps(tmp_path, seed), np.random.default_rng(seed)
     job = replace(job, commit=replace(job.commit, pre_images=pre_images))
     expected_digests, expected_evaluations = compute_reference(job)
+    monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", HOST_COUNT)
     known_names, used_names, outcomes = {""}, {""}, []
 
     def choose_task(names):

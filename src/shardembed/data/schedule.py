@@ -90,21 +90,24 @@ class StepSchedule:
         epoch, position = self.get_position(step) if step else (0, 0)
         return epoch * self.listing.sample_count + position
 
-    def get_host_range(self, step: int, host_index: int, host_count: int) -> tuple[int, int]:
-        """Return the positions in `step` of a host's micro-batches. The range may be empty."""
+    def get_host_bounds(self, step: int, host_count: int) -> NDArray[np.int64]:
+        """Return the first position in `step` of each host, and then the step's sample count."""
         sample_count = self.get_sample_count(step)
         micro_batch_count = -(-sample_count // self.micro_batch_size)
-        bounds = self._weight_bounds or range(host_count + 1)
-        start, stop = (
-            min(sample_count, -(-bound * micro_batch_count // bounds[-1]) * self.micro_batch_size)
-            for bound in bounds[host_index : host_index + 2]
+        weights = (
+            np.array(self._weight_bounds) if self._weight_bounds else np.arange(host_count + 1)
         )
+        starts = -(-weights * micro_batch_count // weights[-1])
+        return np.minimum(starts * self.micro_batch_size, sample_count)
+
+    def get_host_range(self, step: int, host_index: int, host_count: int) -> tuple[int, int]:
+        """Return the positions in `step` of a host's micro-batches. The range may be empty."""
+        start, stop = self.get_host_bounds(step, host_count)[host_index : host_index + 2].tolist()
         return start, stop
 
     def get_position_hosts(self, step: int, host_count: int) -> NDArray[np.int64]:
         """Return the host that trains on each position in `step`."""
-        ranges = [self.get_host_range(step, index, host_count) for index in range(host_count)]
-        return np.arange(host_count).repeat([stop - start for start, stop in ranges])
+        return np.arange(host_count).repeat(np.diff(self.get_host_bounds(step, host_count)))
 
     def split_run(self, step: int, run: Run, host_count: int) -> Iterator[tuple[int, Run]]:
         """Yield each host that trains on a part of `run`, with that part."""

@@ -52,6 +52,8 @@ class Messages(NamedTuple):
     is_all_to_all: bool = False
     # Whether its frames yield the link to all others, until `Graph.add_promotion` ends that.
     is_background: bool = False
+    # If not 0, it selects a relay for each pair of hosts. Needs the connections of the host route.
+    detour_index: int = 0
 
 
 class Dependency(NamedTuple):
@@ -91,6 +93,10 @@ class Node:
     def get_earlier(self, iteration_count: int = 1) -> Dependency:
         """Return a dependency on an earlier iteration. Before the first one, it is satisfied."""
         return Dependency(self, iteration_count)
+
+    def get_later(self) -> Dependency:
+        """Return a dependency on the next iteration. In the last one, it is never satisfied."""
+        return Dependency(self, -1)
 
     def get_branch(self, flag: int, is_set: bool) -> Dependency:
         """Return a dependency that is never satisfied if `flag` has the other value at its end."""

@@ -1,11 +1,13 @@
 """Compiles graphs into the records of `engine.kernels.state`."""
 
+import functools
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from shardembed.config.job import Route
 from shardembed.engine.graph import Graph, Node, TaskKernel
 from shardembed.engine.kernels import state
 from shardembed.engine.kernels.connections import IO_VECTOR, IO_VECTOR_COUNT, STAGING_BYTES
@@ -92,10 +94,12 @@ class EngineLayout:
         records["index"] = np.arange(len(records))
         records["instances"] = self._locate_rows(self.instances)
         self.instances["node"] = self._locate_rows(records)[:, None]
-        next_hops = {
-            route: self.locate_array(self._scope.copy_array(np.array(mesh.list_next_hops(route))))
-            for route in {node.messages.route for node in self.nodes if node.messages}
-        }
+
+        @functools.cache
+        def locate_next_hops(route: Route, detour_index: int) -> int:
+            hops = mesh.list_detours(detour_index) if detour_index else mesh.list_next_hops(route)
+            return self.locate_array(self._scope.copy_array(np.array(hops)))
+
         for node, record in zip(self.nodes, records, strict=True):
             record["dependency_count"] = 1 if node.is_join else len(node.dependencies)
             record["priority"], record["task_count"] = node.priority, node.task_count
@@ -104,7 +108,7 @@ class EngineLayout:
                 record["batches_frames"] = node.action.batches_frames
             if messages := node.messages:
                 record["source_count"] = messages.source_count
-                record["next_hops"] = next_hops[messages.route]
+                record["next_hops"] = locate_next_hops(messages.route, messages.detour_index)
                 record["frame_priority"] = messages.priority
                 record["defers_frames"] = messages.is_deferred
                 record["has_background_frames"] = messages.is_background
@@ -119,7 +123,11 @@ class EngineLayout:
         for edge, (dependency, node) in zip(edges, pairs, strict=True):
             edge["target"], edge["distance"] = addresses[node.index], dependency.distance
             edge["flag_mask"], edge["flag_value"] = dependency.flag_mask, dependency.flag_value
-            self.instances["satisfied_count"][node.index, : dependency.distance] += 1
+            counts = self.instances["satisfied_count"][node.index]
+            if dependency.distance >= 0:
+                counts[: dependency.distance] += 1
+            else:  # The edge of iteration 0 leads to the last slot.
+                counts[dependency.distance :] -= 1
         sources = [dependency.node.index for dependency, _ in pairs]
         bounds = np.searchsorted(sources, np.arange(len(self.nodes) + 1))
         bounds = self.locate_array(edges) + edges.itemsize * bounds

@@ -107,10 +107,17 @@ class Task:
 
     def get_result(self, node: Node) -> Any:
         """Return the result of a node on which this task depends, directly or not."""
-        if (key := (node.index, self.iteration)) not in self._results:
+        return self._load_result(node, self.iteration)
+
+    def get_later_result(self, node: Node) -> Any:
+        """Return a result of the next iteration. This task must depend on `node.get_later()`."""
+        return self._load_result(node, self.iteration + 1)
+
+    def _load_result(self, node: Node, iteration: int) -> Any:
+        if (key := (node.index, iteration)) not in self._results:
             if len(self._results) == CACHED_RESULT_COUNT:
                 del self._results[next(iter(self._results))]
-            instance = self._locate_instance(node)
+            instance = self._locate_instance(node, iteration - self.iteration)
             start = self.read_field(instance, INSTANCE, "result")
             stop = start + self.read_field(instance, INSTANCE, "result_bytes")
             self._results[key] = deserialize_value(self.arena, self.arena.memory[start:stop])
@@ -167,8 +174,8 @@ class Task:
         offset = self.read_field(self._slot, SLOT, "arguments") - self.arena.address
         self._words[offset // 8 + argument] = self.arena.address + self.arena.get_offset(record)
 
-    def _locate_instance(self, node: Node) -> Address:
-        index = node.index * SLOT_COUNT + self.iteration % SLOT_COUNT
+    def _locate_instance(self, node: Node, distance: int = 0) -> Address:
+        index = node.index * SLOT_COUNT + (self.iteration + distance) % SLOT_COUNT
         return Address(self._instances + index * INSTANCE.itemsize)
 
     def _add_to_instance(self, instance: Address, name: str, value: int) -> None:

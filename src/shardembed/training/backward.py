@@ -23,6 +23,7 @@ from shardembed.training.compiled_nodes import CompiledModelNodes
 from shardembed.training.deferred_products import DeferredProducts
 from shardembed.training.forward import ModelNodes
 from shardembed.training.indexing import IndexNodes
+from shardembed.training.load_balancing import DELAY_WORD_COUNT, LoadBalancer
 from shardembed.training.micro_batches import GradientSums, compute_gradients
 from shardembed.training.samples import StepInput
 from shardembed.training.summary import FLAG_COUNT, StepSummary, encode_summary, merge_summaries
@@ -40,6 +41,7 @@ class GradientState(NamedTuple):
     sums: GradientSums
     compiled_model: CompiledModelNodes | None
     deferred_products: DeferredProducts | None
+    balancer: LoadBalancer | None
     redo_flag: int
     pause_flag: int
 
@@ -111,7 +113,7 @@ class AttemptNodes:
         step_input: StepInput = task.get_result(state.indexing.input)
         products = state.deferred_products
         deferral = products.defer_products(task, index) if products else contextlib.nullcontext()
-        index += step_input.share.start // state.micro_batch_size
+        index += state.indexing.get_first_position(task) // state.micro_batch_size
         exponents = state.exponents.tolist()
         with deferral:
             compute_gradients(
@@ -135,13 +137,26 @@ class AttemptNodes:
         )
         sums.magnitudes.fill(0)
         sums.loss_sums.fill(0)
-        task.broadcast_array(self.decided, encode_summary(summary))
+        words = encode_summary(summary)
+        if balancer := self._state.balancer:
+            delays = balancer.get_summary_words()
+            messages = task.scope.create_array(
+                np.float64, len(delays), len(words) + DELAY_WORD_COUNT
+            )
+            messages[:, : len(words)], messages[:, len(words) :] = words, delays
+            task.scatter_array(
+                self.decided, messages, messages.shape[1] * np.arange(len(delays) + 1)
+            )
+        else:
+            task.broadcast_array(self.decided, words)
 
     def _decide_step(self, task: Task) -> StepOutcome:
         state = self._state
         step_input: StepInput = task.get_result(state.indexing.input)
-        words = gather_words(task, self.decided, 1 + FLAG_COUNT + len(state.exponents), "summaries")
-        summary = merge_summaries(words.view(np.float64))
+        count = 1 + FLAG_COUNT + len(state.exponents)
+        delay_count = DELAY_WORD_COUNT if state.balancer else 0
+        words = gather_words(task, self.decided, count + delay_count, "summaries")
+        summary = merge_summaries(words.view(np.float64)[:, :count])
         micro_batch_count = -(-step_input.sample_count // state.micro_batch_size)
         must_redo, exponents = adapt_exponents(
             state.exponents.tolist(),

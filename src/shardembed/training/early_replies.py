@@ -18,7 +18,9 @@ from shardembed.training.indexing import IndexNodes
 class EarlyReplyNodes:
     """Both kinds of replies must depend on `split`, which removes the early ones from the list."""
 
-    def __init__(self, graph: ExchangeGraph, index: IndexNodes, step_ended: Node) -> None:
+    def __init__(
+        self, graph: ExchangeGraph, index: IndexNodes, all_rows_updated: Node, step_ended: Node
+    ) -> None:
         self._routing, self._index, self._argument = graph.routing, index, graph.create_argument()
         # The rows that the latest split step updates.
         self._keys, self._key_count = GrowingBuffer(graph.scope), graph.scope.create_zeros(int, 1)
@@ -29,7 +31,7 @@ class EarlyReplyNodes:
         self.rounds: list[Transfer] = []
         for round_index in range(graph.routing.round_count):
             lists = ("early_replies", self._argument, round_index, priorities.EARLY_REPLIES)
-            readable = [step_ended.get_earlier(2)]
+            readable = [all_rows_updated.get_earlier(2)]
             self.rounds.append(
                 graph.add_round(*lists, self.split, readable, self.rounds, is_reply=True)
             )

@@ -14,7 +14,9 @@ from shardembed.exchange.replicas import list_copies
 from shardembed.exchange.requester import NO_QUERIES, RequestBuilder, RequesterIndex
 from shardembed.storage.row_keys import RowKeys
 from shardembed.training import priorities
+from shardembed.training.load_balancing import LoadBalancer
 from shardembed.training.relocation import RelocationNodes
+from shardembed.training.sample_passing import SamplePassing, copy_to_arena, list_contents
 from shardembed.training.samples import StepInput
 
 # The steps whose samples have been read: the running one, and those after it.
@@ -22,8 +24,16 @@ OPEN_STEP_COUNT = 9
 INDEX_LOOKAHEAD_STEPS = 3
 
 
+def count_assembly_steps(has_relocation: bool) -> int:
+    """Return how many steps before its own a batch is assembled at the earliest."""
+    return INDEX_LOOKAHEAD_STEPS + (3 if has_relocation else 2)
+
+
 class IndexNodes:
-    """`indexed` sets all four arguments. `locations` is given if the plan relocates rows."""
+    """`indexed` sets all four arguments. `locations` is given if the plan relocates rows.
+
+    `assembled` has the samples that the plan gives this host, and `batch` those that it trains on.
+    """
 
     def __init__(
         self,
@@ -33,6 +43,7 @@ class IndexNodes:
         queue_name: str,
         locations: RowLocationTable | None,
         is_training: bool,
+        balancer: LoadBalancer | None = None,
     ) -> None:
         routing = self._routing = graph.routing
         self._builder, self._is_training, self._codec = builder, is_training, SampleCodec(job)
@@ -45,14 +56,17 @@ class IndexNodes:
         sent = graph.add_node(
             "send_samples", [self.input], self._send_samples, priority=priorities.SAMPLES.task
         )
-        self.batch = graph.add_node(
+        self.batch = self.assembled = graph.add_node(
             "assemble_batch",
             [sent],
             self._assemble_batch,
             priority=priorities.ASSEMBLY.task,
             messages=Messages(0, routing.plan.control_route, priorities.SAMPLES.frame),
         )
-        self.relocation = None
+        self.relocation = self._passing = None
+        if balancer:
+            self._passing = SamplePassing(graph, self._codec, balancer, self.input, self.assembled)
+            self.batch = self._passing.received
         if locations:
             self.relocation = RelocationNodes(graph, locations, self.batch, is_training)
         self.requester = graph.add_node(
@@ -79,24 +93,28 @@ class IndexNodes:
 
     def limit_lookahead(self, step_ended: Node) -> None:
         """Bound the memory of indices."""
-        distance = INDEX_LOOKAHEAD_STEPS + (3 if self.relocation else 2)
-        self.batch.add_dependencies(step_ended.get_earlier(distance))
+        distance = count_assembly_steps(self.relocation is not None)
+        self.assembled.add_dependencies(step_ended.get_earlier(distance))
         first = self.relocation.planned if self.relocation else self.requester
         first.add_dependencies(step_ended.get_earlier(INDEX_LOOKAHEAD_STEPS + 1))
 
+    def get_first_position(self, task: Task) -> int:
+        """Return the position in the step of the first sample of `batch`."""
+        if self._passing:
+            return self._passing.get_positions(task)[0]
+        return task.get_result(self.input).share.start
+
     def _send_samples(self, task: Task) -> None:
         step_input: StepInput = task.get_result(self.input)
-        task.expect_messages(self.batch, step_input.source_count)
-        task.send_messages(self.batch, step_input.decoded)
+        task.expect_messages(self.assembled, step_input.source_count)
+        task.send_messages(self.assembled, step_input.decoded)
 
     def _assemble_batch(self, task: Task) -> SampleBatch:
-        (offsets, lengths), scope = task.get_messages(self.batch), task.scope
-        memory = task.arena.memory
-        contents = [memory[offsets[host] :][: lengths[host]] for host in np.flatnonzero(lengths)]
-        share = task.get_result(self.input).share
-        batch = share.assemble_batch(self._codec, contents, scope.create_array)
-        labels, sample_weights, dense = map(scope.copy_array, batch[:3])
-        return batch._replace(labels=labels, sample_weights=sample_weights, dense=dense)
+        share, contents = task.get_result(self.input).share, list_contents(task, self.assembled)
+        batch = share.assemble_batch(self._codec, contents, task.scope.create_array)
+        if self._passing:
+            self._passing.send_samples(task, batch)
+        return copy_to_arena(task, batch)
 
     def _index_requests(self, task: Task) -> RequesterIndex:
         queries = self.relocation.get_queries(task) if self.relocation else NO_QUERIES

@@ -12,6 +12,7 @@ from shardembed.data.sample_messages import SampleCodec
 from shardembed.engine.worker import load_engine_kernels
 from shardembed.exchange import replica_tasks, row_tasks, sums, vector_tasks
 from shardembed.exchange.dense_norm import sum_owned_squares
+from shardembed.exchange.late_updates import divide_updates, select_split_updates
 from shardembed.exchange.owner import build_owner_index, take_early_replies
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.moves import list_queries, read_locations
@@ -88,6 +89,7 @@ def load_index_kernels() -> None:
     starts, stops = requester.message_ranges.T.copy()
     owner = build_owner_index(routing, starts, stops - starts, requester.local_gradients, scope)
     take_early_replies(routing, owner, owner.row_keys, scope)
+    divide_updates(select_split_updates(owner), select_split_updates(owner), scope)
     list_all_copies(routing, scope)
 
 

@@ -114,9 +114,17 @@ class TrainingLoop:
         index_delay = engine.get_release_time(nodes.index.indexed, iteration) - start_time
         read_wait_seconds = max(0.0, min(index_delay, read_seconds - self._read_seconds))
         self._busy_seconds, self._read_seconds = task_seconds, read_seconds
-        mark_delay = self._marked_time - engine.get_release_time(nodes.model_finished, iteration)
+        # Late updates of the previous step can delay the request to mark rows.
+        awaited = (nodes.model_finished, nodes.marked)
+        mark_delay = self._marked_time - max(engine.get_release_time(n, iteration) for n in awaited)
         commit_wait_seconds = max(0.0, mark_delay) + end_time - request.release_time
         accounted_seconds = read_wait_seconds + compute_seconds + commit_wait_seconds
+        # The counts are compared with the plan's, so they exclude the effect of passed samples.
+        lookup_count, trained_count = (
+            len(engine.get_result(node, iteration).ids)
+            for node in (nodes.index.assembled, nodes.index.batch)
+        )
+        request_count = engine.get_result(nodes.index.requester, iteration).request_count
         report = StepReport(
             progress=self._progress,
             sample_count=sample_count,
@@ -125,8 +133,8 @@ class TrainingLoop:
             compute_seconds=compute_seconds,
             exchange_wait_seconds=max(0.0, end_time - start_time - accounted_seconds),
             commit_wait_seconds=commit_wait_seconds,
-            lookup_count=len(engine.get_result(nodes.index.batch, iteration).ids),
-            request_count=engine.get_result(nodes.index.requester, iteration).request_count,
+            lookup_count=lookup_count,
+            request_count=request_count * max(lookup_count, 1) // max(trained_count, 1),
             served_row_count=self._owner.served_row_count,
             updated_row_count=int(self._owner.shard_row_counts[self._is_counted].sum()),
         )

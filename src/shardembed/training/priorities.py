@@ -16,6 +16,7 @@ GRADIENT_NORM = Priorities(task=210, frame=210)
 REPLICAS = Priorities(task=0, frame=220)
 GRADIENTS = Priorities(task=300, frame=300)
 BLOCK_SUMS = Priorities(task=350, frame=350)
+LATE_BLOCK_SUMS = Priorities(task=750, frame=360)
 EARLY_MOVES = Priorities(task=advance_priority(400, 1), frame=15, is_background=True)
 MODEL = 500
 DENSE_SUMS = 520
@@ -23,7 +24,7 @@ EARLY_REPLIES = Priorities(task=advance_priority(550, 1), frame=30, is_backgroun
 DENSE_UPDATE = 250
 ROW_UPDATE = 700
 CLEAR_DENSE_SUMS = 600
-HOST_DELAYS = advance_priority(600, -1)
+BALANCING = advance_priority(450, -1)
 
 SAMPLES = Priorities(task=advance_priority(800, 8), frame=advance_priority(800, 6))
 ASSEMBLY = Priorities(task=advance_priority(840, 5), frame=advance_priority(60, 5))

@@ -5,6 +5,7 @@ import time
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shardembed.data.sample_loader import HostShare, SampleLoader
 from shardembed.engine.engine import Engine, Request
@@ -21,6 +22,7 @@ class StepInput(NamedTuple):
     is_evaluation_scheduled: bool  # After this step, which is not the last.
     rate_factor: float  # Of the learning rates.
     share: HostShare
+    host_bounds: NDArray[np.int64]  # The start of each host's share, and then `sample_count`.
     source_count: int  # The hosts that have samples for this one.
     decoded: Ranges  # The samples that this host has for each host.
 
@@ -70,6 +72,7 @@ class SampleForwarder:
             is_evaluation_scheduled=step + 1 in range(0, self._steps.stop, evaluation_interval),
             rate_factor=compute_rate_factor(loader.job.training, step, self._steps.stop),
             share=loader.get_share(step),
+            host_bounds=loader.schedule.get_host_bounds(step, loader.host_count),
             source_count=len(loader.get_source_hosts(step)),
             decoded=ranges,
         )

@@ -21,8 +21,8 @@ from shardembed.training.deferred_products import DeferredProducts, select_defer
 from shardembed.training.dense_sums import LOCK_COUNT
 from shardembed.training.early_replies import EarlyReplyNodes
 from shardembed.training.forward import add_replies
-from shardembed.training.host_delays import HostDelayNode
-from shardembed.training.indexing import IndexNodes
+from shardembed.training.indexing import IndexNodes, count_assembly_steps
+from shardembed.training.load_balancing import MIN_HOST_COUNT, LoadBalancer
 from shardembed.training.micro_batches import GradientSums
 from shardembed.training.updates import UpdateNodes
 
@@ -59,11 +59,16 @@ class StepGraph:
             scope.arena.get_offset(sums.dense_sums),
             dense_layout.constant_row_start,
         )
+        balancer = None
+        if graph.routing.host_count >= MIN_HOST_COUNT:
+            shares = locations.avoided_shares if locations else None
+            balancer = LoadBalancer(graph, job, count_assembly_steps(locations is not None), shares)
         self.index = index = IndexNodes(
-            graph, job, builder, SAMPLE_QUEUE, locations, is_training=True
+            graph, job, builder, SAMPLE_QUEUE, locations, is_training=True, balancer=balancer
         )
         # Its rows may be read by the next step.
         self._ended = graph.add_join("step_ended")
+        self._updated = graph.add_node("all_rows_updated")
         self._movable = graph.add_node("rows_movable")
         self.model_finished = graph.add_node("model_finished")
         self._model_reusable = graph.add_node("model_reusable")
@@ -88,14 +93,16 @@ class StepGraph:
             compiled_model=compiled_model,
             deferred_products=products,
             sums=sums,
+            balancer=balancer,
             redo_flag=graph.create_flag(),
             pause_flag=graph.create_flag(),
         )
         inputs, replies_received = self._add_model_inputs(job)
         first = AttemptNodes(graph, state, index.indexed, inputs)
-        if locations:
+        if balancer:
             phases = [replies_received, first.rounds[-1].received]
-            HostDelayNode(graph, phases, locations.avoided_shares)
+            balanced = balancer.add_node(graph, index.input, first.decided, phases)
+            index.assembled.add_dependencies(balanced.get_earlier(balancer.lead_step_count))
         self.model_finished.add_dependencies(first.model_finished)
         second, redone = self._add_redo(state, first)
         self.decisions = [first.decided, second.decided]
@@ -105,10 +112,15 @@ class StepGraph:
         updates = UpdateNodes(graph, job, dense_layout, progress, index, first, accepted)
         cleared = first.add_clearing(graph, [updates.dense_updated, first.dense.sent])
         self._model_reusable.add_dependencies(
-            cleared, first.rounds[-1].sent, updates.replicas_installed, self._ended
+            cleared,
+            first.rounds[-1].sent,
+            updates.replicas_installed,
+            updates.gradients_read,
+            self._ended,
         )
         self._movable.add_dependencies(updates.whole_rows_updated)
-        self.finished.add_dependencies(updates.updated, updates.replicas_installed)
+        self._updated.add_dependencies(updates.finished)
+        self.finished.add_dependencies(updates.finished, updates.replicas_installed)
         self._ended.add_dependencies(
             updates.updated.get_branch(state.pause_flag, False),
             self.finished.get_branch(state.pause_flag, True),
@@ -129,7 +141,7 @@ class StepGraph:
             for dependencies in inputs:
                 dependencies.append(moved)
         if job.plan.early_replies and graph.routing.host_count > 1:
-            early_replies = EarlyReplyNodes(graph, index, self._ended)
+            early_replies = EarlyReplyNodes(graph, index, self._updated, self._ended)
             indexed = early_replies.split
             for dependencies, transfer in zip(inputs, early_replies.rounds, strict=True):
                 dependencies.append(transfer.received)

@@ -87,11 +87,18 @@ class UpdateNodes:
             groups.append(add_group(group, state.scales, priority, [writable, received]))
         # All but those that need block sums.
         self.whole_rows_updated = graph.add_node("whole_rows_updated", groups)
+        split_rows = None
         if (layout := BlockSumLayout(routing)).is_needed:
             dependencies = [writable, attempt.rounds[-1].received]
-            split_rows = SplitRowNodes(graph, state, layout, self._build_error, dependencies)
+            split_rows = SplitRowNodes(
+                graph, state, index.input, layout, self._build_error, dependencies
+            )
             groups.append(split_rows.updated)
-        self.updated = graph.add_node("rows_updated", groups)
+        # `updated` covers the rows that the next step reads, and `finished` all rows.
+        self.updated = self.gradients_read = self.finished = graph.add_node("rows_updated", groups)
+        if split_rows:
+            self.gradients_read = split_rows.gradients_read
+            self.finished = graph.add_node("updates_finished", [self.updated, split_rows.finished])
         published = self.updated if routing.has_replicated_embeddings else self.dense_updated
         self.replicas_installed = graph.add_publication(
             index.replicated_rows, priorities.REPLICAS, [published], accepted

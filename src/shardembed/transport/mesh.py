@@ -1,5 +1,6 @@
 """The connections between the hosts of one generation."""
 
+import random
 import socket
 import threading
 from collections.abc import Collection, Sequence
@@ -74,6 +75,12 @@ class Mesh:
         relays = self.grid.get_relays(self.host_index)
         hops = (relays[host % len(relays)] for host in range(self.host_count))
         return [host if hop == self.host_index else hop for host, hop in enumerate(hops)]
+
+    def list_detours(self, detour_index: int) -> list[int]:
+        """Return a pseudorandom relay for each destination. The mesh must connect all hosts."""
+        hosts = range(self.host_count)
+        relays = random.Random(f"{self.host_index}-{detour_index}").sample(hosts, len(hosts))
+        return [host if relay == self.host_index else relay for host, relay in enumerate(relays)]
 
     def abort(self) -> None:
         """End all connections, for the workers and the peers too. Any thread may call this."""

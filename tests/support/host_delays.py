@@ -1,0 +1,20 @@
+"""Random reports of the hosts' delays, with which rows and micro-batches keep changing hosts."""
+
+import random
+
+from shardembed.training import load_control
+from tests.support import task_delays
+
+HANDLER_REFERENCE = f"{__name__}:delay_task_and_host"
+
+
+def report_random_delay(point, **context):
+    if point == "worker.engine":
+        load_control.SMOOTHING, load_control.MAX_SHARE_CHANGE = 1, 1
+    elif point == "worker.delay":
+        context["delay"][:] = random.Random(f"{context['host']}-{context['step']}").choice([-1, 1])
+
+
+def delay_task_and_host(point, **context):
+    task_delays.delay_task(point, **context)
+    report_random_delay(point, **context)
