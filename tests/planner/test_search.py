@@ -177,24 +177,45 @@ def test_four_hosts_are_balanced_within_one_percent():
     assert get_imbalance(create_checked_plan(job, statistics, build_cluster(4)).estimate) < 1.01
 
 
+def count_aggregated_messages(plan):
+    """Return one per pair of hosts for each round of vectors, and for each other phase."""
+    other_phase_count = 8 if plan.relocation_pool_row_count else 4
+    return plan.host_count * (plan.host_count - 1) * (2 * plan.round_count + other_phase_count)
+
+
 @pytest.mark.parametrize(
     "options", [{}, {"is_sorted": True}, {"dominated_table": "history_0"}], ids=str
 )
 @pytest.mark.parametrize(("host_count", "limit"), [(16, 1.10), (64, 1.15)])
 def test_skew_makes_no_straggler(options, host_count, limit):
     job, statistics = draw_workload("marketplace", 16_000_000, 512 * host_count, **options)
-    estimate = create_checked_plan(job, statistics, build_cluster(host_count, 8)).estimate
+    plan, estimate = create_checked_plan(job, statistics, build_cluster(host_count, 8))
     assert get_imbalance(estimate) < limit
-    assert estimate.messages_per_step <= 32_000
+    assert estimate.messages_per_step <= count_aggregated_messages(plan)
 
 
 @pytest.mark.parametrize("gigabits", [5, 100])
 def test_four_billion_rows_on_64_hosts(gigabits):
     job, statistics = draw_workload("marketplace", 4 * 10**9, 32768)
     cluster = build_cluster(64, 8, 96 * GIB, gigabits)
-    estimate = create_checked_plan(job, statistics, cluster).estimate
+    plan, estimate = create_checked_plan(job, statistics, cluster)
     assert estimate.exchange_bytes_per_sample <= 160_000
-    assert estimate.messages_per_step <= 32_000
+    assert estimate.messages_per_step <= count_aggregated_messages(plan)
+
+
+@pytest.mark.parametrize(
+    ("message_seconds", "control_route", "max_count"),
+    [(130e-6, "host", 50_000), (2e-3, "grid", 32_000)],
+)
+def test_64_hosts_use_the_grid_only_for_expensive_messages(
+    message_seconds, control_route, max_count
+):
+    job, statistics = draw_workload("marketplace", 512_000_000, 32768)
+    cluster = build_cluster(64, 8, 28 * GIB, gigabits=2)
+    cluster = replace(cluster, link=replace(cluster.link, message_seconds=message_seconds))
+    plan, estimate = create_checked_plan(job, statistics, cluster)
+    assert plan.control_route == control_route
+    assert estimate.messages_per_step <= max_count
 
 
 def test_four_billion_rows_fit_on_1000_small_hosts():

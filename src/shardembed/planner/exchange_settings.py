@@ -17,9 +17,6 @@ ROUND_COUNTS = (1, 2, 3, 4, 6, 8)
 MIN_ROUND_GAIN = 0.004
 # With fewer hosts a grid saves less than half of the messages.
 MIN_GRID_HOST_COUNT = 9
-# Messages per step on up to 64 hosts. Above that the limit grows with the number of host pairs.
-MESSAGE_LIMIT = 32_000
-MESSAGE_LIMIT_HOST_COUNT = 64
 
 
 class PlanResult(NamedTuple):
@@ -55,10 +52,6 @@ def list_round_counts(profile: AccessProfile) -> list[int]:
     return [count for count in ROUND_COUNTS if count <= profile.host_micro_batch_counts.max()]
 
 
-def get_message_limit(profile: AccessProfile) -> float:
-    return MESSAGE_LIMIT * max(1, profile.host_count / MESSAGE_LIMIT_HOST_COUNT) ** 2
-
-
 def iterate_cost_models(
     profile: AccessProfile, tables: Sequence[TablePlan], relocation_pool_row_count: int
 ) -> Iterator[CostModel]:
@@ -91,10 +84,9 @@ def choose_exchange_settings(
 ) -> PlanResult:
     """Return the fastest complete plan with the embedding shards of `tables`."""
 
-    def get_rank(candidate: tuple[CostModel, int]) -> tuple[bool, float]:
+    def predict_seconds(candidate: tuple[CostModel, int]) -> float:
         costs = candidate[0].compute_step_costs(candidate[1])
-        seconds = costs.compute_step_seconds() * (1 + MIN_ROUND_GAIN * costs.round_count)
-        return costs.message_count > get_message_limit(profile), seconds
+        return costs.compute_step_seconds() * (1 + MIN_ROUND_GAIN * costs.round_count)
 
     model, round_count = min(
         (
@@ -102,7 +94,7 @@ def choose_exchange_settings(
             for model in iterate_cost_models(profile, tables, relocation_pool_row_count)
             for count in list_round_counts(profile)
         ),
-        key=get_rank,
+        key=predict_seconds,
     )
     return PlanResult(
         replace(model.plan, round_count=round_count), model.build_estimate(round_count)
