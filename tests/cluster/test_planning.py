@@ -74,6 +74,7 @@ def measure_windows(inputs, monkeypatch, step_times, get_fields=lambda time: {})
             fields = {"times": StepTimes(1.0, compute_seconds=0.1)} | get_fields(time)
             usage = ResourceUsage(peers=peers, peer_bytes_per_second=rates, peer_count=4)
             progress = TrainingProgress(step=step)
+            fields["lookups_per_step"] = (1410, 1390, 1380, 1420, 810)[index]
             heartbeats.append(build_heartbeat(name, progress=progress, usage=usage, **fields))
         reviewer.add_heartbeats(heartbeats, [1.0] * 5, float(time))
     return windows
@@ -82,6 +83,7 @@ def measure_windows(inputs, monkeypatch, step_times, get_fields=lambda time: {})
 def test_a_window_has_the_rates_of_the_links_and_omits_a_stall(inputs, monkeypatch):
     windows = measure_windows(inputs, monkeypatch, [*range(8), *range(30, 42)])
     assert [window.step_seconds for window in windows] == [1.0, 1.0]
+    assert windows[0].micro_batch_counts == (14, 14, 14, 14, 8)
     conditions = windows[0].conditions
     assert conditions.link_factors == pytest.approx(np.array([1, 1, 1, 1, 0.6]))
     assert conditions.correction.byte_factor == pytest.approx(1.25)

@@ -133,6 +133,22 @@ def test_the_rest_of_the_job_must_repay_twice_the_pause(commit_seconds, margin, 
     assert len(job.change_times) == change_count
 
 
+@pytest.mark.parametrize("evidence", ["micro_batch_counts", "step_seconds"])
+def test_no_plan_is_changed_for_a_gain_that_the_steps_already_have(evidence):
+    job = SimulatedJob(relocation=True)
+    balanced_seconds = job.run_seconds(30, SLOW_LINKS)
+    assert job.change_times
+    conditions = Conditions(Correction(), np.ones(HOST_COUNT), SLOW_LINKS)
+    values = {
+        "micro_batch_counts": job.result.plan.micro_batch_counts,
+        "step_seconds": balanced_seconds,
+    }
+    window = Window(WINDOW_SECONDS, 1.0, conditions, 10**7, 0.0)
+    window = window._replace(**{evidence: values[evidence]})
+    review = PlanReview(job.profile, job.first, Correction(), ChangeHistory())
+    assert not any(review.add_window(window) for _ in range(20))
+
+
 def test_forced_settings_are_kept():
     job = SimulatedJob(route="grid", round_count=5, sharding="table_wise")
     job.run_seconds(30, SLOW_LINKS)

@@ -61,9 +61,11 @@ def correct_cluster(cluster: ClusterDescription, correction: Correction) -> Clus
     )
 
 
-def predict_task_seconds(profile: AccessProfile, plan: Plan) -> FloatArray:
+def predict_task_seconds(
+    profile: AccessProfile, plan: Plan, micro_batch_counts: tuple[int, ...]
+) -> FloatArray:
     """Return the mean time of each host's workers in the tasks of one step."""
-    profile = profile.replace_cluster(micro_batch_counts=plan.micro_batch_counts)
+    profile = profile.replace_cluster(micro_batch_counts=micro_batch_counts)
     work = build_cost_model(profile, plan).host_work
     parallel_counts = np.minimum(profile.worker_counts, profile.core_counts)
     return (np.sum(work, axis=0) - work.agent) / parallel_counts

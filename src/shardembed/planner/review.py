@@ -45,6 +45,8 @@ class Window(NamedTuple):
     conditions: Conditions
     remaining_step_count: int
     commit_seconds: float  # The duration of the latest commit. A change waits for another one.
+    # As they were trained, after late hosts passed some to others. Empty means those of the plan.
+    micro_batch_counts: tuple[int, ...] = ()
 
 
 @dataclasses.dataclass
@@ -55,6 +57,7 @@ class Candidate:
     observations: list[tuple[float, float, float]] = dataclasses.field(default_factory=list)
     # Set for a plan that was replaced by the running one.
     measured_step_seconds: float | None = None
+    micro_batch_counts: tuple[int, ...] = ()
 
 
 @dataclasses.dataclass
@@ -79,9 +82,13 @@ class ChangeHistory:
             self.latest.debt_seconds = seconds
 
 
-def predict_step_seconds(profile: AccessProfile, plan: Plan) -> float:
-    profile = profile.replace_cluster(micro_batch_counts=plan.micro_batch_counts)
-    return estimate_plan(profile, plan).step_seconds
+def predict_step_seconds(
+    profile: AccessProfile, plan: Plan, micro_batch_counts: tuple[int, ...] = ()
+) -> float:
+    """Return the time of a step between commits."""
+    counts = micro_batch_counts or plan.micro_batch_counts
+    estimate = estimate_plan(profile.replace_cluster(micro_batch_counts=counts), plan)
+    return estimate.step_seconds - estimate.commit_seconds
 
 
 def compute_move_seconds(profile: AccessProfile, plan: Plan, running: Plan) -> float:
@@ -163,9 +170,15 @@ class PlanReview:
             return self._candidate.result
         return None
 
-    def _predict_ratio(self, profile: AccessProfile, plan: Plan) -> float:
-        """Return the step time of `plan` relative to that of the running plan."""
-        running_seconds = predict_step_seconds(profile, self._running.plan)
+    def _predict_running(self, profile: AccessProfile, window: Window) -> float:
+        return predict_step_seconds(profile, self._running.plan, window.micro_batch_counts)
+
+    def _predict_ratio(self, profile: AccessProfile, plan: Plan, window: Window) -> float:
+        """Return the step time of `plan` relative to that of the running plan.
+
+        The steps also balance hosts by themselves, so they may be faster than predicted.
+        """
+        running_seconds = min(self._predict_running(profile, window), window.step_seconds)
         return predict_step_seconds(profile, plan) / running_seconds
 
     def _settle_change(self, change: Change, profile: AccessProfile, window: Window) -> None:
@@ -173,7 +186,8 @@ class PlanReview:
         previous, history = change.previous, self._history
         assert previous.measured_step_seconds
         ratio = previous.measured_step_seconds / window.step_seconds
-        ratio = min(ratio, self._predict_ratio(profile, previous.result.plan))
+        seconds = predict_step_seconds(profile, previous.result.plan, previous.micro_batch_counts)
+        ratio = min(ratio, seconds / self._predict_running(profile, window))
         change.debt_seconds -= (ratio - 1) * window.seconds
         change.step_times.append(window.step_seconds)
         if change.debt_seconds <= 0:
@@ -220,7 +234,7 @@ class PlanReview:
         step_count = min(window.remaining_step_count, 3 * min_seconds / window.step_seconds)
         result = self._search(profile, running, step_count, self._has_new_statistics)
         self._has_new_statistics = False
-        if result and self._predict_ratio(profile, result.plan) < 1 - MIN_RELATIVE_GAIN:
+        if result and self._predict_ratio(profile, result.plan, window) < 1 - MIN_RELATIVE_GAIN:
             # The gains of a replaced candidate show for how long the imbalance has lasted.
             observations = self._candidate.observations if self._candidate else []
             move_seconds = compute_move_seconds(profile, result.plan, running)
@@ -241,7 +255,7 @@ class PlanReview:
         if candidate.measured_step_seconds:
             ratio = candidate.measured_step_seconds / window.step_seconds
         else:
-            ratio = self._predict_ratio(profile, candidate.result.plan)
+            ratio = self._predict_ratio(profile, candidate.result.plan, window)
         candidate.observations.append((window.seconds, window.step_seconds, 1 - ratio))
 
     def _decide_change(self, candidate: Candidate, window: Window) -> bool:
@@ -263,6 +277,7 @@ class PlanReview:
         previous = Candidate(
             self._running, candidate.move_seconds, [], float(np.median(step_times))
         )
+        previous.micro_batch_counts = window.micro_batch_counts
         history.latest = Change(previous, pause_seconds, bool(candidate.measured_step_seconds))
         history.unpaid_count += 1
         return True

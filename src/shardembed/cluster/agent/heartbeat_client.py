@@ -166,6 +166,7 @@ class HeartbeatClient:
             has_unfinished_work=executor.has_unfinished_work,
             has_live_state=executor.has_live_state,
             samples_per_second=recorder.get_samples_per_second(),
+            lookups_per_step=recorder.get_lookups_per_step(),
             times=recorder.get_recent_times(),
             usage=executor.measure_usage(),
             evaluations=recorder.evaluations if executor.host_index == 0 else (),

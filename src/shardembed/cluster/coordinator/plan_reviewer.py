@@ -23,6 +23,7 @@ from shardembed.cluster.coordinator.plan_search import (
 from shardembed.errors import ShardembedError
 from shardembed.planner.correction import Conditions, Correction, predict_task_seconds
 from shardembed.planner.cost.access_profile import AccessProfile, FloatArray
+from shardembed.planner.cost.micro_batches import round_shares
 from shardembed.planner.drift import DriftDetector, TrafficCounters, describe_imbalance
 from shardembed.planner.review import ChangeHistory, PlanReview, Window, search_candidate
 from shardembed.planner.search import PlanResult
@@ -71,6 +72,9 @@ class PlanReviewer:
         self._host, self._profile, self._result = host, profile, result
         self._correction = correction
         self._review = PlanReview(profile, result, correction, history, self._search_candidate)
+        self._predict_task_seconds = functools.lru_cache(maxsize=4)(
+            functools.partial(predict_task_seconds, profile, result.plan)
+        )
         self._drift = DriftDetector(result.estimate)
         self._traffic = [TrafficCounters() for _ in profile.cluster.hosts]
         self._has_drifted = threading.Event()
@@ -136,16 +140,20 @@ class PlanReviewer:
             arguments = (samples, heartbeats, np.array(speed_factors))
             self._task = start_thread("plan review", self._review_window, *arguments)
 
-    @functools.cached_property
-    def _predicted_task_seconds(self) -> FloatArray:
-        return predict_task_seconds(self._profile, self._result.plan)
+    def _count_micro_batches(self, heartbeats: Sequence[Heartbeat]) -> tuple[int, ...]:
+        """Return the micro-batches on which each host has recently trained in a step."""
+        lookup_counts = np.array([beat.lookups_per_step for beat in heartbeats])
+        if not lookup_counts.any():
+            return self._result.plan.micro_batch_counts
+        return tuple(round_shares(self._profile.micro_batch_count, lookup_counts).tolist())
 
     def _measure_conditions(
         self, samples: Sequence[Sample], heartbeats: Sequence[Heartbeat], speed_factors: FloatArray
     ) -> Conditions:
         cluster = self._profile.cluster
         task_seconds = np.array([beat.times.compute_seconds for beat in heartbeats])
-        cpu_factors = np.maximum(task_seconds / self._predicted_task_seconds, 1e-3)
+        predicted_seconds = self._predict_task_seconds(self._count_micro_batches(heartbeats))
+        cpu_factors = np.maximum(task_seconds / predicted_seconds, 1e-3)
         cpu_factor = float(np.median(cpu_factors))
         # A host has its measured speed from its penalty until it is as fast as the others.
         planned_speeds = np.array([host.speed_factor for host in cluster.hosts])
@@ -178,9 +186,15 @@ class PlanReviewer:
             self._review.replace_profile(dataclasses.replace(self._profile, statistics=statistics))
         remaining_step_count = prepared.step_count - last.step
         self._has_searched = False
-        result = self._review.add_window(
-            Window(seconds, step_seconds, conditions, remaining_step_count, self._commit_seconds)
+        window = Window(
+            seconds,
+            step_seconds,
+            conditions,
+            remaining_step_count,
+            self._commit_seconds,
+            self._count_micro_batches(heartbeats),
         )
+        result = self._review.add_window(window)
         if result or self._has_searched:
             event = PlanReviewedEvent(
                 step=last.step,

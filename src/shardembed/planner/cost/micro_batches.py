@@ -25,6 +25,14 @@ def divide_micro_batches(count: int, capacities: NDArray[np.float64]) -> NDArray
     return counts
 
 
+def round_shares(count: int, shares: NDArray[np.float64]) -> NDArray[np.int64]:
+    """Return the parts of `count` that are nearest to being in proportion to `shares`."""
+    parts = count * shares / shares.sum()
+    counts = parts.astype(np.int64)
+    counts[np.argsort(counts - parts, kind="stable")[: count - counts.sum()]] += 1
+    return counts
+
+
 def divide_by_link_rates(rates: NDArray[np.float64], fixed_fraction: float) -> NDArray[np.float64]:
     """Return the shares of the samples and shards with which all links take the same time.
 
