@@ -89,3 +89,7 @@ fewer bytes. Drift of the input uses the same rank, and needs 2,048 samples per 
 Evidence now accumulates only when a step has finished, except for disks, which can be the reason that
 none does. One long step counts for a second, so a suspension names nobody; consecutive long steps count
 fully, or a dead link would never be named. During a commit a link must be 6 times slower.
+
+In a quiet run on 8 machines with the review disabled, the weakest one measured 2.1 times slower and was
+removed. The same job was faster with that host on half a share of the samples, so a removal without a
+spare now needs a slowdown of 3.

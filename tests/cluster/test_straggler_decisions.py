@@ -240,6 +240,7 @@ def build_observation(names, member_count, straggler_fields, **generation_fields
         ("abcd", 4, {"resource": "cpu"}, None),
         ("abcd", 4, {"resource": "cpu", "slowdown": 9}, "bcd"),
         ("abcdefgh", 8, {"resource": "cpu"}, "bcdefgh"),
+        ("abcdefgh", 8, {"resource": "cpu", "slowdown": 2.5}, None),
         ("abcd", 4, {"resource": "link"}, "bcd"),
         ("abcd", 3, {"resource": "disk"}, "bcd"),
         ("abc", 3, {"resource": "link"}, None),

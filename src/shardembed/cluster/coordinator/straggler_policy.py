@@ -7,6 +7,8 @@ from shardembed.telemetry.resource_usage import Straggler
 
 # A slow CPU delays every exchange even with little work, which costs about this part of the rate.
 MIN_CAPACITY_FRACTION = 0.06
+# Healthy virtual machines reach half the speed of their peers. A share of the work suits them.
+MIN_REMOVED_CPU_SLOWDOWN = 3.0
 # A commit that waits for a slow link or disk gets this part of the time that a replay would take.
 COMMIT_TIME_FRACTION = 0.25
 MIN_COMMIT_SECONDS = 3.0
@@ -15,7 +17,10 @@ MIN_COMMIT_SECONDS = 3.0
 def is_worth_removing(straggler: Straggler | None, host_count: int) -> bool:
     if straggler is None or not straggler.is_degraded or straggler.is_required:
         return False
-    return straggler.delays_commits or straggler.speed_factor < MIN_CAPACITY_FRACTION * host_count
+    return straggler.delays_commits or (
+        straggler.slowdown >= MIN_REMOVED_CPU_SLOWDOWN
+        and straggler.speed_factor < MIN_CAPACITY_FRACTION * host_count
+    )
 
 
 def count_useful_hosts(stragglers: Sequence[Straggler | None], required_host_count: int) -> int:
