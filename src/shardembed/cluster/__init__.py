@@ -1,1 +1,1 @@
-"""Agents, coordination, recovery and the local launcher."""
+"""The agent, the coordinator, and the messages and records that they share."""

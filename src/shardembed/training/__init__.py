@@ -1,1 +1,1 @@
-"""Worker processes, the step pipeline, evaluation and the single-process reference."""
+"""The task graphs of a step and of an evaluation, and the template of the workers."""
