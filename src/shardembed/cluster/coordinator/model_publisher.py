@@ -167,9 +167,10 @@ class ModelPublisher:
             prepared.step_count,
             state.finish_time,
         )
+        if output:
+            begin_export()  # The checks read the output, so its outage belongs to this phase.
         verdict = judge_candidate(candidate, output)
         if output and verdict.is_publishable:
-            begin_export()
             delete_failed_attempts(output, job)
             parts = self._write_parts(commits, output)
             verdict = judge_candidate(candidate, output)  # A rollback may have happened meanwhile.
