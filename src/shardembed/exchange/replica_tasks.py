@@ -5,7 +5,7 @@ The installing node is the one after the publishing node.
 
 import numpy as np
 
-from shardembed.engine.kernels.connections import send_frame
+from shardembed.engine.kernels.connections import broadcast_frame
 from shardembed.engine.kernels.frames import locate_payload
 from shardembed.engine.kernels.state import FRAME, INSTANCE, TASK_FINISHED, WORKER
 from shardembed.engine.kernels.tasks import (
@@ -24,7 +24,6 @@ from shardembed.exchange.replica_kernels import (
 from shardembed.exchange.task_arguments import COPY_LIST, view_array
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record, locate_record, view_element, view_record
-from shardembed.jit.system_calls import call_mempcpy
 
 # `replicas` and `running_checksum`, which has one record per worker, are arena offsets.
 PUBLICATION = define_record("argument", "replicas", "replica_float_count", "running_checksum")
@@ -52,14 +51,9 @@ def publish_replicas(worker_address: int) -> int:
     stop = rows.copy_count * (worker.task + 1) // task_count
     sources = view_array(instance, rows.sources, np.int64)[start:stop]
     copies = view_array(instance, rows.copies, np.int64)[start:stop]
-    byte_count, receiver = get_replica_message_size(copies), get_node_index(instance) + 1
-    own_frame = create_frame(worker, byte_count, worker.task, task_count)
-    write_replica_message(engine.base, sources, copies, locate_payload(own_frame) - engine.base)
-    for distance in range(1, engine.host_count):
-        frame = create_frame(worker, byte_count, worker.task, task_count)
-        call_mempcpy(locate_payload(frame), locate_payload(own_frame), byte_count)
-        send_frame(worker, frame, receiver, (engine.host_index + distance) % engine.host_count)
-    is_delivered = send_frame(worker, own_frame, receiver, engine.host_index)
+    frame = create_frame(worker, get_replica_message_size(copies), worker.task, task_count)
+    write_replica_message(engine.base, sources, copies, locate_payload(frame) - engine.base)
+    is_delivered = broadcast_frame(worker, frame, get_node_index(instance) + 1)
     return TASK_FINISHED if is_delivered else ~engine.host_index
 
 
