@@ -47,6 +47,7 @@ def reference_digest(job):
         {"sharding": "replicated"},
         {"hot_rows": 16},
         {"route": "direct"},
+        {"route": "grid"},
     ],
     ids=str,
 )

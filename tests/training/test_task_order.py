@@ -9,10 +9,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from shardembed import faults
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
+from shardembed.planner.options import divide_range
 from shardembed.reference.trainer import ReferenceTrainer
 from shardembed.training import split_rows
 from shardembed.training.hooks import CommitFlags
@@ -86,8 +88,31 @@ def compute_reference(job):
     return digests, evaluations
 
 
-@pytest.mark.parametrize("seed", range(len(MODELS)))
-def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed):
+def draw_mixed_plans(rng, layouts, seed):
+    plans = [hosts.draw_plan(rng, layouts, 3 - i % 3) for i in range(PLANS_PER_JOB)]
+    # Without replicas, the updates of column shards can be late.
+    return [*plans, hosts.build_plan(layouts, 3, 2, 2, {"scheme": SCHEMES[seed % 2]})]
+
+
+def draw_grid_plans(rng, layouts, seed):
+    """Both grids are incomplete. Of 7 hosts, the last is a relay for no other and owns no row."""
+    plans = [replace(hosts.draw_plan(rng, layouts, n), control_route="grid") for n in (5, 7)]
+    dense_table = replace(
+        plans[1].dense_table,
+        position_boundaries=divide_range(layouts[-1].row_count, 6),
+        hosts=tuple(rng.permutation(6).tolist()),
+    )
+    tables = (*plans[1].embedding_tables, dense_table)
+    return [plans[0], replace(plans[1], tables=tables, micro_batch_counts=(3, 0, 2, 3, 4, 0, 0))]
+
+
+CASES = [(seed, [3, 4, 2], draw_mixed_plans) for seed in range(len(MODELS))]
+# A compiled model, and one in PyTorch with clipping.
+CASES += [(seed, [2, 1, 2, 1, 1, 1, 1], draw_grid_plans) for seed in (0, 1)]
+
+
+@pytest.mark.parametrize(("seed", "worker_counts", "draw_plans"), CASES)
+def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed, worker_counts, draw_plans):
     job, rng = create_job_with_redone_steps(tmp_path, seed), np.random.default_rng(seed)
     expected_digests, expected_evaluations = compute_reference(job)
     evaluations, train = {}, HostTrainer.train
@@ -109,11 +134,8 @@ def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(split_rows, "HOSTS_PER_STRIPE", 1)
     monkeypatch.setattr(HostTrainer, "train", train_and_evaluate)
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
-    with hosts.ThreadCluster(job, worker_counts=[3, 4, 2]) as cluster:
-        plans = [hosts.draw_plan(rng, cluster.layouts, 3 - i % 3) for i in range(PLANS_PER_JOB)]
-        # Without replicas, the updates of column shards can be late.
-        plans.append(hosts.build_plan(cluster.layouts, 3, 2, 2, {"scheme": SCHEMES[seed % 2]}))
-        for plan in plans:
+    with hosts.ThreadCluster(job, worker_counts) as cluster:
+        for plan in draw_plans(rng, cluster.layouts, seed):
             evaluations.clear()
             cluster.train(plan, lambda step, _: CommitFlags(requests_commit=step % 5 == 2))
             assert cluster.get_snapshot_digests().items() <= expected_digests.items(), plan

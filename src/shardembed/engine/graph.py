@@ -8,7 +8,7 @@ hosts build graphs with the same nodes, so a message names its receiver by index
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, NewType
 
@@ -54,6 +54,8 @@ class Messages(NamedTuple):
     is_background: bool = False
     # If not 0, it selects a relay for each pair of hosts. Needs the connections of the host route.
     detour_index: int = 0
+    # The hosts that send them, if it is always the same subset. Only the monitor reads this.
+    sources: Sequence[int] = ()
 
 
 class Dependency(NamedTuple):

@@ -69,8 +69,11 @@ class EngineMonitor:
         is_incomplete = instances["source_count"] < layout.node_records["source_count"][:, None]
         base = layout.engine["base"].item()
         heap = range(base, layout.engine["heap_cursor"].item())
-        for instance in instances[is_incomplete & (instances["frames"] != 0)]:
+        for node_index, slot in np.argwhere(is_incomplete & (instances["frames"] != 0)):
+            instance, messages = instances[node_index, slot], layout.nodes[node_index].messages
             is_missing, address = np.ones(len(connections), bool), int(instance["frames"])
+            if messages and messages.sources:
+                is_missing = np.isin(np.arange(len(connections)), messages.sources)
             for _ in range(instance["frame_count"]):
                 if address in heap:  # The workers may have freed the frames meanwhile.
                     frame = self._arena.get_array(address - base, FRAME, 1)[0]

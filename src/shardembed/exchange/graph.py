@@ -40,6 +40,21 @@ class Transfer(NamedTuple):
     received: Node
 
 
+class Peers(NamedTuple):
+    """The hosts with which this one exchanges messages, if not all do. Each is one hop away."""
+
+    destinations: Sequence[int]
+    sources: Sequence[int]
+
+    def exclude_host(self, host_index: int) -> "Peers":
+        """Order the other hosts from the successor of `host_index`, like those of an all-to-all."""
+        destinations, sources = (
+            sorted(set(hosts) - {host_index}, key=lambda host: (host < host_index, host))
+            for hosts in self
+        )
+        return Peers(destinations, sources)
+
+
 def build_message_error(contents: str, iteration: int, host: int) -> Exception:
     return InvalidMessageError(f"host {host} sent {contents} that do not match the plan", host)
 
@@ -101,6 +116,7 @@ class ExchangeGraph(Graph):
         indexed: Node,
         sendable: Dependencies,
         is_reply: bool = False,
+        peers: Peers | None = None,
     ) -> Transfer:
         """Exchange the vectors of one round and route. `indexed` sets their lists.
 
@@ -109,12 +125,16 @@ class ExchangeGraph(Graph):
         routing, route = self.routing, self.routing.route_names[route_index]
         if routing.host_count == 1:
             return Transfer(self.add_node(f"send_{name}", [indexed, *sendable]), indexed)
+        destinations = self._peers[route]
+        if peers:
+            destinations = self.scope.copy_array(np.array(peers.destinations, np.int64))
         settings = create_record(
             self.scope,
             vector_tasks.ALL_TO_ALL,
             argument=argument,
             first_group=round_index * routing.channel_count + route_index * routing.host_count,
-            peers=self._peers[route],
+            peers=destinations,
+            peer_count=len(destinations),
             frame_bytes=FRAME_BYTES,
             # The baseline route emulates one message per pair of workers.
             min_frame_count=self.worker_count**2 if route == "direct" else 1,
@@ -128,11 +148,12 @@ class ExchangeGraph(Graph):
         )
         receive = TaskKernel(vector_tasks.receive_vectors, vector_tasks.count_single_task, *rest)
         messages = Messages(
-            routing.host_count - 1,
+            len(peers.sources) if peers else routing.host_count - 1,
             route,
             priorities.frame,
-            is_all_to_all=True,
+            is_all_to_all=not peers,
             is_background=priorities.is_background,
+            sources=peers.sources if peers else (),
         )
         return Transfer(
             self.add_node(f"send_{name}", [indexed, *sendable], send, priority=priorities.task),

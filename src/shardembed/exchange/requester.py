@@ -171,7 +171,7 @@ class RequestBuilder:
         )
         input_slices = create_sum_list(scope, int(input_slice_counts.sum()) + count, source_count)
         source_ranges = np.tile(get_starts(source_counts), (2, 1))
-        has_dense_gradients = is_training and count > 0
+        has_dense_gradients = is_training and (count > 0 or routing.has_dense_relays)
         capacity = source_count + has_dense_gradients * self.trained_dense_row_count
         capacity += int(np.count_nonzero(queries.vacated_keys != requester_kernels.NO_KEY))
         request_list = RequestList(
@@ -206,6 +206,7 @@ class RequestBuilder:
                 routing.routes,
                 self.trained_dense_row_count,
                 self.dense_sums,
+                routing.sends_dense_block,
                 routing.round_count,
                 request_list,
             )

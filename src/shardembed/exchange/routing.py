@@ -15,6 +15,7 @@ from shardembed.numerics.rows import permute_rows
 from shardembed.storage.plan import MAX_ROUND_COUNT, Plan, Shard
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.system.arena import Scope
+from shardembed.transport.grid import HostGrid
 
 
 def list_routes(plan: Plan) -> list[Route]:
@@ -55,6 +56,12 @@ class Routing:
         self.relocation_route_index = self.route_names.index(plan.relocation_route)
         self.channel_count = len(self.route_names) * plan.host_count
         self.is_local_channel = np.arange(self.channel_count) % plan.host_count == host_index
+        self.has_dense_relays = plan.control_route == "grid" and plan.host_count > 1
+        # Per row block, whether this host sends dense gradients to the owner, or is the owner.
+        self.sends_dense_block = np.ones(len(plan.dense_table.hosts), bool)
+        if self.has_dense_relays:
+            column = HostGrid(plan.host_count).get_column_hosts(host_index)
+            self.sends_dense_block = np.isin(plan.dense_table.hosts, column)
         self.features = build_feature_arrays(job)
         replica_sizes = [
             layout.width * (layout.row_count if table.is_replicated else len(table.hot_rows))

@@ -31,7 +31,8 @@ from shardembed.numerics.rows import mix_bits
 ALL_TO_ALL = define_record(
     "argument",
     "first_group",  # That of host 0.
-    "peers",  # The other hosts, in the order in which they are served.
+    "peers",  # The destinations, in the order in which they are served.
+    "peer_count",
     "frame_bytes",  # Before packing.
     "min_frame_count",
     *Encoding._fields,
@@ -55,7 +56,7 @@ def count_peer_sets(instance: int, settings: Record, lists: Record) -> int:
     """A task sends one frame to each peer of a set. Sets are larger where messages are small."""
     host_count = get_engine(instance).host_count
     start, stop = get_group_range(instance, lists.group_starts, settings.first_group, host_count)
-    return min(count_frames(settings, view_sums(instance, lists), start, stop), host_count - 1)
+    return min(count_frames(settings, view_sums(instance, lists), start, stop), settings.peer_count)
 
 
 @kernel
@@ -76,7 +77,7 @@ def send_vectors(worker_address: int) -> int:
     settings = get_all_to_all(instance)
     lists = get_vector_lists(instance, settings.argument)
     sums, references = view_sums(instance, lists), view_array(instance, lists.references, np.int64)
-    set_count, peer_count = count_peer_sets(instance, settings, lists), engine.host_count - 1
+    set_count, peer_count = count_peer_sets(instance, settings, lists), settings.peer_count
     encoding = Encoding(settings.is_packed != 0, settings.min_bit_count, settings.row_bit_count)
     frame_index, set_index = divmod(worker.task, set_count)
     first_peer = set_index * peer_count // set_count

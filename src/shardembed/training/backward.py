@@ -15,6 +15,7 @@ from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.errors import NumericError
+from shardembed.exchange.dense_relays import DenseRelays
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer, gather_words
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.gradient_exponents import adapt_exponents
@@ -41,6 +42,7 @@ class GradientState(NamedTuple):
     sums: GradientSums
     compiled_model: CompiledModelNodes | None
     deferred_products: DeferredProducts | None
+    dense_relays: DenseRelays | None
     balancer: LoadBalancer | None
     redo_flag: int
     pause_flag: int
@@ -74,8 +76,12 @@ class AttemptNodes:
         self.decided = graph.add_node(
             "decide_step", [summarized], self._decide_step, messages=messages
         )
-        dense = ("dense_gradients", index.gradients, len(inputs), 0, priorities.DENSE_GRADIENTS)
-        self.dense = graph.add_all_to_all(*dense, started, [summarized])
+        priority = priorities.DENSE_GRADIENTS
+        if relays := state.dense_relays:
+            self.dense = relays.add_hops(graph, index.gradients, priority, started, summarized)
+        else:
+            dense = ("dense_gradients", index.gradients, len(inputs), 0, priority)
+            self.dense = graph.add_all_to_all(*dense, started, [summarized])
 
     def add_clearing(self, graph: ExchangeGraph, dependencies: Dependencies) -> Node:
         return graph.add_node(

@@ -37,6 +37,7 @@ TASK_KERNELS = (
     *(vector_tasks.send_vectors, vector_tasks.count_send_tasks),
     *(vector_tasks.receive_vectors, vector_tasks.count_single_task),
     *(row_tasks.update_row_group, row_tasks.install_row_group, row_tasks.count_row_tasks),
+    row_tasks.reduce_dense_group,
     *(replica_tasks.publish_replicas, replica_tasks.count_publish_tasks),
     *(replica_tasks.install_replicas, replica_tasks.count_install_tasks),
 )

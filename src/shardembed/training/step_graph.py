@@ -6,6 +6,7 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.engine.graph import Dependency, Node
+from shardembed.exchange.dense_relays import DenseRelays
 from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
@@ -83,6 +84,9 @@ class StepGraph:
             compiled_model = CompiledModelNodes(graph, job, index, vectors.offset, exponents, sums)
         elif select_deferred_tensors(job, dense_layout):
             products = DeferredProducts(graph, job, dense_layout, index.requester, exponents, sums)
+        relays = None
+        if graph.routing.has_dense_relays:
+            relays = DenseRelays(graph, sums.dense_sums, index.requester)
         state = GradientState(
             indexing=index,
             marked=self.marked,
@@ -93,6 +97,7 @@ class StepGraph:
             compiled_model=compiled_model,
             deferred_products=products,
             sums=sums,
+            dense_relays=relays,
             balancer=balancer,
             redo_flag=graph.create_flag(),
             pause_flag=graph.create_flag(),

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import Struct
 
-from shardembed.planner.cost import memory
+from shardembed.planner.cost import memory, relays
 from shardembed.planner.cost.access_profile import (
     COMMIT_INTERVAL_SECONDS,
     LOOKUPS,
@@ -120,6 +120,11 @@ class CostModel(TimeModel):
         profile, loads, shares = self.profile, self.loads, self.profile.sample_shares
         is_trained = ~profile.is_frozen[self.shapes.table_indices]
         dense_rows = self.dense_row_counts
+        dense_requests = (shares > 0) * dense_rows.sum()
+        served_dense_rows = (shares > 0).sum() * dense_rows
+        if self.plan.control_route == "grid":  # Each relay has requests for its column.
+            dense_requests = relays.sum_by_column(dense_rows)
+            served_dense_rows = relays.count_column_hosts(profile.host_count) * dense_rows
         is_first_column = np.array(
             [
                 index % table.column_block_count == 0
@@ -131,10 +136,10 @@ class CostModel(TimeModel):
             "lookup_count": profile.access_counts[:, LOOKUPS].sum() * shares,
             "request_count": self.split_by_direction(loads.request_counts)[1]
             + self.sum_by_host(loads.local_request_counts) * shares
-            + (shares > 0) * dense_rows.sum(),
+            + dense_requests,
             "served_row_count": self.split_by_direction(loads.served_row_counts)[0]
             + self.sum_by_host(loads.lookup_counts * is_trained) * shares
-            + (shares > 0).sum() * dense_rows,
+            + served_dense_rows,
             "updated_row_count": self.sum_by_host(loads.updated_row_counts * is_first_column),
         }
 

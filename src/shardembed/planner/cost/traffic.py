@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shardembed.config.job import Route
+from shardembed.planner.cost import relays
 from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray, IntArray
 from shardembed.planner.cost.loads import (
     ID_BYTES,
@@ -38,6 +39,7 @@ class Phase(NamedTuple):
     sent_bytes: FloatArray
     received_bytes: FloatArray
     has_rounds: bool = False
+    includes_relays: bool = False  # Whether the bytes are those of both hops of the grid.
 
 
 def get_peer_count(profile: AccessProfile, route: Route) -> float:
@@ -141,28 +143,38 @@ class TrafficModel:
         total_bytes = (self.loads.relocated_bytes - self.loads.shared_row_bytes).sum()
         return total_bytes * self.profile.sample_shares
 
-    def list_control_phases(self) -> list[Phase]:
+    def list_dense_phases(self) -> list[Phase]:
         profile, route = self.profile, self.plan.control_route
-        peer_count = profile.host_count - 1
         dense_rows, width = self.dense_row_counts, profile.layouts[-1].width
         bits = get_value_bits(profile, self.plan.is_packed)
         header_bytes = VECTOR_HEADER_BYTES + ID_BYTES + REQUEST_BYTES
         gradients = dense_rows * (header_bytes + bits.dense_gradient * width / 8)
         parameters = dense_rows * (REPLICA_HEADER_BYTES + 4 * width)
         parameters = parameters + self.sum_by_host(self.loads.replica_update_bytes)
-        samples = compute_sample_bytes(profile) * profile.sample_shares * profile.remote_share
-        has_samples = profile.sample_shares > 0
-        phases = [
-            Phase("samples", route, np.full_like(samples, samples.mean()), samples),
-            Phase("parameters", route, parameters * peer_count, parameters.sum() - parameters),
-            Phase(
-                "dense_gradients",
-                route,
+        has_samples = (profile.sample_shares > 0).astype(np.float64)
+        if is_grid := route == "grid":
+            published = relays.compute_broadcast_bytes(parameters)
+            reduced = relays.compute_reduction_bytes(gradients, has_samples)
+        else:
+            published = parameters * (profile.host_count - 1)
+            reduced = (
                 (gradients.sum() - gradients) * has_samples,
                 gradients * (has_samples.sum() - has_samples),
-            ),
+            )
+        installed = parameters.sum() - parameters
+        return [
+            Phase("parameters", route, published, installed, includes_relays=is_grid),
+            Phase("dense_gradients", route, *reduced, includes_relays=is_grid),
         ]
-        if peer_count and self.loads.block_sum_bytes.any():
+
+    def list_control_phases(self) -> list[Phase]:
+        profile, route = self.profile, self.plan.control_route
+        samples = compute_sample_bytes(profile) * profile.sample_shares * profile.remote_share
+        phases = [
+            Phase("samples", route, np.full_like(samples, samples.mean()), samples),
+            *self.list_dense_phases(),
+        ]
+        if profile.host_count > 1 and self.loads.block_sum_bytes.any():
             block_sums = self.sum_by_host(self.loads.block_sum_bytes)
             phases.append(Phase("block_sums", route, block_sums, block_sums))
         if self.plan.relocation_pool_row_count:
@@ -193,7 +205,8 @@ class TrafficModel:
 
     def compute_link_bytes(self, phase: Phase, round_count: int) -> tuple[FloatArray, FloatArray]:
         """Return the bytes that each host's interface sends and receives in `phase`."""
-        extra_bytes = (get_hop_count(self.profile, phase.route) - 1) * phase.sent_bytes.mean()
+        hop_count = 1 if phase.includes_relays else get_hop_count(self.profile, phase.route)
+        extra_bytes = (hop_count - 1) * phase.sent_bytes.mean()
         extra_bytes += MESSAGE_HEADER_BYTES * self.count_messages(phase, round_count)
         return (
             (phase.sent_bytes + extra_bytes) * LINK_OVERHEAD_FACTOR,
