@@ -17,6 +17,9 @@ ROUND_COUNTS = (1, 2, 3, 4, 6, 8)
 MIN_ROUND_GAIN = 0.004
 # With fewer hosts a grid saves less than half of the messages.
 MIN_GRID_HOST_COUNT = 9
+# The grid must be predicted to gain this much as the control route of tables on other routes. The
+# model omits the wait of each second hop behind their vectors. See journal/grid-relays.md.
+MIN_GRID_CONTROL_GAIN = 0.1
 
 
 class PlanResult(NamedTuple):
@@ -86,7 +89,10 @@ def choose_exchange_settings(
 
     def predict_seconds(candidate: tuple[CostModel, int]) -> float:
         costs = candidate[0].compute_step_costs(candidate[1])
-        return costs.compute_step_seconds() * (1 + MIN_ROUND_GAIN * costs.round_count)
+        plan, min_gain = candidate[0].plan, MIN_ROUND_GAIN * costs.round_count
+        if plan.control_route == "grid" and all(t.route != "grid" for t in plan.embedding_tables):
+            min_gain += MIN_GRID_CONTROL_GAIN
+        return costs.compute_step_seconds() * (1 + min_gain)
 
     model, round_count = min(
         (
