@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from shardembed.checkpoint.redundancy import maintenance
 from shardembed.cluster.agent import generation_executor, main, supervisor
 from shardembed.cluster.common import clock, host
+from shardembed.config.host_grid import HostGrid
 from shardembed.errors import AbortedError, PeerError
 from shardembed.models.layout import ModelDescription
 from shardembed.planner.cluster import LinkDescription
@@ -24,7 +25,6 @@ from shardembed.storage.row_keys import build_row_keys
 from shardembed.system.arena import Arena
 from shardembed.training.hooks import CommitFlags, StepReport
 from shardembed.training.host_trainer import Activity
-from shardembed.transport.grid import HostGrid
 from tests.simulation.network import allocate_shared
 from tests.support.checkpoints import DENSE_LAYOUT
 

@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.errors import AbortedError, PeerError
 from shardembed.transport import server as server_module
-from shardembed.transport.grid import HostGrid
 from shardembed.transport.mesh import Mesh
 from shardembed.transport.server import Server
 from tests.support.mesh import (

@@ -10,6 +10,7 @@ import functools
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.engine.graph import Argument, Node, TaskKernel
 from shardembed.engine.task import Task, create_record
@@ -26,7 +27,6 @@ from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.requester import create_outgoing
 from shardembed.exchange.sums import HEADER_BITS
 from shardembed.numerics.codec import FLOAT64_HEADER
-from shardembed.transport.grid import HostGrid
 
 ROW_BYTES = 8 * DENSE_ROW_WIDTH
 

@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Job, Route
 from shardembed.exchange.owner_kernels import OWNED_SHARD
 from shardembed.exchange.replica_kernels import RUNNING_CHECKSUM
@@ -15,7 +16,6 @@ from shardembed.numerics.rows import permute_rows
 from shardembed.storage.plan import MAX_ROUND_COUNT, Plan, Shard
 from shardembed.storage.shards import LocalShard, ShardStore
 from shardembed.system.arena import Scope
-from shardembed.transport.grid import HostGrid
 
 
 def list_routes(plan: Plan) -> list[Route]:

@@ -6,11 +6,11 @@ import threading
 from collections.abc import Collection, Sequence
 from concurrent.futures import Future
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Route
 from shardembed.errors import AbortedError
 from shardembed.transport.connector import Connector
 from shardembed.transport.frames import compute_stream_id
-from shardembed.transport.grid import HostGrid
 from shardembed.transport.send_counters import SendCounters, read_send_counters
 from shardembed.transport.server import Server
 from shardembed.transport.sockets import interrupt_socket

@@ -4,8 +4,8 @@ import functools
 
 import numpy as np
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.planner.cost.access_profile import FloatArray, IntArray
-from shardembed.transport.grid import HostGrid
 
 
 @functools.lru_cache(maxsize=4)
