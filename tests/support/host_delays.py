@@ -10,7 +10,7 @@ HANDLER_REFERENCE = f"{__name__}:delay_task_and_host"
 
 def report_random_delay(point, **context):
     if point == "worker.engine":
-        load_control.SMOOTHING, load_control.MAX_SHARE_CHANGE = 1, 1
+        load_control.SMOOTHING = load_control.SHARE_GAIN = load_control.MAX_SHARE_CHANGE = 1
     elif point == "worker.delay":
         context["delay"][:] = random.Random(f"{context['host']}-{context['step']}").choice([-1, 1])
 

@@ -6,18 +6,18 @@ import numpy as np
 import pytest
 
 from shardembed.training import load_control
-from shardembed.training.load_control import TOLERATED_DELAY, adjust_shares
+from shardembed.training.load_control import adjust_shares, get_tolerated_delay
 
 # From a decision to the report of its effect.
 LOOP_STEP_COUNT = 7
 PLANNED_COUNTS = np.full(8, 8)
 
 
-def simulate_shares(shares, own_delays, step_count):
-    """A share of 1 shortens a host's delay by a quarter of a step."""
+def simulate_shares(shares, own_delays, share_delay, step_count):
+    """A share of 1 shortens a host's delay by `share_delay`."""
     history = collections.deque([shares.copy()] * LOOP_STEP_COUNT)
     for _ in range(step_count):
-        adjust_shares(shares, own_delays - history.popleft() / 4)
+        adjust_shares(shares, own_delays - share_delay * history.popleft())
         history.append(shares.copy())
 
 
@@ -32,11 +32,13 @@ def simulate_counts(own_delays, sample_delay=load_control.SAMPLE_DELAY):
     return np.array(history[LOOP_STEP_COUNT:])
 
 
-def test_shares_settle_at_the_tolerated_delay_and_return_to_zero():
+@pytest.mark.parametrize("share_delay", [0.25, 0.7])
+def test_shares_settle_at_the_tolerated_delay_and_return_to_zero(share_delay):
     shares = np.zeros(4)
-    simulate_shares(shares, np.array([-0.1, 0.02, TOLERATED_DELAY + 0.1, 5.0]), 100)
+    own_delays = get_tolerated_delay(4) + np.array([-0.3, -0.01, 0.4 * share_delay, 5.0])
+    simulate_shares(shares, own_delays, share_delay, 100)
     assert shares == pytest.approx([0, 0, 0.4, 1], abs=0.01)
-    simulate_shares(shares, np.zeros(4), 60)
+    simulate_shares(shares, np.zeros(4), share_delay, 60)
     assert not shares.any()
 
 

@@ -11,10 +11,11 @@ from numpy.typing import NDArray
 MAX_DELAY = 0.8
 
 MAX_SHARE_CHANGE = 0.08
-TOLERATED_DELAY = 0.03
-# A change is observed seven steps later, and a share of 1 shortens the delay by about a quarter.
-# The loop would oscillate from a gain of about 0.8.
-SHARE_GAIN = 0.4
+# Equal hosts have delays too. They are larger if fewer hosts measure them.
+TOLERATED_DELAY, TOLERATED_DELAY_SUM = 0.03, 0.6
+# A change is observed seven steps later. A share of 1 shortens the delay by a quarter of a step,
+# and by more than half on saturated links, where the loop oscillates with a gain of 0.4.
+SHARE_GAIN = 0.2
 
 # The weight of the latest step in the moving average of the delays.
 SMOOTHING = 0.1
@@ -27,9 +28,14 @@ MIN_DELAY_GAP = 0.3
 MAX_DECREASE_FRACTION, MAX_INCREASE_FRACTION = 0.5, 0.25
 
 
+def get_tolerated_delay(host_count: int) -> float:
+    return TOLERATED_DELAY + TOLERATED_DELAY_SUM / host_count
+
+
 def adjust_shares(avoided_shares: NDArray[np.float64], delays: NDArray[np.float64]) -> None:
     """Integrate `delays` to the share of the rows with several users that each host avoids."""
-    changes = np.clip(SHARE_GAIN * (delays - TOLERATED_DELAY), -MAX_SHARE_CHANGE, MAX_SHARE_CHANGE)
+    errors = delays - get_tolerated_delay(len(delays))
+    changes = np.clip(SHARE_GAIN * errors, -MAX_SHARE_CHANGE, MAX_SHARE_CHANGE)
     np.clip(avoided_shares + changes, 0, 1, out=avoided_shares)
 
 
