@@ -4,6 +4,8 @@ import functools
 import os
 import sys
 
+import psutil
+
 INJECTED_BUG_VARIABLE = "FAULT_INJECTION_BUG"
 PREFETCHED_STEP_COUNT = 2
 
@@ -13,13 +15,15 @@ def remove_fsync():
 
 
 def remove_worker_fence():
-    """Start new workers for a rollback, but do not kill those that still run a task."""
+    """Start new workers for a rollback, but do not kill those that hang in a task."""
     from shardembed.workers.pool import WorkerPool
 
     kill_workers = WorkerPool._kill_workers
 
     def abandon_workers(pool):
-        pool.worker_descriptors = {}
+        for pid in pool.get_worker_pids():
+            if psutil.pid_exists(pid) and psutil.Process(pid).status() == psutil.STATUS_STOPPED:
+                del pool.worker_descriptors[pid]
         kill_workers(pool)
 
     WorkerPool._kill_workers = abandon_workers

@@ -141,9 +141,10 @@ class CommitConfig(Section, frozen=True, kw_only=True):
     # The copy-on-write buffer, relative to a host's shards. About a fifth of the rows are updated
     # before a commit has read them. With a smaller buffer, steps wait for the commit.
     buffer_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.25
-    # Lets a recovery undo a step whose updates had begun, instead of rolling back. The copy is
-    # nearly free while the link is the limit, and otherwise costs up to 8%. "auto" copies only when
-    # it is nearly free. Use true if workers are killed often. See journal/commit-on-failure.md.
+    # Lets a recovery undo a step whose updates had begun; otherwise half of all killed workers cost
+    # a rollback. The copy costs 1% on a slow link and up to 8% on a fast one, so "auto" copies only
+    # while that is cheap, and for a time after such a fault. Use true if workers are killed every
+    # few minutes. See journal/commit-on-failure.md.
     pre_images: Auto | bool = "auto"
 
 

@@ -91,10 +91,12 @@ class HostTrainer:
                 self._locations.load_locations(slot_entries, exchange)
         return engine
 
-    def start_history(self, progress: TrainingProgress) -> StepHistory:
+    def start_history(self, progress: TrainingProgress, follows_fault: bool = False) -> StepHistory:
         """Return the history of the steps of `train`. Later calls return the same object."""
         if self._history is None:
-            policy = PreImagePolicy(self._job.commit.pre_images, self._pool.worker_count)
+            policy = PreImagePolicy(
+                self._job.commit.pre_images, self._pool.worker_count, follows_fault
+            )
             self._history = StepHistory(self._routing.store.pre_images, progress, policy)
         return self._history
 

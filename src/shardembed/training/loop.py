@@ -138,5 +138,5 @@ class TrainingLoop:
             served_row_count=self._owner.served_row_count,
             updated_row_count=int(self._owner.shard_row_counts[self._is_counted].sum()),
         )
-        self._history.policy.record_step(report)
+        self._history.policy.record_step(report.step_seconds)
         self._hooks.report_step(report)

@@ -4,29 +4,36 @@ import statistics
 from collections import deque
 
 from shardembed.config.job import Auto
-from shardembed.training.hooks import StepReport
 
 # Of one worker, while the others update rows too.
-COPIED_BYTES_PER_SECOND = 6e9
+COPIED_BYTES_PER_SECOND = 4e9
 MAX_COST_FRACTION = 0.015
 RECENT_STEP_COUNT = 16
+# About what a killed worker costs more, on average, without pre-images.
+BUDGET_AFTER_FAULT_SECONDS = 20.0
 
 
 class PreImagePolicy:
-    """With "auto", a host saves its rows unless that would slow its steps noticeably."""
+    """With "auto", a host saves its rows while that is nearly free.
 
-    def __init__(self, setting: Auto | bool, worker_count: int) -> None:
+    After a fault that all hosts survived, it also does so at a higher cost, until that cost has
+    reached the loss from one more such fault.
+    """
+
+    def __init__(self, setting: Auto | bool, worker_count: int, follows_fault: bool) -> None:
         self._setting, self._worker_count = setting, worker_count
-        self._reports: deque[StepReport] = deque(maxlen=RECENT_STEP_COUNT)
+        self._budget_seconds = BUDGET_AFTER_FAULT_SECONDS * follows_fault
+        self._step_seconds: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
 
-    def record_step(self, report: StepReport) -> None:
-        self._reports.append(report)
+    def record_step(self, step_seconds: float) -> None:
+        self._step_seconds.append(step_seconds)
 
-    def should_save(self, byte_count: int) -> bool:
-        if self._setting != "auto" or not self._reports:
+    def decide_step(self, byte_count: int) -> bool:
+        """Return whether the next step saves its rows, whose size is `byte_count`."""
+        if self._setting != "auto" or not self._step_seconds:
             return bool(self._setting)
-        step_seconds = statistics.median(report.step_seconds for report in self._reports)
-        compute_seconds = statistics.median(report.compute_seconds for report in self._reports)
         copy_seconds = byte_count / (COPIED_BYTES_PER_SECOND * self._worker_count)
-        # The more the workers wait for the link, the more of the copying overlaps with it.
-        return copy_seconds * compute_seconds <= MAX_COST_FRACTION * step_seconds**2
+        if copy_seconds <= MAX_COST_FRACTION * statistics.median(self._step_seconds):
+            return True
+        self._budget_seconds -= copy_seconds
+        return self._budget_seconds >= 0

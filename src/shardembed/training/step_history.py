@@ -34,7 +34,7 @@ class StepHistory:
             changes = copy.deepcopy(changes)
             self._moves.append((max(self._progress), changes))
         filled_slots = changes.filled_slots if changes else NO_SLOTS
-        is_enabled = self.policy.should_save(
+        is_enabled = self.policy.decide_step(
             self._pre_images.estimate_bytes(row_counts, filled_slots)
         )
         self._pre_images.prepare_step(is_enabled, row_counts, filled_slots)

@@ -453,7 +453,7 @@ class GenerationExecutor:
             self.generation.generation_id,
             self.host_index,
             self._plan,
-            trainer.start_history(command.progress),
+            trainer.start_history(command.progress, command.follows_survived_fault),
             self._skipped_samples,
         )
         self._meter = ResourceMeter(self.mesh, host.settings.worker_count)

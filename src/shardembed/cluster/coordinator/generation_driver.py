@@ -98,6 +98,7 @@ class GenerationDriver:
         self.deadline_reached = threading.Event()
         self._publisher = ModelPublisher(host, self._run_command)
         self._state = GenerationState()
+        self._follows_survived_fault = False
         self._fence: RunFence | None = None
         if (token := host.settings.run_token) and (
             store := host.checkpointer.locations.shared_store
@@ -225,7 +226,9 @@ class GenerationDriver:
         state = msgspec.structs.replace(self._state, confirmed_manifest=None)
         record = msgspec.msgpack.encode(TrainingRecord(state, placement, cluster_state))
         self._host.training_records.store_record(self.addresses[0], self._get_generation(), record)
-        self._broadcast_command(Train(progress, starts_with_commit, history))
+        self._broadcast_command(
+            Train(progress, starts_with_commit, history, self._follows_survived_fault)
+        )
         return self._follow_training(commits, cluster_state)
 
     def _follow_training(
@@ -300,6 +303,7 @@ class GenerationDriver:
                 break
         if head and head != self._state.head:
             self._publish_head(head)
+        self._follows_survived_fault = request.is_recovery and all(offers)
         live_state = None if request.is_full_restore else find_live_state(offers, head)
         self._update_state(
             has_live_state=bool(live_state and head and live_state.progress.step > head.step)
