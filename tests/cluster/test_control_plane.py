@@ -129,3 +129,16 @@ def test_deadline_formats():
         assert parse_deadline(text, now) == now.timestamp() + 8 * 3600
     with pytest.raises(InvalidJobError, match=r"training\.deadline"):
         parse_deadline("tomorrow", now)
+
+
+def test_live_state_is_assumed_although_the_other_heartbeats_precede_the_fault():
+    registry, generation = (
+        AgentRegistry(types.SimpleNamespace()),
+        GenerationRecord(1, "nonce", 2, 0),
+    )
+    registry.record_heartbeat(create_heartbeat("a", generation=generation, host_index=1), 0)
+    registry.record_heartbeat(create_heartbeat("b", generation=generation), 0)
+    assert registry.list_live_ids() == ()
+    heartbeat = create_heartbeat("b", generation=generation, has_live_state=True, sequence=1)
+    registry.record_heartbeat(heartbeat, 0)
+    assert registry.list_live_ids() == ("b", "a")

@@ -94,9 +94,14 @@ class AgentRegistry:
         return {beat.member.disk_id: beat.host_index for beat in self._list_latest_members()}
 
     def list_live_ids(self) -> tuple[str, ...]:
-        """Return the members of the highest generation, if all can commit its finished steps."""
-        beats = [beat for beat in self._list_latest_members() if beat.has_live_state]
-        if not (beats and beats[0].generation and len(beats) == beats[0].generation.host_count):
+        """Return the members of the highest generation, if it may have steps left to commit.
+
+        Only the heartbeat that reported the fault is current, so one member with steps suffices.
+        """
+        beats = self._list_latest_members()
+        if not any(beat.has_live_state for beat in beats):
+            return ()
+        if not (beats[0].generation and len(beats) == beats[0].generation.host_count):
             return ()
         return tuple(beat.member.agent_id for beat in sorted(beats, key=lambda b: b.host_index))
 

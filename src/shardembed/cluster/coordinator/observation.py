@@ -154,7 +154,7 @@ class Observation:
     # If the previous coordinator was a member: the cost of replacing it, and `is_port_open`.
     predecessor: tuple[float, bool | None] | None = None
     hand_over: HandOverView | None = None
-    # The members of the interrupted generation, if all can still commit its finished steps.
+    # The members of the interrupted generation, if they may still commit its finished steps.
     live_ids: tuple[str, ...] = ()
     retry_state: RetryState | None = None
     is_stop_requested: bool = False

@@ -69,13 +69,14 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     )
     if observation.unconnected_agent_count and seconds_since_change < policy.timeouts.probe_seconds:
         return Wait("hosts are connecting to the coordinator")
-    if resumption := resume_live_members(observation, policy):
+    is_fault_repeated = observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT
+    if not is_fault_repeated and (resumption := resume_live_members(observation, policy)):
         return resumption
     if hand_over := decide_hand_over(observation, policy, is_blocked=False):
         return hand_over
     if observation.is_stop_requested:
         return End(RESUMABLE_EXIT_STATUS, "A stop was requested.", "stopped")
-    if observation.retry_state and observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT:
+    if observation.retry_state and is_fault_repeated:
         count, message = observation.repeated_fault_count, observation.retry_state.message
         return End(1, f"Training failed {count} times at the same step: {message}")
     alive = [
