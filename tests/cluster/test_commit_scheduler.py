@@ -96,8 +96,8 @@ def test_automatic_interval_is_short_after_repeated_faults_and_grows_again(tmp_p
         list_intervals(-180, -120, -60, 0),
     )
     assert set(quiet) == {200}
-    assert single[0] == 107  # sqrt(2 * 8 s * (107 s + 600 s))
-    assert repeated[0] == 39  # sqrt(2 * 8 s * (39 s + 180 s + 600 s / 4) / 4)
+    assert single[0] == 78  # sqrt(2 * 8 s * (78 s + 300 s))
+    assert repeated[0] == 34  # sqrt(2 * 8 s * (34 s + 180 s + 300 s / 4) / 4)
     assert repeated[8] < single[8] < single[-1] == repeated[-1] == 200
 
 
@@ -133,8 +133,16 @@ def test_repair_saves_new_steps_within_30_seconds(
     ("busy_seconds", "idle_count", "expected_seconds"), [(10, 5, 3), (16, 5, 6), (16, 0, 3)]
 )
 def test_cost_is_at_least_the_time_that_steps_waited(busy_seconds, idle_count, expected_seconds):
-    busy, idle = DurationStatistics(10, busy_seconds), DurationStatistics(idle_count, idle_count)
-    assert estimate_commit_cost(busy, idle, blocked_seconds=3) == expected_seconds
+    busy = DurationStatistics(10, busy_seconds, busy_seconds / 10)
+    idle = DurationStatistics(idle_count, idle_count, 1)
+    assert estimate_commit_cost(busy, idle, blocked_seconds=3) == pytest.approx(expected_seconds)
+
+
+@pytest.mark.parametrize(("busy_stall", "idle_stall"), [(20, 0), (0, 20)])
+def test_one_stalled_step_does_not_change_the_cost(busy_stall, idle_stall):
+    busy = DurationStatistics(10, 20 + busy_stall, 2 + busy_stall)
+    idle = DurationStatistics(30, 30 + idle_stall, 1 + idle_stall)
+    assert estimate_commit_cost(busy, idle, blocked_seconds=0) == 10
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,7 @@ TARGET_COST_FRACTION = 0.04
 # Limits the effect of an unrelated stall during a commit.
 MAX_GROWTH_FACTOR = 4.0
 # The assumed time between faults immediately after a single one. Each further fault weakens it.
-FAULT_PRIOR_SECONDS = 600.0
+FAULT_PRIOR_SECONDS = 300.0
 FAULT_EXPIRY_SECONDS = 3600.0
 MIN_IDLE_STEP_COUNT = 5
 SMOOTHED_COMMIT_COUNT = 3
@@ -47,6 +47,10 @@ class DurationStatistics:
         self.total += seconds
         self.longest = max(self.longest, seconds)
 
+    def get_trimmed_mean(self) -> float:
+        """Omit the longest of several durations, which may include the wait for a silent host."""
+        return (self.total - self.longest) / (self.count - 1) if self.count > 1 else self.total
+
 
 def estimate_commit_cost(
     busy: DurationStatistics, idle: DurationStatistics, blocked_seconds: float
@@ -59,7 +63,7 @@ def estimate_commit_cost(
     """
     if not idle.count:
         return blocked_seconds
-    return max(blocked_seconds, busy.total - busy.count * idle.total / idle.count)
+    return max(blocked_seconds, busy.count * (busy.get_trimmed_mean() - idle.get_trimmed_mean()))
 
 
 def smooth_commit_cost(costs: Sequence[float]) -> float:
