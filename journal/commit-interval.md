@@ -73,3 +73,66 @@ of the table's jobs other than 0.2.0, and all digests were equal.
 The estimate is noisy: consecutive commits of one job read 0.1 to 2.6 s, and intervals 10 to 60 s.
 [relocation-under-faults.md](relocation-under-faults.md) smooths it and suspends relocation.
 Untried: repairing only the lost pieces.
+
+## Not overreacting
+
+The policy above assumed a fault every 30 s after a single one, counted every recovery, and began each
+generation without a cost. It now keeps the cost and the interval in each host's memory, and the
+coordinator passes on the newest copy. That needs no stored field, and a whole restart simply measures
+again. A fault counts only if it lost steps. After `n` faults the prior is `300 s / n`.
+[Pacing](commit-pacing.md) is gone.
+
+**The runs do not show a gain under frequent faults.** `marketplace` on 8 machines of 2 cores with 2 GB
+each: a host restarts, and 130 s later another is destroyed. The new policy had a prior of 600 s, and the
+old one was restored by a switch in the same revision. Four of the six other runs had another change
+switched off, which moves a loss by about 10 s.
+
+| Policy | Commits between the two faults | Seconds lost to the second fault |
+|---|---|---|
+| Old | 5, 4 | 85, 115 |
+| New | 1, 1, 1, 0, 0, 0 | 79, 63, 180, 187, 206, 221 |
+
+The old policy's commits cost 25% of the time, at intervals of 14 to 25 s. The cost grows almost in
+proportion to the interval up to 50 s (3.5 s after 42 steps, 6.1 s after 76), which Young's formula
+ignores. With a prior of 600 s, the first commit was confirmed about 125 to 140 s after the fault, so three runs lost
+everything since the recovery, and waited longer for the absent host because more was at stake.
+
+One spacing of faults decides such a comparison, so the prior was also simulated: a cost of 7 s,
+confirmation after 16 s, a pause of 22 s, 300 sequences with gaps of 0.5 to 1.5 times the mean.
+
+| Seconds lost per fault | Old | 150 s | 300 s | 600 s | 1,200 s |
+|---|---|---|---|---|---|
+| One fault in an hour | 165 | 146 | 132 | 118 | 111 |
+| Every 450 s | 108 | 98 | 96 | 95 | 98 |
+| Every 150 s | 73 | 73 | 74 | 77 | 81 |
+| Every 60 s | 57 | 60 | 60 | 62 | 64 |
+
+The prior became 300 s, which was not measured by itself. No prior brings a fault that loses steps near
+the 37 s that 75% of the rate allows at one fault per 150 s. The first one replays up to a whole quiet
+interval, which is 25 times the cost of a commit.
+
+A 20 s suspension among the idle steps once made a commit of 19 s appear to cost 0.2 s. Both means now omit
+their longest step.
+
+## Repairs that save steps
+
+A repair used to start before the first step. It now follows three times the cost of a commit, at most
+30 s. In the same runs, it was confirmed 27 and 28 s after training resumed when it started at once,
+and saved 1 step. Deferred, it was confirmed after 63 s and saved 48 steps. The computed gain is small:
+the delay divided by the interval, times one commit's cost, or about 2 s. It also postpones a join,
+and redundancy is incomplete for about twice as long.
+
+Deferring the commit of a new plan as well was a mistake. After a join it wrote 17 s of changes at nearly
+the cost of a periodic commit, while an immediate one writes only the slot maps. Such a commit no
+longer compacts.
+
+With at most ten hosts every file loses a piece, so a repair still rewrites all rows. Not built: storing
+only the lost piece, striped over the survivors, which would send a fifth of each file on 7 hosts.
+
+## Next: commits to the local disk only
+
+Replay is over half of what the faults still cost, and a commit is expensive only because of the link:
+the sweep takes 1 to 2 core-seconds. Hosts could write their changed rows locally every minute or less.
+When all disks return, as after a restart or a power loss, they would load that state and commit it with
+full redundancy before training, like a [commit on failure](commit-on-failure.md). Predicted: such a
+fault costs 35 to 55 s instead of 120 to 170 s, for 2% of the quiet rate. It does not help a destroyed host.

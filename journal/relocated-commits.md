@@ -68,3 +68,5 @@ declines it where that would take over 2 s: from about 600 hosts at 5 Gbit/s, or
 
 Not built: keeping unchanged rows in their slots through a rollback. It needs the location table as
 of the commit, and most relocated rows change within one interval.
+
+Since then, commits have slot maps, and rows stay in their slots: [local-rollback.md](local-rollback.md).

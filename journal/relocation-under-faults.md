@@ -57,3 +57,9 @@ instead of 0.60, and resumed 120 s later. A review dropped it again when other l
 
 Next: measure that rewrite on a quiet machine; keep the commit cost across generations; let the commit
 that restores redundancy save new steps.
+
+## Removed
+
+On 8 machines with 2 GB each, one fault suspended relocation for minutes, during which the rate was about a
+third lower. The rollbacks that it should shorten [no longer cross the link](local-rollback.md), so the
+suspension is deleted.

@@ -1,0 +1,48 @@
+# Pacing of commits
+
+**Problem.** A commit's stripes were spread over a fifth of the previous interval, and its sweep got a
+tenth of the cores, so that no single step paid for it. Until a commit is confirmed, a fault replays the
+whole interval before it: at an interval of 200 s, pacing added 40 s to that risk. A simulation also
+assumed that a background commit gets only 20% of a full link, and proposed sending it ahead of training.
+
+## Options and measurements
+
+One job alternated between three modes, commit by commit, at a fixed interval of 40 or 50 s. The cost is
+the training time that the commit took away. All runs are `marketplace` on release 0.3.0's commit code.
+
+| Mode | Hosts and links | Cost of each commit, s | Until confirmed, s | Longest step, s |
+|---|---|---|---|---|
+| Paced over 24 s | 8 machines, 105 MB/s | 9.2, 11.7 | 25, 27 | 0.75, 1.0 |
+| Full speed | | 8.6 | 19 | 1.1 |
+| Training waits | | 11.1, 9.9 | 12, 11 | The whole commit |
+| Paced over 24 s | 4 on one machine, 5 Gbit/s | 2.7, 1.9, 2.9, 2.6 | 23 | 0.22 to 0.28 |
+| Full speed | | 1.6, 1.5, 1.5, 2.1 | 3.6 to 4.2 | 0.33 to 0.37 |
+| Training waits | | 2.3, 2.6, 2.4, 2.2 | 2.3 to 2.7 | The whole commit |
+| Paced over 24 s | The same, 25 Gbit/s | 3.0, 0.0, 1.9 | 23 | 0.20 to 0.27 |
+| Full speed | | 1.3, 1.1, 0.9 | 3.1 to 3.5 | 0.29 to 0.35 |
+| Training waits | | 2.3, 2.5, 2.4 | 2.4 to 2.6 | The whole commit |
+
+The 8 machines had 2 cores and 2 GB of shards each, steps of 0.31 s, and commits that sent 1.0 to 1.4 GB
+per host. The single machine had 8 cores, 6 million rows and steps of 0.13 to 0.14 s. The cost of a paced
+commit is noisy, since it is a small difference over many steps.
+
+- **The assumed 20% was wrong.** A commit at full speed got about 50 MB/s of 105, as expected of 7
+  connections that compete with 7. Priority over training therefore gains much less than simulated.
+- **Pacing bought nothing but a shorter longest step.** Where the link has gaps it even cost more,
+  probably because a slow sweep makes training copy more rows first.
+- Letting training wait is the upper bound of any priority. It confirms 7 s sooner on the full link, and
+  costs 1 to 2 s more per commit. That pays only with fewer than about four commits per fault.
+
+**Decision:** every commit runs at full speed in the background, and the rate limit and the CPU limit are
+deleted. In the run on 8 machines, the straggler test blamed one link during a commit at full speed. It
+now needs a larger difference while a commit runs ([stragglers.md](stragglers.md)).
+
+## Fewer bytes
+
+A commit that training waits for runs at the speed of the link, so only fewer bytes would shorten it.
+Neither option was built.
+
+| Option | Computed gain | Why not |
+|---|---|---|
+| Allow three times the live rows on disk instead of two | Compaction adds 10% to the changed rows instead of 28% if 35% of the rows change per interval, 3% instead of 17% at 65%, and 1% instead of 3% at 85% (simulated with a power law of exponent 0.9) | A third more disk space. A replacement host, a hand-over and an export would move up to half as much again |
+| Store the difference from the seeded value | About 4% ([commit-files.md](commit-files.md)) | Nothing after a warm start |
