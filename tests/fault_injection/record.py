@@ -2,6 +2,7 @@
 
 import collections
 import json
+import math
 from pathlib import Path
 from typing import NamedTuple
 
@@ -60,7 +61,44 @@ class Record:
                 latest[key] = []
                 generations.append(latest[key])
             latest[key].append(event)
+        generations = self._backdate_superseded_generations(generations)
         return [events for events in generations if events[0]["time"] > after]
+
+    def _backdate_superseded_generations(self, generations):
+        """Date a generation that could not train just before the first one with a higher number.
+
+        A coordinator that is paused before it sends `Train` can start its own host after it has
+        been replaced. The checks then apply to that generation at the time of its replacement.
+        """
+        ordered = []
+        for events in generations:
+            first = events[0]
+            successors = [
+                other for other in ordered if other[0]["generation"] > first["generation"]
+            ]
+            if successors and self._is_fenced(events, successors):
+                start_time = math.nextafter(successors[0][0]["time"], 0)
+                ordered.insert(
+                    ordered.index(successors[0]), [first | {"time": start_time}, *events[1:]]
+                )
+            else:
+                ordered.append(events)
+        return ordered
+
+    def _is_fenced(self, events, successors):
+        """Return whether only hosts that missed `successors` started, and none finished a step."""
+        later_starts = [start for starts in successors for start in starts]
+        return len(events) < events[0]["host_count"] and not any(
+            self._has_finished_step(event)
+            or any(s["host"] == event["host"] and s["time"] < event["time"] for s in later_starts)
+            for event in events
+        )
+
+    def _has_finished_step(self, start):
+        next_starts = self.list_events("training_started", start["time"], host=start["host"])
+        end_time = next_starts[0]["time"] if next_starts else math.inf
+        steps = self.list_events("first_step_finished", start["time"], host=start["host"])
+        return any(step["time"] < end_time for step in steps)
 
     def get_members(self):
         """Return the names of the hosts that have started the newest generation."""

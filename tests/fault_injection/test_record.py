@@ -27,6 +27,14 @@ def create_events():
     ]
 
 
+def list_violated_promises(directory, host_names, events):
+    for time, event in enumerate(events, 1):
+        (host_directory := directory / host_names[time - 1]).mkdir(exist_ok=True)
+        with (host_directory / "events.jsonl").open("a") as file:
+            print(json.dumps(event | {"time": time}), file=file)
+    return {violation.promise for violation in check_record(Record(directory), REFERENCE)}
+
+
 @pytest.mark.parametrize(
     ("index", "change", "expected_promises"),
     [
@@ -45,9 +53,26 @@ def create_events():
 def test_record_is_checked(tmp_path, index, change, expected_promises):
     events = create_events()
     events[index] |= change
-    for time, event in enumerate(events, 1):
-        (directory := tmp_path / HOST_NAMES[time - 1]).mkdir(exist_ok=True)
-        with (directory / "events.jsonl").open("a") as file:
-            print(json.dumps(event | {"time": time}), file=file)
-    violations = check_record(Record(tmp_path), REFERENCE)
-    assert {violation.promise for violation in violations} == expected_promises
+    assert list_violated_promises(tmp_path, HOST_NAMES, events) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("late_host_name", "change", "has_finished_step", "expected_promises"),
+    [
+        ("c", {}, False, set()),
+        ("c", {}, True, {"P1", "fencing"}),
+        ("c", {"host_count": 1}, False, {"P1", "fencing"}),
+        ("a", {}, False, {"P1", "fencing"}),
+        ("c", {"step": 0}, False, {"P1"}),
+        ("c", {"step": 8}, False, {"P5"}),
+        ("c", {"generation": 1}, False, {"fencing"}),
+    ],
+)
+def test_superseded_generation_may_start_late_but_not_train(
+    tmp_path, late_host_name, change, has_finished_step, expected_promises
+):
+    first_start, first_commit, start, _, second_commit, *_ = create_events()
+    events = [first_start, first_commit, start | {"generation": 3}, second_commit, start | change]
+    events += [{"event": "first_step_finished"}] * has_finished_step
+    host_names = "aaaa" + 2 * late_host_name
+    assert list_violated_promises(tmp_path, host_names, events) == expected_promises
