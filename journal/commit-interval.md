@@ -94,7 +94,7 @@ switched off, which moves a loss by about 10 s.
 
 The old policy's commits cost 25% of the time, at intervals of 14 to 25 s. The cost grows almost in
 proportion to the interval up to 50 s (3.5 s after 42 steps, 6.1 s after 76), which Young's formula
-ignores. With a prior of 600 s, the first commit was confirmed about 125 to 140 s after the fault, so three runs lost
+ignores. With a prior of 600 s, the first commit took 125 s or more from the fault in five runs. Three lost
 everything since the recovery, and waited longer for the absent host because more was at stake.
 
 One spacing of faults decides such a comparison, so the prior was also simulated: a cost of 7 s,

@@ -47,12 +47,14 @@ at steps 130 to 555, and later ones have more rows.
 
 | Recovery | Without maps | With maps |
 |---|---|---|
-| A host restarts with its disk, same plan | 7.2, 5.3 | 2.0, 1.7, 2.7, 2.0, 2.7, 2.6 |
+| A host restarts with its disk, same plan | 7.4, 5.4 | 1.1, 1.7, 2.7, 2.8, 2.7, 1.4 |
+| The same, the slowest host | 10.7, 8.9 | 8.2, 3.9, 5.1, 6.1, 7.3, 6.0 |
 | A host joins | 5.1, 6.6 | 2.1, 2.6, 2.1, 2.5 |
 | Another plan on the same hosts | 5.6 | 1.3, 1.8, 2.0, 2.2 |
 | A host is lost, commit at steps 150 to 240 | 8.2, 5.7 | 6.1, 6.0 |
 | The same at steps 400 to 555 | Not measured | 8.5, 6.6, 8.9, 6.1 |
 
+In the restarts, the survivors had begun a restore without the host, which had already rolled back some rows.
 After a killed worker, before [commit on failure](commit-on-failure.md) existed, the load took 1.9 s, and
 2.6 s on the slowest host. Release 0.3.0 took 6.5 and 7.4 s on other machines.
 
@@ -63,7 +65,7 @@ After a killed worker, before [commit on failure](commit-on-failure.md) existed,
   them it receives nothing under the same plan, and 50 to 400 MB after a loss.
 - After a loss, the two cores are the limit: 3 to 5 s in the decoders and 2 to 3 s in the kernel, where a
   new page costs 2 to 3 s per GB on these virtual machines. All rows change their slots, so none is kept.
-- The slowest host sets the pause. A restarted one needs 3.5 to 8 s, mostly to touch 2.6 GB of new memory. A
+- The slowest host sets the pause. A restarted one needs 4 to 8 s, mostly to touch 2.6 GB of new memory. A
   replacement with an empty disk that had not preloaded needed 17 and 20 s.
 - Keeping the snapshot buffer's pages across plans removed a last phase of 0.7 to 1.0 s.
 
