@@ -269,6 +269,7 @@ def test_timed_commits_go_to_commit_url_and_survive_the_loss_of_all_state(harnes
 
 @pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("tc"), reason="needs root and iproute2")
 def test_changed_traffic_gets_a_new_plan_at_a_commit(harness):
+    """The first plan suits the whole input. The first file lasts two minutes under it."""
     rng = np.random.default_rng(0)
 
     def draw_file(sample_count, id_count):
@@ -278,13 +279,14 @@ def test_changed_traffic_gets_a_new_plan_at_a_commit(harness):
 
     harness.write_job(
         tables=[{"name": "item", "num_embeddings": 200_000, "embedding_dim": 64}],
-        train_data=[draw_file(150_000, 50), draw_file(450_000, 200_000)],
+        train_data=[draw_file(1_000_000, 50), draw_file(500_000, 200_000)],
         row_group_size=8192,
         dense_feature_count=0,
         training={"batch_size": 2048, "micro_batch_size": 256, "epochs": 1000},
         plan={"relocation": False},
+        commit={"interval_steps": 50},
     )
-    command = harness.start_train(2, "--link-bandwidth", "50mbit")
+    command = harness.start_train(2, "--link-bandwidth", "10mbit")
     assert "plan" in harness.wait_for_event("stop_requested")["reason"]
     start = harness.wait_for_event("training_started", generation=2)
     assert start["step"] == harness.read_events("training_paused")[0]["step"]

@@ -18,7 +18,7 @@ from shardembed.storage.plan import MAX_RELOCATED_ROW_COUNT, TablePlan
 MIN_RELOCATION_LINK_SPEEDUP = 1.04
 MAX_RELOCATION_SLOWDOWN = 1.02
 # Where the cores are the limit, relocation only adds work. See journal/cost-model.md.
-MAX_RELOCATION_CPU_FRACTION = 0.85
+MAX_RELOCATION_CPU_FRACTION = 0.95
 
 
 def build_relocated_plan(
