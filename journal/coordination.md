@@ -3,6 +3,9 @@
 **Problem.** One elected agent must fence, plan, restore and commit for up to 1,000 hosts, hold no
 state of its own, and never do work that grows with the square of the host count.
 
+[control-plane.md](control-plane.md) and [adoption.md](adoption.md) continue this entry. They replace
+its thread per connection, the longer switch interval, and the new generation of each new coordinator.
+
 ## Where commands and status travel
 
 | Option | Why it lost or won |
@@ -16,7 +19,7 @@ The coordinator's pass (build the observation, decide, build the status) takes 0
 hosts, 1.0 ms for 250 and 4.3 ms for 1,000, measured with synthetic heartbeats. A heartbeat is about
 630 bytes and its reply 3.5 kB at any size, because the reply lists only the 16 busiest hosts.
 
-The decision is a pure function (`cluster/coordinator/decisions.py`). The script of a generation runs in a second
+The decision is a pure function (`cluster/coordinator/decisions.py`). The driver of a generation runs in a second
 thread that the control loop can abandon: it needs no clean shutdown, since its next head update
 fails the comparison on the generation.
 
@@ -25,7 +28,7 @@ fails the comparison on the generation.
 The first design let any agent depose a coordinator that it could not reach. On paper it flaps: with
 one broken link, the two ends depose each other forever, and a single isolated host deposes a healthy
 coordinator at every timeout. Instead, the coordinator gives up its own key: when fewer than half of
-the registered agents reach it, when its control loop stops, or when its script ignores an abort. A
+the registered agents reach it, when its control loop stops, or when its driver ignores an abort. A
 coordinator that cannot do even that loses its lease. Agents only fill a vacancy.
 
 ## Mistakes that tests found

@@ -122,7 +122,7 @@ class Planning:
         # Set from a proposal until the first step of its plan.
         self._proposal_time: float | None = None
         self._has_proposal = False
-        # The control loop and the scripts of generations share the cache.
+        # The control loop and the drivers of generations share the cache.
         self._lock = threading.Lock()
 
     def start_statistics(self) -> None:
