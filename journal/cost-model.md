@@ -200,7 +200,7 @@ CPU time also varies between equal cores: by up to 12% in the 4-host runs with e
 |---|---|---|
 | Late moves share the replies' phase; block sums are a phase of their own | No reply waits for a move any more | |
 | The bytes of shared rows are leveled over hosts, within 75% | Managers give them to hosts that are not late | For 512 million rows on 64 hosts with a batch of 131,072, relocation was predicted to save 18% of the bytes but 1% of the link time, and was not chosen. It now is: 1.45 s per step instead of 1.70, predicted |
-| Relocation needs a CPU time under 85% of the step without it | On 2 hosts of 4 workers without a link limit it took 89 and 94 ms, against 85 to 88 in four runs without | It is not chosen there |
+| Relocation needs a CPU time under 95% of the step without it | On 2 hosts of 4 workers without a link limit it took 89 and 94 ms, against 85 to 88 in four runs without | It is not chosen there. A limit of 85% cost `narrow` 8% at 1 Gbit/s |
 | A message costs at most 32 kB of link time, or 0.1 ms | One probe in about 20 on 16 hosts read a stall as the cost of messages, and chose `grid`: 559 ms per step against 208. Clusters of 64 and 256 hosts had 8 to 33 kB | Five starts on 8 machines read 0.25 to 0.30 ms, all at that limit |
 | A slow host's sockets and agent are at most 3 times slower | With tasks 100 times slower, these fixed costs hid the gain of taking its samples away | |
 

@@ -91,5 +91,11 @@ none does. One long step counts for a second, so a suspension names nobody; cons
 fully, or a dead link would never be named. During a commit a link must be 6 times slower.
 
 In a quiet run on 8 machines with the review disabled, the weakest one measured 2.1 times slower and was
-removed. The same job was faster with that host on half a share of the samples, so a removal without a
-spare now needs a slowdown of 3.
+removed. The job made 2.44 steps/s, and 2.75 in one run with that host on half a share of the samples.
+A removal without a spare now needs a slowdown of 3.
+
+In ten quiet minutes on 249 one-core hosts, three neighbors were named seven times with a link 1,000
+times slower, and none was acted on. All were in the incomplete last row of the grid. Seven relays
+only receive from such a host. The meter gave their idle connections to it a rate of 0, so two more
+senders made a majority. It now omits idle connections. This is from reading the grid's layout; the run
+was not repeated.

@@ -17,6 +17,8 @@ MAX_CONNECTION_COUNT = 16
 # that waits for retransmissions. The rate of a connection therefore also falls with its loss.
 LOSS_PENALTY = 20
 MIN_BUSY_FRACTION = 1e-9
+# A connection with less busy time and fewer bytes per second is idle, and has no rate.
+MIN_USED_FRACTION, MIN_USED_BYTES = 1e-3, 10
 
 
 class RateAverage:
@@ -57,7 +59,13 @@ class ResourceMeter:
         host_rates = self._host_rates.update_rates(host_counters, elapsed_seconds)
         task_fraction, agent_cpu_fraction, disk_fraction, written_bytes = host_rates.tolist()
         link_rates = self._link_rates.update_rates(send_counters, elapsed_seconds)
-        busy_fractions, sent_bytes, tcp_segment_counts, retransmission_counts = link_rates.T
+        # A relay for the incomplete last row of a grid only receives from that row.
+        is_used = (link_rates[:, 0] > MIN_USED_FRACTION) | (link_rates[:, 1] > MIN_USED_BYTES)
+        is_used |= not is_used.any()
+        peers = np.compress(is_used, self._peers).tolist()
+        busy_fractions, sent_bytes, tcp_segment_counts, retransmission_counts = link_rates[
+            is_used
+        ].T
         send_rates = sent_bytes / np.maximum(busy_fractions, MIN_BUSY_FRACTION)
         peer_rates = tuple(np.where(busy_fractions > 0, send_rates, 0).astype(int).tolist())
         send_rates /= 1 + LOSS_PENALTY * retransmission_counts / np.maximum(tcp_segment_counts, 1)
@@ -68,15 +76,15 @@ class ResourceMeter:
             disk_fraction=disk_fraction,
             disk_bytes_per_second=written_bytes / max(disk_fraction, MIN_BUSY_FRACTION),
             usual_disk_bytes_per_second=total_written_bytes / (total_disk_seconds or math.inf),
-            connection_count=len(self._peers),
+            connection_count=len(peers),
             link_fraction=float(busy_fractions.sum()),
             median_bytes_per_second=float(np.sort(send_rates)[len(send_rates) // 2]),
             slowest_bytes_per_second=float(send_rates.min()),
             slowest_fraction=float(busy_fractions[send_rates.argmin()]),
-            slowest_peer=self._peers[send_rates.argmin()],
-            peers=tuple(self._peers),
+            slowest_peer=peers[send_rates.argmin()],
+            peers=tuple(peers),
             peer_bytes_per_second=peer_rates,
-            peer_count=self._peer_count,
+            peer_count=round(self._peer_count * is_used.mean()),
         )
         return self._usage
 
