@@ -128,6 +128,8 @@ the closed sockets to end the workers that it left running. It now leaves only t
 Twelve fault-injection jobs with random plans and features had 363 faults and no violation. Of those,
 85 killed or crashed a worker in a chosen task, and 50 hit a second worker or a host during the undo
 or the commit. That was before `"auto"` had its budget, and before a coordinator could adopt a generation.
+Three more jobs with both had 42 faults and no violation. Without the reload after a crash,
+`test_stray_write_of_a_crashed_worker_does_not_survive` exports a wrong model.
 
 ## Next
 
