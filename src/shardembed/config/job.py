@@ -156,9 +156,9 @@ class PlanConfig(Section, frozen=True, kw_only=True):
     round_count: Auto | PositiveInt = "auto"
     packing: Auto | bool = "auto"
     relocation: Auto | bool = "auto"
-    # Sends rows that the previous step does not update while that step finishes. It is off because
-    # it gained nothing on hosts short of CPU, and relocation fills the link on the others. Try it
-    # on a link-bound job that cannot relocate rows. See journal/step-pipeline.md.
+    # Sends rows that the previous step does not update during that step. It is off because it adds
+    # messages, and gained 7% in three of four runs on 16 hosts but lost 22% in the other. Try it on
+    # a link-bound job that cannot relocate rows. See journal/lookahead.md.
     early_replies: bool = False
 
 
