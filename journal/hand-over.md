@@ -23,7 +23,8 @@ others have 4 of a file's 7 stripes and need 6. The second lets each affected fi
 one more host. One leaving host needs neither.
 
 Keeping the tolerance of two losses would take another full copy of every file, which is the repair
-itself. So a leaving host stays for the repair if that is quick, and otherwise until 20 s after its signal.
+itself. So a leaving host stays for the repair only if that is predicted to be quick, and at most until
+20 s after its signal.
 
 ## Order
 
@@ -50,6 +51,8 @@ the stored head and the proposed one are copied, since either may win.
   generation of three had begun in the 100 ms between the crashes and the signals. The head now has its
   host count, and the leaving hosts wait 20 s for an absent member.
 - The same rule ignored a failed hand-over to an agent without workers. The test with a full disk found it.
+- That wait then never ended if an earlier host had left, because an exited agent's time since its signal
+  came from its last heartbeat. A test hung in one of several runs.
 - I designed an agreement inside the evaluation, so that hosts could stop it at the same batch.
   [Commit on failure](commit-on-failure.md) made it unnecessary: a stop ends the generation, and the same
   members, leaving ones included, commit their live state. It counts as a recovery.
@@ -66,6 +69,13 @@ and an empty host started 15 s later.
 | Signal to proof | 15.6 s | 15.6 s | 16.4 s |
 | Signal to the last exit | 20.8 s | 20.8 s | 20.7 s |
 | Steps replayed | 0 | 0 | 0 |
+
+The last commit, at step 855, had the reference's digest. In that run every leaving host still stayed for 20 s.
+
+One host of 8 with 2 GB exited 10.1, 13.4, 17.7 and 17.9 s after its signal, with no step replayed. 0.3.0
+needed 46.6 s. The time is that of the commit; the hand-over took 0.08 s in the one run where I read it.
+
+The fault injection ran 56 preemptions in four jobs, 48 of them with another fault, with no violation.
 
 Not covered: a notice that ends during the first stage loses the model if three or more hosts leave. At
 31 GB per host the last commit alone takes most of 30 s. `commit.url` is the remedy there.
