@@ -40,6 +40,10 @@ were replay. The run without the change lost 46 s, with 7 s of replay.
 
 ## Wrong guesses
 
+- The quarter was first taken before the limit of 60 s. With 403 uncommitted steps, priced at the rate during
+  a commit, a destroyed host was awaited for the full 60 s. The limit is now 15 s.
+- In that run a healthy host was then left out too, 2 s after the pause, which is the probe timeout. The logs
+  do not name the pair, so a ping that timed out is an inference. A new broken pair is now probed twice.
 - A leaving host first stayed for 20 s, to add redundancy until the repair. At 2 GB no repair ends in that
   time, and the stay delayed its restart until the others were training. Released right after the hand-over,
   it is back during their restore.

@@ -305,6 +305,13 @@ def test_silent_member_is_awaited_at_most_as_long_as_its_replacement_would_take(
     assert isinstance(decide(4, c={"is_leaving": True}), decisions.Pause)
 
 
+@pytest.mark.parametrize(("is_port_open", "expected_seconds"), [(True, 60), (None, 15)])
+def test_wait_for_a_silent_member_is_bounded(is_port_open, expected_seconds):
+    changes = {"b": {"heartbeat_age_seconds": expected_seconds, "is_port_open": is_port_open}}
+    observation = observe(changes=changes, generation=GenerationView(IDS, replay_seconds=600))
+    assert isinstance(decide_action(observation, POLICY), decisions.Pause)
+
+
 def test_returned_member_ends_a_generation_only_while_that_is_cheaper():
     def decide(replay_seconds, absence_seconds=10, **change):
         change |= {"is_commit_member": True, "returned_seconds": 1}

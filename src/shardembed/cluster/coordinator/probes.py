@@ -1,6 +1,7 @@
 """Connectivity probes between the candidates for a generation. See journal/control-plane.md."""
 
 import random
+from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 
 from shardembed.checkpoint.redundancy.locations import list_candidates
@@ -47,6 +48,9 @@ def probe_agents(
         failed.update(key for key, reply in replies.items() if isinstance(reply, PeerError))
         return {(key, target) for key in replies.keys() - failed for target in replies[key]}
 
+    def is_known(source: str, target: str) -> bool:
+        return (source, target) in known_pairs or (target, source) in known_pairs
+
     def choose_targets(index: int, address: str) -> list[str]:
         if len(addresses) <= MAX_PROBE_TARGET_COUNT:
             return addresses
@@ -57,13 +61,18 @@ def probe_agents(
         return [*suspected[:MAX_PROBE_TARGET_COUNT], *sample, *list_candidates(addresses, index)]
 
     pairs = find_broken_pairs({a: choose_targets(i, a) for i, a in enumerate(addresses)})
-    has_new_pair = any(
-        pair not in known_pairs and pair[::-1] not in known_pairs and pair[1] not in failed
-        for pair in pairs
-    )
+    has_new_pair = any(not is_known(*pair) and pair[1] not in failed for pair in pairs)
     if has_new_pair and len(addresses) > MAX_ALL_PAIRS_AGENT_COUNT:
         alive = [address for address in addresses if address not in failed]
         pairs |= find_broken_pairs({a: list_successors(alive, i) for i, a in enumerate(alive)})
+    # One ping can time out on a link that still drains, and an exclusion moves a host's shards.
+    repeated: defaultdict[str, list[str]] = defaultdict(list)
+    for source, target in pairs:
+        if target not in failed and not is_known(source, target):
+            repeated[source].append(target)
+    if repeated:
+        pairs -= {(source, target) for source in repeated for target in repeated[source]}
+        pairs |= find_broken_pairs(repeated)
     return ProbeResult(
         frozenset(ids_by_address.values()),
         frozenset(ids_by_address[address] for address in failed),

@@ -48,8 +48,8 @@ def get_wait_seconds(
     """Return how long a member may be silent. No host waits while the notice of another runs."""
     if is_port_open is False or any(a.is_leaving for a in select_connected(observation, policy)):
         return 0.0
-    seconds = replacement_seconds * (1 if is_port_open else UNREACHABLE_WAIT_FRACTION)
-    return min(seconds, MAX_WAIT_FRACTION * policy.timeouts.progress_seconds)
+    seconds = min(replacement_seconds, MAX_WAIT_FRACTION * policy.timeouts.progress_seconds)
+    return seconds * (1 if is_port_open else UNREACHABLE_WAIT_FRACTION)
 
 
 def select_lost_members(observation: Observation, policy: Policy) -> list[AgentView]:

@@ -1,0 +1,20 @@
+"""An exclusion needs two failed probes of a pair."""
+
+from shardembed.cluster.coordinator.probes import probe_agents
+from tests.support.control_network import InMemoryNetwork
+
+
+def test_pair_that_fails_one_probe_is_not_reported():
+    network = InMemoryNetwork(4)
+    network.blocked_pairs |= {("1", "2"), ("1", "3")}
+    control_rpc = network.control_clients["0"]
+    start_calls = control_rpc.start_calls
+
+    def repair_link_after_calls(*arguments):
+        (future := start_calls(*arguments)).result()
+        network.blocked_pairs -= {("1", "2")}
+        return future
+
+    control_rpc.start_calls = repair_link_after_calls
+    result = probe_agents(control_rpc, {key: key for key in network.control_clients}, {}, 1)
+    assert {frozenset(pair) for pair in result.broken_pairs} == {frozenset("13")}
