@@ -1,0 +1,102 @@
+# Changing a plan only for a measured gain
+
+## Problem
+
+Release 0.3.0 stopped one job 7 times because the speed of a host had changed, at 13 to 25 s each, and
+another 29 times in 20 minutes because "another plan may be faster". Its review
+([plan-correction.md](plan-correction.md)) weighed 7,000 explanations of one step time and then tried plans.
+It never showed a gain on real machines. And it knew one rate for all links: when one of five dropped to
+60%, the job stayed at 60%.
+
+## Measuring a link
+
+| Option | Outcome |
+|---|---|
+| A longer probe | It had not helped ([scaling.md](scaling.md)), and sees only the start |
+| Bytes per step time | Rejected on paper: all hosts wait for the slowest, so all look alike |
+| The median rate of a host's busy connections | Rejected on paper: it overstates the ratio, since a healthy host's other connections take what the slow one leaves |
+| The sum of those rates, in the slower direction | Chosen. Links of 125 MB/s read 120 to 126, and the one at 60% read 0.57 to 0.64 |
+
+Commits lowered the readings on virtual machines by up to a quarter and doubled the step time, so windows
+omit them.
+
+## The decision
+
+| Question | Chosen | Other options |
+|---|---|---|
+| How to tell a gain from noise | Search under one window and judge under later ones | A fixed threshold: the best plan for noisy rates always looks good under those rates, and more so with more hosts |
+| How long a gain lasts | 20 times as long as it was observed | Waiting until the loss equals the pause is safe, but takes 100 s for the slow link. The rest of the job justifies any change |
+| After a change | It owes its pause until measured steps have repaid it. Each unpaid change quadruples the next observation | |
+| The running plan's time | The lower of its prediction, with the observed micro-batches, and its measurement | The prediction alone promised 30% on 8 machines and delivered about 10%, since steps also [balance themselves](lookahead.md) |
+
+The explanations and the trials are gone. The three files did not shrink (570 lines, from 410), because
+they now also measure links and replace the stops for host speeds.
+
+What went wrong:
+
+- **Shares in proportion to the links were too large.** A host with the share s sends s(1 - s) of the
+  vectors, and as much of the dense model as any other. Of 64 micro-batches, the link at 60% needs 7, not 8.
+  With a margin for commits it gets 6. One run with 8 ended at 79%, and two with 6 at 88% and 89%.
+- **The first window of a slowdown is a mixture.** It read 0.74 to 0.82 for 0.6. A candidate is now replaced
+  when the imbalance grows by 5%, and its successor keeps its evidence.
+- **A search in a thread of the coordinator took 6 to 17 s** on a busy host of 2 cores, with the GIL. It
+  now runs in a process of lower priority, and examines fewer variants.
+- **The first window after a start** has 1.7 times the CPU time, from the first step, and causes up to two
+  needless searches. That is not fixed.
+
+## Results
+
+`python -m benchmarks.planner.link_drop`: 5 hosts of one worker on an idle virtual machine of 8 cores,
+1 Gbit/s, `marketplace` with 6 million rows, default settings. Rates include commits, and are relative to
+the 105 s before the drop.
+
+| Code | Trains with the new plan after | Rate from 120 to 210 s |
+|---|---|---|
+| 0.3.0 | never | 60% |
+| First version | 61 s; 53 s | 88%; 79% |
+| With the margin and the replaced candidate | 57 s; about 65 s | 89%; 87% |
+| With steps that also pass micro-batches | No change of plan: that gave 87% after 30 s, and about 92% between commits | 84% |
+
+The links together have 92% of their earlier rate. The pause was about 10 s, and was repaid within 90 s.
+The last run is one point short of the target of 85%. A new plan might add 5%, which is under the threshold,
+and commits dominate the rest: the slow host stores as many stripes as the others.
+
+Quiet runs of `marketplace` with 28 million rows on 8 virtual machines of 2 cores, whose links read 0.5 to 1.3
+times the median:
+
+| Code | Minutes | Changes | Their cost | Step before; after |
+|---|---|---|---|---|
+| First version | 31 | 1, after 37 s | 15 s, or 0.8% | 0.34 to 0.46 s, partly during commits; 0.30 to 0.31 |
+| With steps that pass micro-batches | 26 | 0 | 0 | |
+
+In the second, one host was reported as 2.3 times slower and kept. Two pairs of 600-step runs with and without
+the review were inconclusive: 2.75 against 2.44 steps/s, and 3.31 against 3.11 without any change of plan.
+
+On 254 one-core hosts, the review changed from `host` to `grid` after 31 s, and steps went from about 0.7 s
+to 0.58. A second change, after a recovery, kept the routes; steps took 0.63 to 0.75 s before it and 0.64
+after it, so it probably did not pay. No change followed in ten minutes.
+
+## Identical starts, and forced plans
+
+Five starts on the 8 machines chose the same routes and relocation, 72.7 to 73.0 kB per sample, and 2 rounds
+(once 3). Their probes read 109 to 133 MB/s. Over 130 steps they trained 2.40, 2.56, 2.61, 2.49 and 2.56
+steps/s, a range of 8%. Runs of 600 steps a few minutes later ranged from 2.4 to 3.3, so the machines vary
+more than that.
+
+Median step in ms of the automatic plan, and of the best of four forced ones (1 or 4 rounds, relocation on or
+off). One run each, of 4 hosts of 2 workers on one machine with 4 million rows. Equal plans differed by up to 7%.
+
+| Workload | 1 Gbit/s | 2.5 Gbit/s |
+|---|---|---|
+| `marketplace` | 377; 383 | 157; 159 |
+| `multihot` | 113; 108 | 62; 58 (the same plan) |
+| `uniform` | 515; 517 | 216; 210 |
+| `mixed` | 89; 88 | 53; 54 |
+| `long_bags` | 167; 164 | 114; 120 (rounds only) |
+| `low_skew` | 209; 208 | |
+| `narrow` | **48; 44** | |
+| `tapered` | 62; 61 | |
+
+`narrow` lost to relocation, whose CPU limit was then [raised](cost-model.md) without another run. One round
+no longer wins on `long_bags`: in two more runs each, it took 124 and 137 ms, and the automatic four 124
+and 136. These runs were not repeated with 4 workers per host at 5 Gbit/s.
