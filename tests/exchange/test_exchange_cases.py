@@ -8,6 +8,7 @@ from shardembed import faults
 from shardembed.errors import NumericError, ReplicaMismatchError
 from shardembed.numerics.gradient_exponents import MAX_BOUND_BITS, TARGET_BOUND_BITS
 from shardembed.training.hooks import CommitFlags
+from shardembed.training.host_trainer import HostTrainer
 from tests.support.hosts import ThreadCluster, build_plan, train_reference
 from tests.support.jobs import create_job
 
@@ -106,6 +107,23 @@ def test_flipped_replica_bit_prevents_the_next_snapshot(
         cluster.train(plan, lambda step, _: CommitFlags(requests_commit=step % 3 == 2))
     assert flipped_steps == [3]
     assert [list(hooks.snapshots) for hooks in cluster.hooks] == [[3]] * HOST_COUNT
+
+
+@pytest.mark.parametrize("is_packed", [False, True])
+@pytest.mark.parametrize("host", [0, 1])
+def test_flipped_dense_bit_names_its_host(cluster, monkeypatch, host, is_packed):
+    """Host 0 owns the parameter. With packing, it sends differences from its corrupt replica."""
+    verify_replicas = HostTrainer.verify_replicas
+
+    def verify_and_flip_bit(trainer, step):
+        verify_replicas(trainer, step)
+        if trainer._routing.host_index == host:
+            trainer._routing.replicas.view(np.uint32)[0] ^= 1
+
+    monkeypatch.setattr(HostTrainer, "verify_replicas", verify_and_flip_bit)
+    plan = build_plan(cluster.layouts, HOST_COUNT, is_packed=is_packed)
+    with pytest.raises(ReplicaMismatchError, match=f"after step 5, .* on host {host} differ"):
+        cluster.train(plan, lambda step, _: CommitFlags(requests_commit=step % 3 == 2))
 
 
 def test_diverging_table_ends_the_job_before_a_snapshot(tmp_path):

@@ -30,6 +30,7 @@ PARSER_NAMES = [
     "requests",
     "vectors",
     "replicas",
+    "differences",
     "block_sums",
     "metrics",
 ]

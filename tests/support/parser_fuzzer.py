@@ -24,6 +24,12 @@ from shardembed.exchange.block_sums import BlockSumLayout
 from shardembed.exchange.owner import build_owner_index, check_message
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.moves import list_queries, read_locations
+from shardembed.exchange.replica_differences import (
+    get_decoded_size,
+    get_difference_capacity,
+    read_differences,
+    write_differences,
+)
 from shardembed.exchange.replica_kernels import (
     get_replica_message_size,
     install_replica_message,
@@ -208,6 +214,22 @@ class ParserFixture:
         message = self.scope.create_array(np.uint8, get_replica_message_size(copies))
         write_replica_message(self.arena.address, sources, copies, self.arena.get_offset(message))
         return message, parse_replicas
+
+    def create_differences_case(self):
+        replicas = self.receiver.replicas
+
+        def parse_differences(message, scope):
+            address = self.arena.address + self.store_messages(b"", message)[0][1]
+            byte_count = get_decoded_size(address, len(message), len(replicas))
+            check_message(-1 if byte_count >= 0 else 1, 2, "replica rows")
+            padded = np.full((3, byte_count), 7, np.uint8)
+            read_differences(address, replicas, padded[1].ctypes.data)
+            assert (padded[::2] == 7).all()
+
+        sources, copies, _ = list_all_copies(self.sender, self.scope)
+        message = np.empty(get_difference_capacity(copies), np.uint8)
+        rows = (self.arena.address, sources, copies, replicas)
+        return message[: write_differences(*rows, message.ctypes.data)], parse_differences
 
     def create_block_sums_case(self):
         layout, row_counts = (

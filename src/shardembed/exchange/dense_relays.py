@@ -70,7 +70,7 @@ class DenseRelays:
         """Do as `add_all_to_all` for the dense round of the requested `gradients`."""
         listed = graph.add_node("list_relayed_gradients", [started], self._list_gradients)
         lists = ("unreduced_gradients", self._argument, 0, 0, priorities)
-        first = graph.add_all_to_all(*lists, listed, [summed], peers=self._first_hop)
+        first = graph.add_all_to_all(*lists, listed, [summed], peers=self._first_hop, is_dense=True)
         group = graph.routing.host_count
         action = TaskKernel(
             row_tasks.reduce_dense_group,
@@ -82,7 +82,9 @@ class DenseRelays:
             "reduce_dense_gradients", [first.received, summed], action, priority=priorities.task
         )
         lists = ("dense_gradients", gradients, graph.routing.round_count, 0, priorities)
-        second = graph.add_all_to_all(*lists, started, [reduced], peers=self._second_hop)
+        second = graph.add_all_to_all(
+            *lists, started, [reduced], peers=self._second_hop, is_dense=True
+        )
         return Transfer(
             graph.add_node("dense_gradients_sent", [first.sent, second.sent]),
             graph.add_node("dense_gradients_received", [reduced, second.received]),

@@ -17,7 +17,7 @@ from shardembed.exchange.replicas import CopyList
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.task_arguments import COPY_LIST, VECTOR_LISTS
-from shardembed.numerics.codec import MIN_BIT_COUNT
+from shardembed.numerics.codec import ABSENT_HEADER, MIN_BIT_COUNT
 from shardembed.system.arena import Scope
 from shardembed.transport.mesh import Mesh
 
@@ -25,6 +25,8 @@ Dependencies = Sequence[Node | Dependency]
 
 # A frame stays in a core's L2 cache from its encoding to its system call.
 FRAME_BYTES = 2**18
+# Up to a fifth of the dense gradients' rows are zero, since they belong to inactive units.
+MIN_DENSE_BIT_COUNT = ABSENT_HEADER + 1
 
 
 class Priorities(NamedTuple):
@@ -117,6 +119,7 @@ class ExchangeGraph(Graph):
         sendable: Dependencies,
         is_reply: bool = False,
         peers: Peers | None = None,
+        is_dense: bool = False,
     ) -> Transfer:
         """Exchange the vectors of one round and route. `indexed` sets their lists.
 
@@ -125,6 +128,7 @@ class ExchangeGraph(Graph):
         routing, route = self.routing, self.routing.route_names[route_index]
         if routing.host_count == 1:
             return Transfer(self.add_node(f"send_{name}", [indexed, *sendable]), indexed)
+        min_bit_count = routing.features.row_bit_count or MIN_BIT_COUNT
         destinations = self._peers[route]
         if peers:
             destinations = self.scope.copy_array(np.array(peers.destinations, np.int64))
@@ -139,7 +143,7 @@ class ExchangeGraph(Graph):
             # The baseline route emulates one message per pair of workers.
             min_frame_count=self.worker_count**2 if route == "direct" else 1,
             is_packed=routing.plan.is_packed,
-            min_bit_count=routing.features.row_bit_count or MIN_BIT_COUNT,
+            min_bit_count=MIN_DENSE_BIT_COUNT if is_dense else min_bit_count,
             row_bit_count=routing.features.row_bit_count * is_reply,
         )
         rest = (settings, functools.partial(build_message_error, "vectors"))
@@ -229,7 +233,10 @@ class ExchangeGraph(Graph):
     def add_publication(
         self, argument: Argument, priorities: Priorities, readable: Dependencies, writable: Node
     ) -> Node:
-        """Copy the rows of a copy list to all replicas. Return the node that installs them."""
+        """Copy the rows of a copy list to all replicas. Return the node that installs them.
+
+        `readable` must follow the previous install, whose values are the base of the differences.
+        """
         settings = create_record(
             self.scope,
             replica_tasks.PUBLICATION,
@@ -237,6 +244,7 @@ class ExchangeGraph(Graph):
             replicas=self.routing.replicas,
             replica_float_count=len(self.routing.replicas),
             running_checksum=self.routing.running_checksum,
+            has_differences=self.routing.plan.is_packed and self.routing.host_count > 1,
         )
         rest = (settings, functools.partial(build_message_error, "replica rows"))
         publish = TaskKernel(

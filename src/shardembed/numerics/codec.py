@@ -6,7 +6,7 @@ bit count, or FLOAT32_HEADER or FLOAT64_HEADER, and bits 6 to 15 the biased expo
 16 values, offset to be non-negative, takes `2 * bit_count` bytes: the low 24 bits (32 if the bit
 count exceeds 31) as whole integers, then one uint16 mask for each higher bit.
 
-Only messages of a job with `training.exchange_bits` have fewer than 24 bits. The whole integers
+Only dense values and messages with `training.exchange_bits` have fewer than 24 bits. Whole integers
 then have 16, 8 or no bits. A header that is just such a bit count means that each column block has
 its own exponent: one byte after the last group, biased as in a float32.
 
@@ -33,7 +33,7 @@ ABSENT_HEADER = 2  # The vector is in another message.
 BIT_COUNT_MASK = 63
 EXPONENT_SHIFT = 6
 EXPONENT_BIAS = 512
-MIN_BIT_COUNT = 24  # In commit files, and in messages without `training.exchange_bits`.
+MIN_BIT_COUNT = 24  # In commit files, and for embeddings without `training.exchange_bits`.
 MAX_MAGNITUDE_BITS = 51
 # Within this range of exponents, scaling a float32 value to an integer or back is exact.
 MAX_FLOAT32_EXPONENT = 90

@@ -81,7 +81,7 @@ class AttemptNodes:
             self.dense = relays.add_hops(graph, index.gradients, priority, started, summarized)
         else:
             dense = ("dense_gradients", index.gradients, len(inputs), 0, priority)
-            self.dense = graph.add_all_to_all(*dense, started, [summarized])
+            self.dense = graph.add_all_to_all(*dense, started, [summarized], is_dense=True)
 
     def add_clearing(self, graph: ExchangeGraph, dependencies: Dependencies) -> Node:
         return graph.add_node(

@@ -35,6 +35,9 @@ class ReplicaGraph:
         )
         checksums = np.frombuffer(b"".join(values), np.uint64).reshape(len(values), -1)
         is_different = (checksums[:, 1:] != checksums[:, 0].sum()).any(axis=1)
+        # An owner's corrupt replica spreads through its differences, but only there was it changed.
+        if (is_changed := checksums[:, 1] != checksums[:, 2]).any():
+            is_different = is_changed
         if len(hosts := np.flatnonzero(is_different)):
             raise ReplicaMismatchError(
                 f"after step {step}, the replicated rows on host {', '.join(map(str, hosts[:8]))} "

@@ -42,14 +42,15 @@ class ValueBits(NamedTuple):
     gradient_sum: float
     moved_weight: float  # `training.exchange_bits` does not round a row that changes its holder.
     dense_gradient: float
+    replica: float
 
 
-PACKED_BITS = ValueBits(26, 28, 24, 28, 26, 36)
+PACKED_BITS = ValueBits(26, 28, 24, 28, 26, 36, 32)
 # Beyond this many dense rows, gradients were measured to pack into fewer bits.
 SMALL_DENSE_ROW_COUNT = 2**10
 LARGE_DENSE_GRADIENT_BITS = 30
 # An unpacked sum of gradients takes 64 bits per value unless it is exact in float32.
-UNPACKED_BITS = ValueBits(32, 32, 32, 52, 32, 64)
+UNPACKED_BITS = ValueBits(32, 32, 32, 52, 32, 64, 32)
 
 
 class ShardShapes(NamedTuple):
@@ -224,7 +225,7 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
         reply_bytes=(bag_requests * pooled + row_requests * weight) * (1 - moving),
         gradient_bytes=gradient_bytes * (1 - moving),
         id_bytes=ID_BYTES * requested_rows + REQUEST_BYTES * request_counts,
-        replica_update_bytes=replica_updates * (REPLICA_HEADER_BYTES + 4 * columns),
+        replica_update_bytes=replica_updates * (REPLICA_HEADER_BYTES + bits.replica * columns / 8),
         block_sum_bytes=block_sum_bytes,
         relocated_bytes=shared_row_bytes + move_bytes + location_bytes,
         shared_row_bytes=shared_row_bytes,

@@ -1,4 +1,4 @@
-"""The bytes of each host where the relays of the grid copy or add values, not only forward them."""
+"""The bytes that the relays of the grid forward, copy and add."""
 
 import functools
 
@@ -29,6 +29,13 @@ def sum_by_column(values: FloatArray) -> FloatArray:
 
 def count_column_hosts(host_count: int) -> FloatArray:
     return sum_by_column(np.ones(host_count))
+
+
+@functools.cache
+def compute_forwarded_fraction(host_count: int) -> float:
+    """Return the fraction of the pairs of hosts that are two hops apart."""
+    pair_count = (sum_by_relay(np.ones(host_count)) - 1) @ (count_column_hosts(host_count) - 1)
+    return float(pair_count) / (host_count * (host_count - 1))
 
 
 def compute_broadcast_bytes(owned_bytes: FloatArray) -> FloatArray:

@@ -25,7 +25,7 @@ from shardembed.storage.plan import Plan
 # Interface bytes per payload byte: TCP/IP headers and acknowledgements.
 LINK_OVERHEAD_FACTOR = 1.005
 MESSAGE_HEADER_BYTES = 200
-# Managers give shared rows to users that are not late (training/host_delays.py). That changes the
+# Managers give shared rows to users that are not late (training/load_control.py). That changes the
 # bytes which a host serves for them by up to this fraction.
 HELD_BYTES_RANGE = 0.75
 LEVELING_STEP_COUNT = 20
@@ -55,7 +55,7 @@ def get_hop_count(profile: AccessProfile, route: Route) -> float:
     """Return the mean number of links that a payload crosses."""
     if route != "grid" or profile.host_count == 1:
         return 1.0
-    return 2 - get_peer_count(profile, route) / (profile.host_count - 1)
+    return 1 + relays.compute_forwarded_fraction(profile.host_count)
 
 
 def compute_sample_bytes(profile: AccessProfile) -> float:
@@ -149,7 +149,7 @@ class TrafficModel:
         bits = get_value_bits(profile, self.plan.is_packed)
         header_bytes = VECTOR_HEADER_BYTES + ID_BYTES + REQUEST_BYTES
         gradients = dense_rows * (header_bytes + bits.dense_gradient * width / 8)
-        parameters = dense_rows * (REPLICA_HEADER_BYTES + 4 * width)
+        parameters = dense_rows * (REPLICA_HEADER_BYTES + bits.replica * width / 8)
         parameters = parameters + self.sum_by_host(self.loads.replica_update_bytes)
         has_samples = (profile.sample_shares > 0).astype(np.float64)
         if is_grid := route == "grid":
