@@ -288,6 +288,7 @@ def test_changed_traffic_gets_a_new_plan_at_a_commit(harness):
     )
     command = harness.start_train(2, "--link-bandwidth", "10mbit")
     assert "plan" in harness.wait_for_event("stop_requested")["reason"]
+    assert harness.read_events("load_measured", has_drifted=True)
     start = harness.wait_for_event("training_started", generation=2)
     assert start["step"] == harness.read_events("training_paused")[0]["step"]
     harness.wait_for_event("step_committed", lambda event: event["step"] > start["step"])

@@ -97,8 +97,9 @@ def test_user_model_has_the_scores_of_predict(tmp_path, sample_count):
     assert index.is_batch_size_fixed == (sample_count == "len(dense)")
 
 
-def test_user_model_runs_without_the_trainer_and_its_source(tmp_path):
-    samples = train_user_model(tmp_path, "len(dense)")
+@pytest.mark.parametrize("sample_count", ["len(dense)", "embeddings.sample_count"])
+def test_user_model_runs_without_the_trainer_and_its_source(tmp_path, sample_count):
+    samples = train_user_model(tmp_path, sample_count)
     run_command("export-serving", tmp_path / "model", "--output", tmp_path / "serving")
     output = subprocess.check_output(
         [sys.executable, "-c", SERVER_SOURCE],

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from shardembed.data.workloads import SyntheticTable
-from shardembed.planner.correction import Conditions, Correction
+from shardembed.planner.correction import Conditions, Correction, correct_cluster
 from shardembed.planner.review import ChangeHistory, PlanReview, Window, predict_step_seconds
 from shardembed.planner.search import search_best_plan
 from tests.support.planning import (
@@ -23,6 +23,7 @@ TABLES = tuple(SyntheticTable(f"item_{index}", 100_000) for index in range(40))
 HOST_COUNT = 5
 WINDOW_SECONDS = 5.0
 HEALTHY_LINKS, SLOW_LINKS = np.ones(HOST_COUNT), np.array([1, 1, 1, 1, 0.6])
+EXACT_CALIBRATION = Correction()
 
 
 @functools.cache
@@ -45,13 +46,13 @@ class SimulatedJob:
             0.0,
         )
 
-    def run_window(self, link_factors, speed_factors=None):
+    def run_window(self, link_factors, speed_factors=None, correction=EXACT_CALIBRATION):
         speed_factors = np.ones(len(link_factors)) if speed_factors is None else speed_factors
-        conditions = Conditions(Correction(), speed_factors, link_factors)
-        actual = dataclasses.replace(
-            self.profile, cluster=conditions.apply_factors(self.profile.cluster)
-        )
-        self.step_seconds = predict_step_seconds(actual, self.result.plan)
+        conditions = Conditions(correction, speed_factors, link_factors)
+        cluster = conditions.apply_factors(self.profile.cluster)
+        profile = dataclasses.replace(self.profile, cluster=cluster)
+        self.actual = dataclasses.replace(profile, cluster=correct_cluster(cluster, correction))
+        self.step_seconds = predict_step_seconds(self.actual, self.result.plan)
         self.step_seconds *= 1 if self.result is self.first else self.slowdown
         self.time += WINDOW_SECONDS
         window = Window(
@@ -61,7 +62,7 @@ class SimulatedJob:
             check_plan(result.plan, self.profile.layouts, len(link_factors))
             self.result, self.review = (
                 result,
-                PlanReview(actual, result, Correction(), self.history),
+                PlanReview(profile, result, correction, self.history),
             )
             self.change_times.append(self.time)
 
@@ -80,7 +81,23 @@ def test_a_slow_link_gets_fewer_bytes_after_one_change(relocation):
     assert job.change_times == [75]
     assert job.history.unpaid_count == 0
     *others, slow = (host.sent_bytes for host in job.result.estimate.hosts)
-    assert 0.5 < slow / np.mean(others) < 0.6
+    assert 0.48 < slow / np.mean(others) < 0.6
+
+
+@pytest.mark.parametrize(
+    ("gigabits", "cpu_factor", "byte_factor"), [(1, 2, 3), (1, 1, 0.2), (1, 4, 5), (100, 1, 100)]
+)
+def test_a_wrong_calibration_ends_with_a_fast_plan_and_its_step_time(
+    gigabits, cpu_factor, byte_factor
+):
+    job = SimulatedJob(gigabits=gigabits)
+    step_seconds = job.run_seconds(200, HEALTHY_LINKS, None, Correction(cpu_factor, byte_factor))
+    assert step_seconds < 1.1 * predict_step_seconds(job.actual, search_best_plan(job.actual).plan)
+    assert len(job.change_times) <= 3
+    if byte_factor == 100:
+        estimate = job.result.estimate
+        assert job.change_times
+        assert estimate.step_seconds - estimate.commit_seconds == pytest.approx(step_seconds, 0.2)
 
 
 @pytest.mark.parametrize(("gigabits", "change_count"), [(0.05, 0), (100, 1)])

@@ -178,9 +178,9 @@ def test_four_hosts_are_balanced_within_one_percent():
 
 
 def count_aggregated_messages(plan):
-    """Return one per pair of hosts for each round of vectors, and for each other phase."""
-    other_phase_count = 8 if plan.relocation_pool_row_count else 4
-    return plan.host_count * (plan.host_count - 1) * (2 * plan.round_count + other_phase_count)
+    """Return one per pair of hosts for each phase, with at most two rounds of vectors."""
+    phase_count = 2 * min(plan.round_count, 2) + (8 if plan.relocation_pool_row_count else 4)
+    return plan.host_count * (plan.host_count - 1) * phase_count
 
 
 @pytest.mark.parametrize(

@@ -88,8 +88,12 @@ def compute_reference(job):
     return digests, evaluations
 
 
+def draw_random_plans(rng, layouts, seed):
+    return [hosts.draw_plan(rng, layouts, 3 - i % 3) for i in range(PLANS_PER_JOB)]
+
+
 def draw_mixed_plans(rng, layouts, seed):
-    plans = [hosts.draw_plan(rng, layouts, 3 - i % 3) for i in range(PLANS_PER_JOB)]
+    plans = draw_random_plans(rng, layouts, seed)
     # Without replicas, the updates of column shards can be late.
     return [*plans, hosts.build_plan(layouts, 3, 2, 2, {"scheme": SCHEMES[seed % 2]})]
 
@@ -106,7 +110,18 @@ def draw_grid_plans(rng, layouts, seed):
     return [plans[0], replace(plans[1], tables=tables, micro_batch_counts=(3, 0, 2, 3, 4, 0, 0))]
 
 
-CASES = [(seed, [3, 4, 2], draw_mixed_plans) for seed in range(len(MODELS))]
+def use_large_cluster_settings(monkeypatch):
+    tuning = MeshTuning(background_bytes=1, min_background_bytes=1)  # One frame at a time.
+    monkeypatch.setattr(hosts, "connect_meshes", functools.partial(connect_meshes, tuning=tuning))
+    monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", 1)
+    monkeypatch.setattr(split_rows, "HOSTS_PER_STRIPE", 1)
+
+
+CASES = [
+    (seed, [3, 4, 2], draw_plans)
+    for seed in range(len(MODELS))
+    for draw_plans in (draw_random_plans, draw_mixed_plans)
+]
 # A compiled model, and one in PyTorch with clipping.
 CASES += [(seed, [2, 1, 2, 1, 1, 1, 1], draw_grid_plans) for seed in (0, 1)]
 
@@ -128,10 +143,8 @@ def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed, worker_c
     monkeypatch.setenv(task_delays.SEED_VARIABLE, str(seed))
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     monkeypatch.setattr(hosts, "RecordingHooks", DelayedHooks)
-    tuning = MeshTuning(background_bytes=1, min_background_bytes=1)  # One frame at a time.
-    monkeypatch.setattr(hosts, "connect_meshes", functools.partial(connect_meshes, tuning=tuning))
-    monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", 1)
-    monkeypatch.setattr(split_rows, "HOSTS_PER_STRIPE", 1)
+    if draw_plans is not draw_random_plans:  # Those keep the defaults of a small cluster.
+        use_large_cluster_settings(monkeypatch)
     monkeypatch.setattr(HostTrainer, "train", train_and_evaluate)
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     with hosts.ThreadCluster(job, worker_counts) as cluster:
