@@ -40,7 +40,7 @@ def test_reference_and_evaluate_report_grouped_auc_and_normalized_entropy(tmp_pa
     assert "evaluation.group_column" in result.stderr and "'query'" in result.stderr
     assert "only 8 steps" in result.stdout and "4 micro-batches for 5 workers" in result.stdout
     (eval_path,) = (tmp_path / "eval").iterdir()
-    keys = np.random.default_rng(0).choice([None, *map("query {}".format, range(40))], 300)
+    keys = np.random.default_rng(0).choice([None, "NA", *map("query {}".format, range(39))], 300)
     samples = pq.read_table(eval_path).append_column("query", pa.array(keys))
     pq.write_table(samples, eval_path, row_group_size=70)
     metrics = run_reference(load_job(path), tmp_path / "model")["eval_metrics"]
