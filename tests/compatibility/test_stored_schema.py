@@ -12,12 +12,14 @@ import msgspec
 from msgspec import inspect
 
 from shardembed.checkpoint.format.records import CommitHead, Manifest
+from shardembed.checkpoint.relocation.slot_map import StoredSlotMap
 from shardembed.cluster.agent.state_directory import DiskIdentity
 from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
 from shardembed.config import stored_job
 from shardembed.config.job import Job
 from shardembed.export.index import ExportIndex
+from shardembed.export.serving.index import ServingIndex
 from shardembed.telemetry.outcome import Outcome
 
 RECORD_TYPES = {
@@ -30,6 +32,8 @@ RECORD_TYPES = {
     "generation": GenerationRecord,
     "outcome": Outcome,
     "disk": DiskIdentity,
+    "slot_map": StoredSlotMap,
+    "serving": ServingIndex,
 }
 SCHEMA_PATH = Path(__file__).with_name("stored-schema.json")
 
