@@ -238,6 +238,7 @@ class Scenarios(FaultInjector):
     def hang_agent_thread(self):
         """One thread hangs while the agent's heartbeats and lease continue."""
         (host,) = self.choose_members(1)
+        start_time = time.time()
         host.arm_trigger(point := self.rng.choice(["cluster.step", "commit.fsync"]), "block")
         if self.wait_for_trigger(host):
             self.testbed.wait_for_recovery(
@@ -245,6 +246,9 @@ class Scenarios(FaultInjector):
             )
         host.disarm_trigger()
         self.testbed.wait_for_commit()
+        # A host whose fsync hangs has a degraded disk, and stays out for at least 5 minutes.
+        if point == "commit.fsync" and self.is_penalized(host, start_time, resource="disk"):
+            self.restart_straggler(host)
 
     @register_scenario(4)
     def isolate_hosts(self):
@@ -480,11 +484,12 @@ class Scenarios(FaultInjector):
             send_signal(processes, signal.SIGCONT)
             time.sleep(SLOW_HOST_SLICE_SECONDS)
         self.require_no_recovery(start_time)
-        findings = self.testbed.record.list_events("straggler_found")
-        if any(
-            e["expiry_time"] and e["name"] == host.name and e["time"] > start_time for e in findings
-        ):
+        if self.is_penalized(host, start_time):
             self.restart_straggler(host)
+
+    def is_penalized(self, host, start_time, **fields):
+        findings = self.testbed.record.list_events("straggler_found", start_time, **fields)
+        return any(event["expiry_time"] and event["name"] == host.name for event in findings)
 
     def lose_packets(self):
         (host,) = self.choose_members(1)
