@@ -72,3 +72,10 @@ on one busy core, with the weight stored as in `nn.Linear`:
 
 The limit is now 32. Attention calls MKL without the dispatcher, so its products cannot be replaced from
 Python. They are 95 of the attention model's 460 us per sample; `mm` and `addmm` are 250.
+
+## Weight gradients without zeros
+
+Skipping zero factors suits layers after a ReLU, but the cross layers of `dcn_v2` have none. Six outputs
+with at least 43 nonzero factors of 64 each now share one register tile, which reads the panel once. A
+prototype with its own tile code took the weight gradients from 434 to 370 us per sample in paired steps.
+The version that reuses `add_tile_product` has the reference's bits, and was not timed.

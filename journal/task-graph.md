@@ -86,6 +86,12 @@ Microseconds per sample on one core. In a running job they take about 1.6 times 
 We blamed a chain of increments for the time of the updates, from a profile that was cut too short. The
 hot instruction was a cache miss. In whole steps these gains are within the noise.
 
+Later, a pooled table with one row block and at least 4 IDs per bag got a loop per bag, and owners began
+to keep one gradient reference per request instead of per row. On `long_bags` with 2 hosts of 4 workers,
+listing the requests fell from 17.2 to 7.2 us per sample, and indexing the owned rows from 27.0 to 23.4.
+That is one run each, and the second machine state was worse: its other tasks took 7% to 45% longer.
+`multihot`, whose long bags are split by rows, did not gain.
+
 ## Row updates
 
 On real lists, an update took 27.5 us per sample, 20.0 with all rows in the cache, and 17.5 without

@@ -98,11 +98,13 @@ def create_commit(testbed, training_seconds, saved_directory):
 
 def measure_recovery(scenarios, kind):
     testbed = scenarios.testbed
-    victim = testbed.get_coordinator()
+    failed_host = testbed.get_coordinator()
     if not kind.startswith("coordinator"):
-        victim = scenarios.rng.choice([host for host in testbed.hosts if host is not victim])
-    survivors = [host for host in testbed.hosts if host is not victim]
-    fault_time = inject_fault(scenarios, kind, victim)
+        failed_host = scenarios.rng.choice(
+            [host for host in testbed.hosts if host is not failed_host]
+        )
+    survivors = [host for host in testbed.hosts if host is not failed_host]
+    fault_time = inject_fault(scenarios, kind, failed_host)
     received_bytes = {host: read_received_bytes(host) for host in survivors}
     start = wait_for_event(testbed, "training_started", fault_time)
     max_bytes = max(read_received_bytes(host) - received_bytes[host] for host in survivors)

@@ -55,7 +55,7 @@ def run_control_command(harness, etcd, *arguments):
     return harness.start_command(*arguments, *options).wait_for_exit()
 
 
-def test_first_start_waits_for_min_hosts_and_a_latecomer_gets_the_result(harness, etcd):
+def test_first_start_waits_for_min_hosts_and_a_late_host_gets_the_result(harness, etcd):
     harness.write_job()
     agents = {name: harness.start_agent(name, etcd, 3) for name in "ab"}
     harness.wait_for_event("waiting", lambda event: event["reason"].startswith("2 of the 3"))

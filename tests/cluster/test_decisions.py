@@ -127,7 +127,7 @@ def test_restart_does_not_wait_for_hosts_that_the_previous_generation_lacked():
     assert isinstance(decide_action(without_record, POLICY), decisions.Wait)
 
 
-def test_latecomer_joins_at_a_commit_unless_it_is_a_spare():
+def test_late_host_joins_at_a_commit_unless_it_is_a_spare():
     observation = observe("abcde", {"e": {"has_trained": False}}, generation=GenerationView(IDS))
     assert decide_action(observation, POLICY) == decisions.Preload((*IDS, "e"))
     observation = replace(observation, generation=GenerationView(IDS, preloaded_ids=(*IDS, "e")))

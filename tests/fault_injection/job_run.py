@@ -78,14 +78,14 @@ def finish_job(scenarios, output_directory):
     # An agent reaches the export points at its start too, when it checks the output directory.
     testbed.wait_until(lambda: testbed.record.list_generations(start_time), "the last generation")
     if len(hosts) > REDUNDANT_HOST_COUNT:
-        victim, point = hosts[0], rng.choice(EXPORT_POINTS)
-        victim.arm_trigger(point, "pause")
+        target, point = hosts[0], rng.choice(EXPORT_POINTS)
+        target.arm_trigger(point, "pause")
     for host in hosts:
         host.may_exit = True
 
     def have_exited():
-        if len(hosts) > REDUNDANT_HOST_COUNT and victim.process and victim.has_trigger_fired():
-            scenarios.kill_hosts("kill_during_export", [victim], point=point)
+        if len(hosts) > REDUNDANT_HOST_COUNT and target.process and target.has_trigger_fired():
+            scenarios.kill_hosts("kill_during_export", [target], point=point)
         return all(host.process.poll() is not None for host in hosts if host.process)
 
     testbed.wait_until(have_exited, f"the end of the job at step {last_step}")

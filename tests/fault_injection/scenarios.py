@@ -319,7 +319,7 @@ class Scenarios(FaultInjector):
 
     @register_scenario(2)
     def corrupt_disk(self):
-        """Corruption files under a running agent, and lose another disk so that they are needed."""
+        """Corrupt files under a running agent, and lose another disk so that they are needed."""
         corrupt, lost = self.choose_members(2)
         corrupt.disk.corrupt_files(self.rng)
         self.record_fault("corrupt_disk", corrupt)
