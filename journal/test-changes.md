@@ -40,6 +40,7 @@ The product passes all restored tests.
 | `data/test_ids.py` | `N/A` replaces `NA` as a null | `NA` has its own tests |
 | `training/test_random_plans.py` | Three seeds of four use late updates | The others and `training/test_compiled_tasks.py` keep the default |
 | `fault_injection/record.py` | A replaced generation may start late | Only if it is incomplete and finishes no step. Six cases show that everything else is still a violation, and a start beyond the commit is a new one |
+| `fault_injection/scenarios.py`, hung fsync | The host is restarted afterwards if it was penalized for its disk | The recovery and the next commit are required first. Without the restart, the next scenario waits for the documented penalty of 5 minutes |
 | `fault_injection/injected_bugs.py` | The missing fence spares only stopped workers | A smaller bug is harder to detect |
 
 ## Obsolete
