@@ -3,6 +3,63 @@
 [task-graph.md](task-graph.md) has the design of 0.3.0's engine. This file has the side-by-side runs behind
 `docs/performance.md`. Rates are committed samples per second.
 
+## 0.4.0 against 0.3.0, without faults
+
+0.4.0 is not measurably slower than 0.3.0 (`3c57426`). Both comparisons alternated the releases on an otherwise
+idle 32-core EPYC virtual machine, 0.3.0 first, without warm-up runs. No reference ran. On `marketplace` (4 hosts
+of 4 workers, 5 Gbit/s), the digests of both releases were equal.
+
+### Runs of 32 s
+
+Revision `2e98d78`. The first `marketplace` run of each release was cold.
+
+| Case | Release | Rate, each run | Median rate | Median step of each run, ms |
+|---|---|---|---|---|
+| `marketplace` | 0.3.0 | 18,989; 29,225; 28,387 | 28,387 | 129; 118; 122 |
+| `marketplace` | 0.4.0 | 20,018; 27,373; 21,258 | 21,258 | 133; 124; 118 |
+| `multihot` | 0.3.0 | 53,961; 71,662; 65,375 | 65,375 | 55.1; 43.3; 45.0 |
+| `multihot` | 0.4.0 | 74,829; 61,446; 73,874 | 73,874 | 46.3; 46.8; 47.7 |
+
+0.4.0's median on `marketplace` was 25% lower, although its slow third run had its shortest steps. The guesses
+were a plan change, a slow last commit and first-touch page faults. The events of these runs were not kept.
+
+### Runs of 75 s, with timelines
+
+Revision `7a2fd34`, 605 steps. `run_product` was patched to keep the hosts' events.
+
+```sh
+python -m benchmarks.throughput.compare marketplace --systems shardembed --no-reference --no-export \
+  --seed 72 --repeats 1 --seconds 75 --commit-seconds 25
+```
+
+"Steps" is the time from `training_started` to the last step, estimated from `progress` events that are 2 s
+apart. "Last commit" is the rest of the run, in which no step runs. Periodic commits overlap the steps.
+
+| Release | Run | Rate | Step p50, p99, ms | Steps, s | Periodic commits, s | Last commit, s | Peak GiB |
+|---|---|---|---|---|---|---|---|
+| 0.3.0 | 1 | 24,112 | 134, 257 | 88.5 | 7.9; 7.5; 8.6 | 14.5 | 16.1 |
+| 0.3.0 | 2 | 28,938 | 127, 225 | 82.7 | 7.7; 21.1; 7.5 | 3.1 | 16.2 |
+| 0.3.0 | 3 | 27,675 | 134, 234 | 85.6 | 7.8; 20.9; 10.4 | 4.1 | 16.2 |
+| 0.3.0 | 4 | 30,326 | 119, 226 | 77.9 | 8.7; 14.4 | 4.0 | 15.7 |
+| 0.4.0 | 1 | 29,033 | 113, 231 | 74.0 | 8.5; 18.6 | 11.6 | 16.3 |
+| 0.4.0 | 2 | 30,446 | 124, 220 | 77.7 | 7.3; 20.5 | 4.0 | 16.4 |
+| 0.4.0 | 3 | 29,166 | 118, 231 | 77.3 | 7.7; 11.5 | 8.0 | 16.5 |
+| 0.4.0 | 4 | 24,540 | 137, 249 | 86.6 | 8.7; 7.4; 7.3 | 14.7 | 16.0 |
+
+- The median rates are 28,307 for 0.3.0 and 29,100 for 0.4.0. The ratio of 1.03 is no gain: each release's runs
+  span about 20%, so a difference of a few percent in either direction is undetectable.
+- The time outside ordinary steps is the last commit, which takes 3 to 15 s in 0.3.0 and 4 to 15 s in 0.4.0.
+  That spread would explain the slow run of 32 s, which is an inference from these runs.
+- No run had a plan change, a pause, a stop request or a straggler. The first step ended within 1.3 s, which
+  rules out first-touch page faults at the start.
+- The last commit took 8 s or more in three runs of 0.4.0 and one of 0.3.0. The other four runs had a slow second
+  commit instead. The sum of the two commits has a median of 23 s in both releases.
+- Why a commit is slow was not measured. Steps are only a little slower during a slow periodic commit, and the
+  four hosts write 20 to 25 GB per run to one disk, so the disk is the likely limit. To test that, record the
+  disk's write rate and `fsync` times, or put `--work-directory` on a tmpfs.
+- The slowest run of each release also had slower compute between commits, about 100 ms per step against mostly
+  70 to 95 ms in the others.
+
 ## 0.3.0, main cases
 
 Revision `6c936dd`, seed 507562668, on 16 cores of an idle EPYC of family 25. The order was 0.3.0, 0.2.0,
