@@ -268,8 +268,94 @@ load of 35 to 110. Reading found no missing edge or lost wake-up.
 | A restart after `stop` needs `resume`; a rewritten text file is listed again; clipping uses one norm per step | They follow intended changes |
 | The commit cost excludes noise | Removed with that subtraction, and not restored. It affects only the interval |
 
+## Release 0.4.0
+
+Commit on failure, local rollback, deferred repair, hand-over, adoption and the relays of the grid were
+new. A model that had written none of them read the recovery code and ran two passes, the second on the
+finished code (`7a2fd34`). Neither reading nor the runs found a defect of the product. Two checks were
+wrong.
+
+Besides P1 to P5, the promises were: a commit survives two lost disks and a power loss on all;
+redundancy is whole at the first commit after a loss; any number of leaving hosts count as one loss and
+exit with status 75; a corrupt replica reaches no commit; a replaced coordinator commits nothing; and a
+job that lacks files waits and names them.
+
+### Checks that were wrong
+
+| Report | Cause | Replacement |
+|---|---|---|
+| P1 and fencing: generation 47 started at step 6813 after 48 had committed 6898 | The coordinator was paused during the restore. It resumed, started its own host, and was refused 35 ms later. No protocol can prevent that event | A late generation is dated just before its successor, and checked there, only if it is incomplete, finishes no step, and its hosts missed the successor |
+| P5, seed 730: no generation with all 6 hosts within 150 s | An earlier blocked fsync had made one host a disk straggler, which stays out for 5 minutes. The other five kept committing | That scenario restarts a penalized host, as the slow-host scenario does. The same seed then passed, with the same penalty |
+
+[test-changes.md](test-changes.md) has the independent verdicts on both.
+
+### Separate machines
+
+Three jobs at a time ran on 8 virtual machines of 2 cores, each with 2 workers per host and its own
+single-member etcd on a ninth machine. A job had 54 MB of weights, a batch of 1,000 and a progress
+timeout of 20 s. The plans were relocation with a dedicated coordinator; the grid route with hot rows,
+early replies and parity; and column shards with a coordinator and a standby.
+
+Each job drew a fault every 11 or 13 s, without waiting for the recovery from the previous one, so some
+faults hit starting agents. Only disk losses were spaced, by 45 s and two commits. The faults of whole
+machines came on top and hit all three jobs.
+
+| | `c6419d8` | `2e98d78` | `7a2fd34` |
+|---|---|---|---|
+| Drawn faults | 117 | 116 | 203 |
+| Power loss on one machine, and on all 8 | 2, 2 | 1, 1 | 2, 2 |
+| Partitions of machines; etcd suspended for 12 s | 0; 0 | 2; 1 | 2; 1 |
+| Two machines destroyed at once: seconds until training starts | | 4.4 to 6.2 | 4.8 to 5.4 |
+| Generations, adoptions, hand-overs | 119, 5, 8 | 100, 7, 10 | 196, 18, 13 |
+| Commits, all with the reference's digest and sample count | 322 | 336 | 576 |
+| Longest time between two commits, around a power loss on all | 48 s | 53 s | 46 s |
+
+| Drawn faults | First two runs | `7a2fd34` |
+|---|---|---|
+| Workers killed or crashed | 80 | 81 |
+| Agents or the coordinator killed | 43 | 36 |
+| Second fault in the undo, the commit after a failure, or a restore | 35 | 24 |
+| Suspensions | 20 | 21 |
+| Partitions | 30 | 19 |
+| SIGTERM to 1 to 4 hosts, mostly with deleted disks | 20 | 15 |
+| One or two hosts silently lost with their disks | 5 | 7 |
+
+No agent exited by itself or printed a traceback. With three or four hosts unreachable, the jobs named
+the missing files, and continued from the reported step when hosts returned.
+
+### One machine
+
+The runs shared 32 cores with other work, at a load of 10 to 120.
+
+| Jobs | `c6419d8` to `2916f69`: jobs, faults, commits | `7a2fd34` |
+|---|---|---|
+| Random, with `--features`, seeds from 701 and from 801 | 14, 372, 3,729 | 12, 327, 2,042 |
+| `commit.url` on a shared directory | 2, 44, 648 | 1, 22, 145 |
+| Schedules from reading, on 7 hosts | 4, 195, 914 | 2, 99, 354 |
+| 8 hosts with `--coordinator-hosts 2`, with faults during adoptions | 2, 47, 612 | 4, 97, 838 |
+| A flipped replica bit, then a killed worker | 3, 90, 99 | 2, 60, 66 |
+| `fail_during_commit_on_failure` with `commit.pre_images = true` | | 2, 43, 139 |
+
+The only violation was that of seed 730. The schedules from reading were:
+
+- Two lost disks, and two more right after the first commit, which could be a commit on failure.
+- A lost disk right after the last leaving host has exited.
+- All hosts replaced by empty ones in two waves, with staggered notices.
+- SIGTERM to four hosts while they start after a power loss on all.
+- A power loss on all at the head update of a commit on failure, with an emptied etcd or two lost disks.
+- Six worker kills within 3 s, and a worker kill while another host is suspended.
+
+In the first pass, `fail_during_commit_on_failure` never reached its second fault. Most jobs that drew
+it had `no_pre_images` and rolled back. Only the counts by kind showed that, hence the last row. The
+scripts of the added schedules and of the separate machines are not kept.
+
 ## Not covered
 
 Clock skew, TLS, warm starts, an export on separate machines, and an injected bug in the metadata
 store's comparisons. The campaign itself has no spares and no S3. For 0.3.0, neither the whole of
 `check_faults.sh` nor this check on separate machines was run.
+
+For 0.4.0, the check had at most 9 hosts, small tables and no invalid rows. It did not run the injected
+bugs or `check_faults.sh` as a whole, and did not record whether a micro-batch was passed between hosts
+at a fault. No SIGTERM arrived before an agent had installed its handler. By reading, such an agent exits
+without a hand-over.
