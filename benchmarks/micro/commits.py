@@ -93,7 +93,7 @@ class Host:
         if self.index == 0:
             print(json.dumps({"phase": phase, **result}), flush=True)
 
-    def restore(self, host_count: int) -> None:
+    def restore_shards(self, host_count: int) -> None:
         """Restore on the first `host_count` hosts, without the files of the others."""
         self.generation += 1
         owners = [
@@ -119,7 +119,7 @@ class Host:
         self.gather(0, int)
         digest = 0
         if self.index < host_count:
-            digest = self.checkpointer.restore(self.generation, self.store, plan, self.index)
+            digest = self.checkpointer.restore_shards(self.generation, self.store, plan, self.index)
         digests = self.gather(digest, int)
         if self.index == 0:
             self.coordinator.check_digests(digests)
@@ -160,7 +160,7 @@ class Host:
     def run(self) -> None:
         arguments, checkpointer = self.arguments, self.checkpointer
         with self.measure("initialization"):
-            self.restore(arguments.hosts)
+            self.restore_shards(arguments.hosts)
         steps = [self.draw_keys() for _ in range(40)]
         self.change_all_rows()
         with self.measure("steps without a commit") as result:
@@ -175,13 +175,13 @@ class Host:
         checkpointer.maintainer.wait_for_deletions()
         self.change_all_rows()
         with self.measure("rollback of all rows"):
-            self.restore(arguments.hosts)
+            self.restore_shards(arguments.hosts)
         with self.measure("rollback of no row"):
-            self.restore(arguments.hosts)
+            self.restore_shards(arguments.hosts)
         if arguments.hosts > 1:
             self.change_all_rows()
             with self.measure("rollback of all rows, and loss of a host"):
-                self.restore(arguments.hosts - 1)
+                self.restore_shards(arguments.hosts - 1)
         checkpointer.close()
 
 

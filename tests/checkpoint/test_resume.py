@@ -51,7 +51,7 @@ class ResumingCluster(RelocatingCluster):
         self.coordinator = CommitCoordinator(checkpointers[0], self.head, inventories)
         addresses = [host.server.address for host in self.members]
         self.coordinator.begin_generation(self.generation, plan, addresses)
-        digests = [each.resume(i, host_moves[i]) for i, each in enumerate(checkpointers)]
+        digests = [each.resume_rows(i, host_moves[i]) for i, each in enumerate(checkpointers)]
         if self.step == self.head.step:
             self.coordinator.check_digests(digests)
         self.check_rows()

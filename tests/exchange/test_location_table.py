@@ -11,7 +11,7 @@ from shardembed.exchange.relocation.location_kernels import ACCESS, READ, SEND_E
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.move_kernels import decode_order
 from shardembed.exchange.relocation.moves import list_queries, read_locations
-from shardembed.exchange.requester_kernels import NO_KEY
+from shardembed.exchange.request_lists import NO_KEY
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import HEADER_BITS, ROW_MASK
 from shardembed.storage.shards import ShardStore

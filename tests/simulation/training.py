@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardembed.checkpoint.redundancy import maintenance
-from shardembed.cluster.agent import generation_executor, main, supervisor
+from shardembed.cluster.agent import command_handler, main, supervisor
 from shardembed.cluster.common import clock, host
 from shardembed.config.host_grid import HostGrid
 from shardembed.errors import AbortedError, PeerError
@@ -212,9 +212,9 @@ def replace_training(steps):
     supervisor.PASS_SECONDS = maintenance.POLL_SECONDS = steps.step_seconds
     clock.TICK_SECONDS, clock.MAX_TICK_SECONDS = steps.step_seconds, 5 * steps.step_seconds
     main.Workers = SimulatedWorkers
-    generation_executor.Mesh = functools.partial(SimulatedMesh, steps)
-    generation_executor.HostTrainer = SimulatedTrainer
-    generation_executor.ResourceMeter = lambda *_: None
-    generation_executor.measure_link = lambda *_: LinkDescription()
+    command_handler.Mesh = functools.partial(SimulatedMesh, steps)
+    command_handler.HostTrainer = SimulatedTrainer
+    command_handler.ResourceMeter = lambda *_: None
+    command_handler.measure_link = lambda *_: LinkDescription()
     host.load_agent_kernels = host.load_input_kernels = lambda *_: None
     memory.MIN_SNAPSHOT_BYTES = 2**16  # Each agent touches this much.

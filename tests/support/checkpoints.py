@@ -225,7 +225,9 @@ class CheckpointCluster:
 
         def restore_host(index):
             host = self.members[index]
-            return host.checkpointer.restore(self.generation, host.store, plan, index, is_full)
+            return host.checkpointer.restore_shards(
+                self.generation, host.store, plan, index, is_full
+            )
 
         thread_count = len(numbers) if has_relocation(plan) else 1
         digests = map_in_threads(restore_host, range(len(numbers)), thread_count)

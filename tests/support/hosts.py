@@ -87,18 +87,20 @@ class RecordingHooks:
         for item, start in zip(slots.ranges, slots.arrays.range_starts, strict=False):
             is_member = (owner_slots >= start) & (owner_slots < start + item.shard.row_count)
             owner = LocalShard(item.shard, self.store.layouts[item.shard.table_index], None, None)
-            holder = self.store.held_shards[shard_index]
-            digest += hash_held_rows(owner, owner_slots[is_member] - start, holder, rows[is_member])
+            held_shard = self.store.held_shards[shard_index]
+            digest += hash_held_rows(
+                owner, owner_slots[is_member] - start, held_shard, rows[is_member]
+            )
         return digest
 
     def report_step(self, report):
         self.reports.append(report)
 
 
-def hash_held_rows(owner, owner_rows, holder, held_rows):
-    """Return the digest of rows of the shard `owner`, whose values are in the shard `holder`."""
+def hash_held_rows(owner, owner_rows, held_shard, held_rows):
+    """Return the digest of rows of the shard `owner`, whose values are in `held_shard`."""
     shard, row_ids = owner.shard, owner.get_row_ids(owner_rows)
-    values = (holder.weights[held_rows], holder.state[held_rows])
+    values = (held_shard.weights[held_rows], held_shard.state[held_rows])
     hashes = hash_rows(owner.layout, shard.table_index, row_ids, shard.column_start, *values)
     return int(hashes.sum())
 

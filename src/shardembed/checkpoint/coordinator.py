@@ -161,7 +161,7 @@ class CommitCoordinator:
             self._send_views(merge_segments(manifest.segments, commits)[1])
 
     def check_digests(self, digests: Sequence[int]) -> None:
-        """Compare the members' results of `restore` with the head."""
+        """Compare the members' results of `restore_shards` with the head."""
         expected = self.head.model_digest if self.head else format_digest(0)
         if (actual := format_digest(sum(digests))) != expected:
             raise DigestMismatchError(f"the restored model has the digest {actual}, not {expected}")

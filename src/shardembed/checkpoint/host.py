@@ -78,8 +78,9 @@ VIEW_METHOD = "checkpoint.view"
 class HostCheckpointer:
     """Serves and maintains the agent's commit files; on a member, also commits and restores.
 
-    A generation is `restore` or `resume`, any number of `prepare_update` and `take_snapshot` calls,
-    `abort` and `fence_generation`. `CommitCoordinator` begins generations and confirms commits.
+    A generation is `restore_shards` or `resume_rows`, any number of `prepare_update` and
+    `take_snapshot` calls, `abort` and `fence_generation`. `CommitCoordinator` begins generations
+    and confirms commits.
     """
 
     def __init__(
@@ -178,7 +179,7 @@ class HostCheckpointer:
                 raise CommitUnavailableError(message) from error
         return select_latest_head(heads)
 
-    def restore(
+    def restore_shards(
         self, generation: int, store: ShardStore, plan: Plan, host_index: int, is_full: bool = False
     ) -> int:
         """Make `store` hold this host's shards of `plan` as of the head. Return their digest.
@@ -206,14 +207,14 @@ class HostCheckpointer:
         return tracker.digest
 
     def list_resumable_commits(self) -> tuple[tuple[int, int], ...]:
-        """Return the generation and sequence of each head from which `resume` can continue."""
+        """Return the generation and sequence of each head from which `resume_rows` can continue."""
         committer = self._committer
         if committer is None or committer.tracker.has_corrupt_row:
             return ()
         return tuple(committer.list_commit_ids())
 
-    def resume(self, host_index: int, undone_moves: Iterable[SlotChanges]) -> int:
-        """Instead of `restore`, keep all rows, with their changes since the head.
+    def resume_rows(self, host_index: int, undone_moves: Iterable[SlotChanges]) -> int:
+        """Instead of `restore_shards`, keep all rows, with their changes since the head.
 
         Return their digest as of the latest snapshot, if that was written completely.
         """
@@ -234,7 +235,7 @@ class HostCheckpointer:
         sequence: int,
         cancellation: Cancellation,
     ) -> None:
-        """Outside a generation, load commit `sequence`. Then `restore` reads only later ones."""
+        """Outside a generation, load commit `sequence`. A restore then reads only later ones."""
         retained_state, reader = self._take_retained_state(sequence), self.create_reader()
         store.assign_shards(plan, host_index)
         slot_map = read_own_slot_map(reader, segments, store.slots) if store.slots else None

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.exchange.requester_kernels import NO_ROUND, RequestList
+from shardembed.exchange.request_lists import NO_ROUND, RequestList
 from shardembed.exchange.sums import SumList
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel

@@ -8,14 +8,14 @@ from numpy.typing import NDArray
 
 from shardembed.data.batch import SampleBatch
 from shardembed.exchange import request_messages, requester_kernels
-from shardembed.exchange.request_messages import MESSAGE_HEADER_BYTES, Incoming, Outgoing
-from shardembed.exchange.requester_kernels import (
+from shardembed.exchange.request_lists import (
     REQUEST,
     Lookups,
     MicroBatchLayout,
     RequestList,
     RowQueries,
 )
+from shardembed.exchange.request_messages import MESSAGE_HEADER_BYTES, Incoming, Outgoing
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import SumList
 from shardembed.jit.simd import LANE_COUNT
@@ -164,7 +164,7 @@ class RequestBuilder:
         vector_sizes = float_counts.sum(axis=1)
         aligned_sizes = vector_sizes + -vector_sizes % LANE_COUNT
         vector_starts = get_starts(aligned_sizes)
-        self.vector_buffer.grow(4 * int(aligned_sizes.sum()))
+        self.vector_buffer.ensure_capacity(4 * int(aligned_sizes.sum()))
         input_slice_starts, source_count = (
             get_starts(input_slice_counts + 1),
             int(source_counts.sum()),

@@ -9,7 +9,7 @@ from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Job, Route
 from shardembed.exchange.owner_kernels import OWNED_SHARD
 from shardembed.exchange.replica_kernels import RUNNING_CHECKSUM
-from shardembed.exchange.requester_kernels import SHARD_DESCRIPTOR, TABLE_DESCRIPTOR, Routes
+from shardembed.exchange.routing_kernels import SHARD_DESCRIPTOR, TABLE_DESCRIPTOR, Routes
 from shardembed.jit.records import build_record
 from shardembed.numerics.gradients import build_feature_arrays
 from shardembed.numerics.rows import permute_rows

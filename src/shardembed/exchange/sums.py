@@ -13,6 +13,7 @@ from shardembed.config.tables import COLUMN_BLOCK_WIDTH, ROW_KEY_BITS
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
 from shardembed.jit.simd import WIDE_LANE_COUNT
+from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.numerics.codec import (
     ABSENT_HEADER,
     BIT_COUNT_MASK,
@@ -66,6 +67,12 @@ class SumList(NamedTuple):
     # For model inputs, the index of the first output float. For messages, the most 4-byte words
     # that the earlier sums can take, with one more element. For updates, the row key.
     targets: NDArray[np.int64]
+
+
+@inline_kernel
+def view_sum_list(sums: SumList) -> tuple[Any, Any, Any, Any]:
+    starts, sources = view_unsigned(sums.starts), view_unsigned(sums.sources)
+    return starts, sources, view_unsigned(sums.widths), view_unsigned(sums.targets)
 
 
 class Encoding(NamedTuple):

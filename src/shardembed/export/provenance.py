@@ -30,7 +30,7 @@ class Provenance(Struct, frozen=True):
         return msgspec.structs.replace(self, ancestors=ancestors[:MAX_ANCESTOR_COUNT])
 
 
-class ProvenanceHolder(Struct, frozen=True):
+class ProvenanceSection(Struct, frozen=True):
     """Decodes only the provenance of the cluster state of a commit."""
 
     provenance: Provenance | None = None
@@ -39,7 +39,7 @@ class ProvenanceHolder(Struct, frozen=True):
 def decode_provenance(cluster_state: bytes) -> Provenance | None:
     """A commit can be exported whatever its cluster state contains."""
     try:
-        return msgspec.msgpack.decode(cluster_state, type=ProvenanceHolder).provenance
+        return msgspec.msgpack.decode(cluster_state, type=ProvenanceSection).provenance
     except msgspec.DecodeError:
         return None
 

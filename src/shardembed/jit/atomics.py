@@ -10,7 +10,7 @@ from shardembed.jit.system_calls import call_sem_post, call_sem_trywait, call_se
 
 # A lock is a POSIX semaphore, alone in its cache line.
 LOCK_BYTES = 64
-# Several microseconds. A holder that takes longer has been preempted, so the caller sleeps.
+# Several microseconds. A lock held for longer means a preempted thread, so the caller sleeps.
 LOCK_ATTEMPT_COUNT = 2000
 
 

@@ -72,7 +72,7 @@ class PreImageLog:
         self._filled_flags[self._filled_slots] = 0
         self._filled_slots = filled_slots.copy()
         self._filled_flags[filled_slots] = 1
-        self._arena.populate(self._start, self.estimate_bytes(row_counts, filled_slots))
+        self._arena.populate_pages(self._start, self.estimate_bytes(row_counts, filled_slots))
 
     def estimate_bytes(self, row_counts: NDArray[np.int64], filled_slots: NDArray[np.int32]) -> int:
         """Return the size of the rows that a step would save."""

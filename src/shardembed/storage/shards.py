@@ -152,7 +152,7 @@ class ShardStore:
 
     def _populate_range(self, local: LocalShard, start: int, stop: int) -> None:
         for array in (local.weights[start:stop], local.state[start:stop]):
-            self.arena.populate(self.arena.get_offset(array), array.nbytes)
+            self.arena.populate_pages(self.arena.get_offset(array), array.nbytes)
 
     def allocate_shard(self, shard: Shard) -> LocalShard:
         layout = self.layouts[shard.table_index]

@@ -93,7 +93,7 @@ class Arena:
     def allocate(self, byte_count: int) -> ArenaOffset:
         """Return the offset of a resident, 256-byte-aligned block with undefined contents."""
         offset = self.reserve(byte_count)
-        self.populate(offset, byte_count)
+        self.populate_pages(offset, byte_count)
         return offset
 
     def reserve(self, byte_count: int) -> ArenaOffset:
@@ -128,7 +128,7 @@ class Arena:
                     self._populated_pages.difference_update(pages)
                     self._advise_range(mmap.MADV_REMOVE, start, len(pages) * HUGE_PAGE_BYTES)
 
-    def populate(self, offset: ArenaOffset, byte_count: int) -> None:
+    def populate_pages(self, offset: ArenaOffset, byte_count: int) -> None:
         """Back a range with huge pages without changing its contents.
 
         Shared memory gets no huge pages by default, but MADV_COLLAPSE (Linux 6.1) converts any
@@ -224,11 +224,11 @@ class GrowingBuffer:
         self.offset = scope.arena.reserve(self.VIRTUAL_BYTES)
         scope.add_blocks([self.offset])
 
-    def grow(self, byte_count: int) -> None:
+    def ensure_capacity(self, byte_count: int) -> None:
         if byte_count > self.VIRTUAL_BYTES:
             raise MemoryError(
                 f"one step needs a buffer of {byte_count} bytes on this host, and the limit is "
                 f"{self.VIRTUAL_BYTES}; add hosts, or lower training.batch_size and use a new "
                 "state directory"
             )
-        self._arena.populate(self.offset, byte_count)
+        self._arena.populate_pages(self.offset, byte_count)

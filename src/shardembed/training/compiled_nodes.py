@@ -155,9 +155,9 @@ class CompiledModelNodes:
             requester.micro_batches,
             task.scope,
         )
-        self._activations.grow(len(parts) * self._micro_batch_bytes)
+        self._activations.ensure_capacity(len(parts) * self._micro_batch_bytes)
         if parts and self._network.retains_vectors:
-            self._retained_vectors.grow(4 * parts[-1].float_stop)
+            self._retained_vectors.ensure_capacity(4 * parts[-1].float_stop)
         inputs = [
             (each.input_slice_start, each.input_slice_stop, each.float_start) for each in parts
         ]

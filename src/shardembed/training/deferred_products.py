@@ -87,7 +87,7 @@ class DeferredProducts:
         names = [tensor.name for tensor in self._tensors]
         with record_operands(task.context.runner.module, names) as operands:
             yield
-        self._activations.grow((micro_batch_index + 1) * self._micro_batch_bytes)
+        self._activations.ensure_capacity((micro_batch_index + 1) * self._micro_batch_bytes)
         offset = self._activations.offset + micro_batch_index * self._micro_batch_bytes
         tiles = task.arena.get_array(offset, np.uint8, self._micro_batch_bytes)
         tiles = tiles.reshape(-1, self._network.tile_bytes)

@@ -43,6 +43,6 @@ class EarlyReplyNodes:
         expect_split_replies(requester.replies)
         early = take_early_replies(self._routing, owner, keys, task.scope)
         set_vector_lists(task, self._argument, early, requester.replies)
-        self._keys.grow(owner.row_keys.nbytes)
+        self._keys.ensure_capacity(owner.row_keys.nbytes)
         self._key_count[0] = len(owner.row_keys)
         task.arena.get_array(self._keys.offset, np.int64, len(owner.row_keys))[:] = owner.row_keys

@@ -8,7 +8,7 @@ from shardembed.engine.task import Task
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, set_vector_lists
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.moves import EARLY, LATE, list_queries, read_locations
-from shardembed.exchange.requester_kernels import RowQueries
+from shardembed.exchange.request_lists import RowQueries
 from shardembed.storage.slots import SlotChanges
 from shardembed.training import priorities
 

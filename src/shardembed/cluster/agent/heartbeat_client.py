@@ -146,7 +146,7 @@ class HeartbeatClient:
         if executor is None:
             return heartbeat
         trainer, is_stuck = (
-            executor.trainer,
+            executor.handler.trainer,
             executor.get_stuck_seconds() > host.timeouts.abort_seconds,
         )
         return msgspec.structs.replace(
@@ -158,17 +158,17 @@ class HeartbeatClient:
             training_index=executor.host_index if executor.is_adoptable else None,
             activity_counter=executor.get_activity_counter(),
             commit_activity_counter=host.checkpointer.get_activity_counter(),
-            is_commit_running=executor.hooks.commit_count > 0
+            is_commit_running=executor.handler.hooks.commit_count > 0
             and host.checkpointer.is_commit_running,
-            commit_interval_seconds=executor.hooks.get_interval_seconds(),
+            commit_interval_seconds=executor.handler.hooks.get_interval_seconds(),
             waiting_for=trainer.get_activity().waiting_for if trainer else "",
-            progress=recorder.progress if executor.has_started_training else None,
-            has_unfinished_work=executor.has_unfinished_work,
+            progress=recorder.progress if executor.handler.has_started_training else None,
+            has_unfinished_work=executor.handler.has_unfinished_work,
             has_live_state=executor.has_live_state,
             samples_per_second=recorder.get_samples_per_second(),
             lookups_per_step=recorder.get_lookups_per_step(),
             times=recorder.get_recent_times(),
-            usage=executor.measure_usage(),
+            usage=executor.handler.measure_usage(),
             evaluations=recorder.evaluations if executor.host_index == 0 else (),
         )
 
@@ -241,7 +241,7 @@ class HeartbeatClient:
             if executor.generation.number <= heartbeat_response.ended_generation_number:
                 executor.abort(heartbeat_response.pause_reason)
             elif executor.generation.generation_id == heartbeat_response.stopping_generation_id:
-                executor.request_stop()
+                executor.handler.request_stop()
 
     def _raise_conflict(self, address: str) -> None:
         host = self._host

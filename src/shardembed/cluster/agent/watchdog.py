@@ -58,7 +58,7 @@ class Watchdog:
         return None
 
     def _find_hung_worker(self, executor: GenerationExecutor, now: float) -> Failure | None:
-        trainer = executor.trainer
+        trainer = executor.handler.trainer
         task_seconds = trainer.get_activity().task_seconds if trainer else 0.0
         cpu_seconds = self._workers.get_cpu_seconds()
         if not task_seconds or self._cpu_sample is None:
@@ -87,7 +87,7 @@ class Watchdog:
 
     def _find_unreachable_peer(self, executor: GenerationExecutor) -> Failure | None:
         # Without a pending exchange, the host may be waiting for a connection or a commit file.
-        peers = executor.list_pending_peers() or list(range(len(executor.addresses)))
+        peers = executor.handler.list_pending_peers() or list(range(len(executor.addresses)))
         peers = random.sample(peers, min(len(peers), MAX_PINGED_PEER_COUNT))
         timeout = 0.75 * self._host.timeouts.host_seconds
         addresses = [executor.addresses[index] for index in peers]

@@ -131,9 +131,9 @@ class JobMetadata:
         key = self.member_prefix + member.disk_id
         while True:
             entry = self.store.get(key)
-            holder = msgspec.json.decode(entry.value, type=MemberRecord) if entry else member
-            if holder.address != member.address:
-                return holder
+            existing = msgspec.json.decode(entry.value, type=MemberRecord) if entry else member
+            if existing.address != member.address:
+                return existing
             comparisons = {key: entry.revision if entry else 0}
             if self.store.transact(comparisons, {key: msgspec.json.encode(member)}, lease=lease):
                 return None

@@ -140,11 +140,11 @@ class Membership:
 
     def _register_member(self, lease: int) -> int:
         deadline = time.monotonic() + DUPLICATE_LEASE_COUNT * self._lease_seconds
-        while holder := self._metadata.register_member(self._member, lease):
+        while other := self._metadata.register_member(self._member, lease):
             if time.monotonic() > deadline:
                 raise InvalidJobError(
-                    f"The state directory has the disk identity {holder.disk_id} of the running "
-                    f"host {holder.name} at {holder.address}, so it is a copy. Use an empty one."
+                    f"The state directory has the disk identity {other.disk_id} of the running "
+                    f"host {other.name} at {other.address}, so it is a copy. Use an empty one."
                 )
             time.sleep(RETRY_SECONDS)
             self._metadata.store.renew_lease(lease)
@@ -160,24 +160,28 @@ class Membership:
             return
         revision = self._metadata.store.get_revision()
         state = self._metadata.read_state()
-        holder = state.coordinator
+        coordinator = state.coordinator
         if state.outcome and state.outcome != self._previous_outcome:
             self._on_outcome(state.outcome)
             self._closed.wait()
-        elif holder and holder != self._member and holder.address == self._member.address:
-            # This process listens on the holder's address, so the holder has exited.
+        elif (
+            coordinator
+            and coordinator != self._member
+            and coordinator.address == self._member.address
+        ):
+            # This process listens on the coordinator's address, so that one has exited.
             self._metadata.resign_coordinator(state)
         elif (delay_seconds := self._get_election_delay(state)) <= 0 and self._is_candidate():
             self._stand_for_election(state, lease)
         else:
             timeout = self._watch_seconds
-            if holder or self._coordinator == self._member:
-                self._coordinator = holder
-                self._on_coordinator(holder)
-            if holder is None:
+            if coordinator or self._coordinator == self._member:
+                self._coordinator = coordinator
+                self._on_coordinator(coordinator)
+            if coordinator is None:
                 timeout /= LEADERLESS_POLLS_PER_WATCH
             elif time.monotonic() - self._answer_time > self._watch_seconds + self._lease_seconds:
-                # The link to `holder` may be broken, and no reply has named other agents.
+                # The link to `coordinator` may be broken, and no reply has named other agents.
                 self._control_rpc.router.intermediaries = self._list_addresses()
                 self._answer_time = time.monotonic()
             timeout = min(timeout, delay_seconds) if delay_seconds > 0 else timeout
@@ -198,9 +202,9 @@ class Membership:
 
     def _get_election_delay(self, state: JobState) -> float:
         """Return the seconds until this agent may stand for election."""
-        if holder := state.coordinator:
+        if coordinator := state.coordinator:
             self._leaderless_start_time = None
-            if holder != self._member:
+            if coordinator != self._member:
                 self._election_delay_seconds = 0.0
             return math.inf
         self._leaderless_start_time = self._leaderless_start_time or time.monotonic()

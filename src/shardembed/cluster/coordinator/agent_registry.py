@@ -114,7 +114,7 @@ class AgentRegistry:
         for contact in contacts:
             heartbeat, member = contact.heartbeat, contact.heartbeat.member
             failure_record = self._failure_counts.get(member.disk_id)
-            # An agent sends heartbeats only after it has become the one holder of its disk ID.
+            # An agent sends heartbeats only after it has registered its disk ID, which is unique.
             is_replaced = newest[member.disk_id] is not contact
             view = AgentView(
                 agent_id=member.agent_id,

@@ -10,7 +10,7 @@ import msgspec
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.fencing import RunFence, RunToken
-from shardembed.checkpoint.format.records import CommitHead, Inventory, select_latest_head
+from shardembed.checkpoint.format.records import CommitHead, Inventory, Manifest, select_latest_head
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.commit_interval import merge_histories
 from shardembed.cluster.common.host import Host
@@ -36,14 +36,16 @@ from shardembed.cluster.common.resume import check_commit
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.model_publisher import ModelPublisher
 from shardembed.cluster.coordinator.plan_search import release_heap_memory
-from shardembed.cluster.coordinator.planning import MemberPlacement, Planning
+from shardembed.cluster.coordinator.planning import Hardware, MemberPlacement, Planning
 from shardembed.cluster.coordinator.result_collector import ResultCollector
 from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_empty_files
 from shardembed.errors import PeerError
+from shardembed.export.baseline import Baseline
 from shardembed.faults import reach_fault_point
+from shardembed.storage.plan import Plan
 from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
 from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
@@ -93,6 +95,7 @@ class GenerationDriver:
         self.request = request
         self.agent_ids = tuple(heartbeat.member.agent_id for heartbeat in request.members)
         self.addresses = tuple(heartbeat.member.address for heartbeat in request.members)
+        self._disk_ids = tuple(heartbeat.member.disk_id for heartbeat in request.members)
         self._cancellation = Cancellation()
         self.result_collector = ResultCollector(len(request.members), self._cancellation)
         self.deadline_reached = threading.Event()
@@ -110,53 +113,94 @@ class GenerationDriver:
 
     def run(self) -> Outcome | None:
         """Return the outcome of the job, or None if another generation must follow."""
-        prepared = self._host.get_prepared_job()
         self._enter_phase("planning")
         self._planning.start_search(self.request.members)
         commits, live_state = self._begin_generation()
         manifest = commits.manifest
-        cluster_state = None
-        if manifest:
-            cluster_state = decode_cluster_state(manifest)
-            check_commit(manifest, cluster_state, self._host.job, prepared)
-            names = list_unrecorded_settings(manifest.job)
-            self._host.job = adopt_unrecorded_settings(self._host.job, names)
-            self._update_state(committed_disk_ids=cluster_state.disk_ids)
-        publisher = self._publisher
-        if outcome := publisher.begin_generation(self._state.head, cluster_state):
+        previous_state = self._load_cluster_state(manifest) if manifest else None
+        if outcome := self._publisher.begin_generation(self._state.head, previous_state):
             return outcome
-        self._update_state(deadline=publisher.deadline)
-        skipped_rows = cluster_state.skipped_rows if cluster_state else SkippedRows()
-        empty_files = list_empty_files(prepared.listing, prepared.eval_listing)
-        self._update_state(skipped_rows=skipped_rows, empty_file_count=len(empty_files))
-        skipped_rows.check_limit(self._host.job)
-        members = self.request.members
-        disk_ids = tuple(heartbeat.member.disk_id for heartbeat in members)
-        if self.request.is_coordinator_dedicated:
-            self._host.release_shards()
-        elif cluster_state and cluster_state.disk_ids != disk_ids:
-            # The search needs up to 200 MB on a host that the last plan may have filled.
-            prepared.store.arena.release_free_memory(keeps_growing_buffers=True)
-            release_heap_memory()
-        hardware = self._planning.measure_hardware(
-            members, cluster_state, self.request.is_restart, self._run_command
-        )
-        placement = self._planning.choose_placement(
-            members, hardware, manifest, cluster_state, self._cancellation
-        )
+        self._update_state(deadline=self._publisher.deadline)
+        self._check_skipped_rows(previous_state)
+        hardware, placement = self._choose_placement(manifest, previous_state)
         plan = placement.result.plan
-        self._update_state(estimate=placement.result.estimate, link=hardware.link)
-        self._host.events.append(PlanChosenEvent(), placement.describe_prediction())
-        if manifest is None or manifest.plan != plan:
-            release_heap_memory()
-
         if live_state and not has_same_placement(plan, live_state.plan):
             # Uncommitted steps are committed under their own plan. The next generation changes it.
             if self._state.has_live_state:
                 plan = live_state.plan
             else:
                 live_state = None
+        progress, results = self._restore_shards(commits, plan, live_state)
+        baseline = self._find_baseline(previous_state, progress)
+        cluster_state = self._build_cluster_state(
+            hardware, placement, baseline, previous_state or results[0]
+        )
+        self._update_state(baseline=baseline, warm_start_report=cluster_state.warm_start_report)
+        if self._state.has_live_state:
+            parts = self.result_collector.gather_results(get_commit_key(0), CommitPart)
+            self._commit_snapshot(commits, parts, cluster_state)
+            self._update_state(has_live_state=False)
+            if plan != placement.result.plan:
+                return None
+            starts_with_commit = defers_repair = False
+        else:
+            # The next recovery keeps the shards of the latest manifest's plan where they are.
+            is_unchanged = (
+                manifest
+                and previous_state
+                and (manifest.plan, previous_state.disk_ids) == (plan, self._disk_ids)
+            )
+            # A commit that only records the plan writes no row. A repair first waits for new steps.
+            has_steps_left = progress.step < self._host.get_prepared_job().step_count
+            defers_repair = not commits.is_redundant and has_steps_left
+            starts_with_commit = self.request.requires_commit or not (is_unchanged or defers_repair)
+        self._update_state(requires_commit=starts_with_commit or defers_repair)
+        self._start_training(progress, starts_with_commit, results, placement, cluster_state)
+        return self._follow_training(commits, cluster_state)
 
+    def _load_cluster_state(self, manifest: Manifest) -> ClusterState:
+        """Check that the job may continue from `manifest`."""
+        cluster_state = decode_cluster_state(manifest)
+        check_commit(manifest, cluster_state, self._host.job, self._host.get_prepared_job())
+        names = list_unrecorded_settings(manifest.job)
+        self._host.job = adopt_unrecorded_settings(self._host.job, names)
+        self._update_state(committed_disk_ids=cluster_state.disk_ids)
+        return cluster_state
+
+    def _check_skipped_rows(self, previous_state: ClusterState | None) -> None:
+        prepared = self._host.get_prepared_job()
+        skipped_rows = previous_state.skipped_rows if previous_state else SkippedRows()
+        empty_files = list_empty_files(prepared.listing, prepared.eval_listing)
+        self._update_state(skipped_rows=skipped_rows, empty_file_count=len(empty_files))
+        skipped_rows.check_limit(self._host.job)
+
+    def _choose_placement(
+        self, manifest: Manifest | None, previous_state: ClusterState | None
+    ) -> tuple[Hardware, MemberPlacement]:
+        members = self.request.members
+        if self.request.is_coordinator_dedicated:
+            self._host.release_shards()
+        elif previous_state and previous_state.disk_ids != self._disk_ids:
+            # The search needs up to 200 MB on a host that the last plan may have filled.
+            arena = self._host.get_prepared_job().store.arena
+            arena.release_free_memory(keeps_growing_buffers=True)
+            release_heap_memory()
+        hardware = self._planning.measure_hardware(
+            members, previous_state, self.request.is_restart, self._run_command
+        )
+        placement = self._planning.choose_placement(
+            members, hardware, manifest, previous_state, self._cancellation
+        )
+        self._update_state(estimate=placement.result.estimate, link=hardware.link)
+        self._host.events.append(PlanChosenEvent(), placement.describe_prediction())
+        if manifest is None or manifest.plan != placement.result.plan:
+            release_heap_memory()
+        return hardware, placement
+
+    def _restore_shards(
+        self, commits: CommitCoordinator, plan: Plan, live_state: LiveState | None
+    ) -> tuple[TrainingProgress, list[RestoreResult]]:
+        manifest = commits.manifest
         self._enter_phase("restoring")
         commits.begin_generation(self._get_generation().number, plan, self.addresses)
         self._update_state(
@@ -176,48 +220,54 @@ class GenerationDriver:
         if manifest and not self._state.has_live_state:
             commits.check_digests([result.digest for result in results])
         progress = live_progress or (
-            manifest.progress if manifest else publisher.build_initial_progress(results)
+            manifest.progress if manifest else self._publisher.build_initial_progress(results)
         )
-        baseline = cluster_state.baseline if cluster_state else publisher.score_warm_start(progress)
-        if self.request.is_restart or manifest is None:
+        return progress, results
+
+    def _find_baseline(
+        self, previous_state: ClusterState | None, progress: TrainingProgress
+    ) -> Baseline | None:
+        publisher = self._publisher
+        baseline = (
+            previous_state.baseline if previous_state else publisher.score_warm_start(progress)
+        )
+        if self.request.is_restart or previous_state is None:
             publisher.log_expected_refusal(baseline)
-        self._update_state(baseline=baseline)
-        # The next recovery keeps the shards of the latest manifest's plan where they are.
-        is_unchanged = (
-            manifest
-            and cluster_state
-            and (manifest.plan, cluster_state.disk_ids) == (plan, disk_ids)
-        )
-        cluster_state = ClusterState(
-            identity=prepared.identity,
+        return baseline
+
+    def _build_cluster_state(
+        self,
+        hardware: Hardware,
+        placement: MemberPlacement,
+        baseline: Baseline | None,
+        warm_start: ClusterState | RestoreResult,
+    ) -> ClusterState:
+        return ClusterState(
+            identity=self._host.get_prepared_job().identity,
             statistics=placement.statistics,
             link=hardware.link,
             plan_settings=describe_plan_settings(self._host.job),
-            disk_ids=disk_ids,
-            warm_start_report=(cluster_state or results[0]).warm_start_report,
+            disk_ids=self._disk_ids,
+            warm_start_report=warm_start.warm_start_report,
             kernel_times=hardware.kernel_times,
             correction=placement.hardware.correction,
-            warm_start_id=(cluster_state or results[0]).warm_start_id,
+            warm_start_id=warm_start.warm_start_id,
             baseline=baseline,
-            provenance=publisher.provenance,
-            deadline=publisher.deadline,
+            provenance=self._publisher.provenance,
+            deadline=self._publisher.deadline,
         )
-        self._update_state(warm_start_report=cluster_state.warm_start_report)
-        # A commit that only records the plan writes no row. A repair first waits for new steps.
-        defers_repair = not commits.is_redundant and progress.step < prepared.step_count
-        starts_with_commit = self.request.requires_commit or not (is_unchanged or defers_repair)
-        if self._state.has_live_state:
-            parts = self.result_collector.gather_results(get_commit_key(0), CommitPart)
-            self._commit_snapshot(commits, parts, cluster_state)
-            self._update_state(has_live_state=False)
-            if plan != placement.result.plan:
-                return None
-            starts_with_commit = defers_repair = False
-        if self._state.head and progress.step == prepared.step_count:
-            self._update_state(finish_time=self._state.head.time)
 
-        requires_commit = starts_with_commit or defers_repair
-        self._update_state(start_step=progress.step, requires_commit=requires_commit)
+    def _start_training(
+        self,
+        progress: TrainingProgress,
+        starts_with_commit: bool,
+        results: list[RestoreResult],
+        placement: MemberPlacement,
+        cluster_state: ClusterState,
+    ) -> None:
+        if self._state.head and progress.step == self._host.get_prepared_job().step_count:
+            self._update_state(finish_time=self._state.head.time)
+        self._update_state(start_step=progress.step)
         histories = [result.commit_history for result in results]
         history = merge_histories(
             histories, self._get_generation().number, progress.step, time.time()
@@ -229,7 +279,6 @@ class GenerationDriver:
         self._broadcast_command(
             Train(progress, starts_with_commit, history, self._follows_survived_fault)
         )
-        return self._follow_training(commits, cluster_state)
 
     def _follow_training(
         self, commits: CommitCoordinator, cluster_state: ClusterState

@@ -14,9 +14,9 @@ from shardembed.exchange.relocation.location_kernels import (
     SEND_EARLY,
 )
 from shardembed.exchange.relocation.move_kernels import MoveCommands
+from shardembed.exchange.request_lists import RowQueries
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.requester import create_hash_slots, create_outgoing
-from shardembed.exchange.requester_kernels import RowQueries
 from shardembed.exchange.routing import Routing
 from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.slots import SlotChanges

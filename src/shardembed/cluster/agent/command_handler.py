@@ -1,0 +1,378 @@
+"""What one host does for each command of one generation."""
+
+import functools
+import gc
+import threading
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from shardembed.calibration.kernels import measure_kernels
+from shardembed.calibration.links import measure_link
+from shardembed.cluster.agent.commit_scheduler import CommitScheduler
+from shardembed.cluster.agent.live_rows import LiveRows
+from shardembed.cluster.agent.memory_warmer import create_memory_warmer
+from shardembed.cluster.agent.resource_meter import ResourceMeter
+from shardembed.cluster.agent.result_sender import ResultSender
+from shardembed.cluster.agent.warm_start_loader import load_warm_start
+from shardembed.cluster.common.host import Host, PreparedJob
+from shardembed.cluster.common.live_state import LiveStateOffer
+from shardembed.cluster.common.messages import (
+    Begin,
+    Command,
+    CommitPart,
+    Evaluate,
+    EvaluationPart,
+    Export,
+    MeasureKernels,
+    MeasureLink,
+    ReportTotals,
+    Restore,
+    RestoreResult,
+    ReturnRows,
+    ScoreWarmStart,
+    Train,
+    TrainResult,
+    get_commit_key,
+)
+from shardembed.config.id_rules import adopt_unrecorded_settings
+from shardembed.config.job import Route
+from shardembed.config.progress import TrainingProgress
+from shardembed.data.invalid_rows import SkippedSampleQueue
+from shardembed.exchange.routing import list_routes
+from shardembed.export.baseline_scoring import ScoringShare, ShareResult, run_share
+from shardembed.export.rows import build_array_source
+from shardembed.export.warm_start import WarmStart
+from shardembed.export.writer import write_part
+from shardembed.faults import reach_fault_point
+from shardembed.planner.cluster import LinkDescription
+from shardembed.storage.plan import Plan
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import start_thread
+from shardembed.telemetry.events import (
+    EvaluatedEvent,
+    ShardsRestoredEvent,
+    TrainingPausedEvent,
+    TrainingStartedEvent,
+)
+from shardembed.telemetry.resource_usage import ResourceUsage
+from shardembed.training.host_trainer import HostTrainer
+from shardembed.transport.event_loop import shorten_switch_interval
+from shardembed.transport.mesh import Mesh
+
+
+@functools.cache
+def freeze_objects() -> None:
+    """Once, exempt the objects of the start from garbage collections."""
+    gc.freeze()
+
+
+class CommandHandler:
+    """`abort_lock` orders the creation of `mesh` and `trainer` against the generation's abort."""
+
+    def __init__(
+        self,
+        host: Host,
+        prepared: PreparedJob,
+        begin: Begin,
+        abort_lock: threading.Lock,
+        cancellation: Cancellation,
+        results: ResultSender,
+        on_error: Callable[[Exception], None],
+    ) -> None:
+        self._host = host
+        self._abort_lock = abort_lock
+        self._cancellation = cancellation
+        self._results = results
+        self._on_error = on_error
+        self._meter: ResourceMeter | None = None
+        self._skipped_samples = SkippedSampleQueue(host.job)
+        self._plan: Plan | None = None
+        self.prepared = prepared
+        self.generation = begin.generation
+        self.addresses = begin.addresses
+        self.host_index = begin.addresses.index(host.member.address)
+        # Passed from each generation to the next, until a restore or a doubt ends it.
+        self.live_rows: LiveRows | None = None
+        self.mesh: Mesh | None = None
+        self.trainer: HostTrainer | None = None
+        self.completed_work_count = 0
+        self.has_started_training = False
+        self.has_unfinished_work = False
+        self.hooks = CommitScheduler(
+            host.job.commit,
+            host.checkpointer,
+            host.recorder,
+            host.events,
+            self.host_index,
+            prepared.step_count,
+            self._submit_commit,
+        )
+
+    def start_warming_memory(self, is_coordinator: bool) -> None:
+        arguments = (self._host, self.prepared, len(self.addresses), is_coordinator)
+        self.warmer = create_memory_warmer(*arguments)
+
+    def request_stop(self) -> None:
+        """Request a final commit after the current step."""
+        self.hooks.requires_stop = True
+
+    def measure_usage(self) -> ResourceUsage:
+        meter, trainer = self._meter, self.trainer
+        if meter is None or trainer is None:
+            return ResourceUsage()
+        return meter.measure_usage(trainer.get_task_seconds())
+
+    def list_pending_peers(self) -> list[int]:
+        """Return the hosts whose connection, message or receive window this host waits for."""
+        mesh, trainer = self.mesh, self.trainer
+        if trainer:
+            return trainer.list_pending_peers()
+        return mesh.get_unconnected_peers() if mesh else []
+
+    def record_work(self) -> None:
+        self._cancellation.raise_if_canceled()
+        self.completed_work_count += 1
+
+    def discard_rows_after_crash(self) -> None:
+        if self.prepared.workers.pool.collect_crash():
+            self._host.checkpointer.discard_rows()
+
+    def run_command(self, command: Command) -> object:
+        match command:
+            case Begin():
+                self.prepared.workers.pool.fence_workers()
+                self.discard_rows_after_crash()
+                return self._offer_live_state()
+            case MeasureLink(host_count, stream_seconds):
+                return self._measure_link(host_count, stream_seconds)
+            case MeasureKernels(vector_rates):
+                pool = self.prepared.workers.pool
+                return measure_kernels(
+                    self._host.job, pool, vector_rates, self._cancellation.raise_if_canceled
+                )
+            case Restore():
+                self._host.job = adopt_unrecorded_settings(
+                    self._host.job, command.unrecorded_settings
+                )
+                return self._restore_shards(command)
+            case Train():
+                prepared = self.prepared.sort_files(command.progress.file_order)
+                self._host.prepared = self.prepared = prepared
+                return self._train_steps(command)
+            case Evaluate(progress):
+                return self._evaluate_model(progress)
+            case ScoreWarmStart(export_id):
+                return self._score_warm_start(export_id)
+            case ReturnRows(segments):
+                self.has_unfinished_work = True
+                assert self.trainer
+                self.trainer.stop_workers(self._host.timeouts.host_seconds)
+                return self._host.checkpointer.return_rows(self.prepared.store, segments)
+            case Export(output):
+                self.has_unfinished_work = True
+                return self._export_shards(output)
+            case ReportTotals():
+                self._end_training()
+                return self._host.recorder.get_totals(self._host.checkpointer.get_sent_bytes())
+        return None
+
+    def _offer_live_state(self) -> LiveStateOffer | None:
+        commit_ids = self._host.checkpointer.list_resumable_commits()
+        return self.live_rows.build_offer(commit_ids) if self.live_rows and commit_ids else None
+
+    def _connect_mesh(self, name: str, host_count: int, routes: set[Route]) -> Mesh:
+        with self._abort_lock:
+            self._cancellation.raise_if_canceled()
+            self.mesh = mesh = Mesh(
+                self._host.server,
+                f"{self.generation.generation_id}/{name}",
+                self.host_index,
+                self.addresses[:host_count],
+                routes,
+            )
+        mesh.connect(self._host.timeouts.progress_seconds)
+        return mesh
+
+    def _measure_link(self, host_count: int, stream_seconds: float) -> LinkDescription | None:
+        if self.host_index >= host_count:
+            return None
+        mesh = self._connect_mesh("link", host_count, {"host"})
+        return measure_link(mesh, self.prepared.workers.pool, stream_seconds)
+
+    def _restore_shards(self, command: Restore) -> RestoreResult:
+        host, prepared, plan = self._host, self.prepared, command.plan
+        if self.mesh:  # All hosts have finished the link measurement.
+            self.mesh.close()
+        start_time = time.monotonic()
+        mesh = self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
+        connect_time = time.monotonic()
+        self.warmer.release_chunks()
+        self._plan, live_progress = plan, command.live_progress
+        if live_progress:
+            result = RestoreResult(self._resume_live_state(plan, live_progress))
+        else:
+            self.live_rows = None
+            digest = host.checkpointer.restore_shards(
+                self.generation.number, prepared.store, plan, self.host_index, command.is_full
+            )
+            result = RestoreResult(digest)
+            if not command.has_head:
+                result = self._load_initial_values(digest)
+        load_time = time.monotonic()
+        trainer = HostTrainer(
+            host.job,
+            plan,
+            self.host_index,
+            prepared.store,
+            prepared.workers.pool,
+            mesh,
+            prepared.dense_layout,
+            self.hooks,
+            host.checkpointer.list_slot_entries(),
+        )
+        with self._abort_lock:
+            self.trainer = trainer
+            self._cancellation.raise_if_canceled()
+        if live_progress:  # The coordinator publishes no commit before these checks.
+            trainer.start_engine(live_progress)
+            trainer.verify_replicas(live_progress.step)
+        host.events.append(
+            ShardsRestoredEvent(
+                connect_seconds=connect_time - start_time,
+                load_seconds=load_time - connect_time,
+                setup_seconds=time.monotonic() - load_time,
+                is_resumed=live_progress is not None,
+            )
+        )
+        return msgspec.structs.replace(result, commit_history=host.recorder.commit_history)
+
+    def _resume_live_state(self, plan: Plan, progress: TrainingProgress) -> int:
+        """Undo the steps after `progress`, begin to commit the others, and return the digest."""
+        checkpointer, store = self._host.checkpointer, self.prepared.store
+        live_rows, self.live_rows = self.live_rows, None  # An error leaves them undefined.
+        head = checkpointer.confirmed_head
+        assert live_rows and head and store.has_placement(plan, self.host_index)
+        reach_fault_point("undo.started", step=progress.step, host_index=self.host_index)
+        store.assign_shards(plan, self.host_index)
+        digest = checkpointer.resume_rows(self.host_index, live_rows.history.undo_steps(progress))
+        uncommitted_steps = range(head.step, progress.step)
+        self._skipped_samples = live_rows.skipped_samples.copy_steps(uncommitted_steps)
+        live_rows.skipped_samples, self.live_rows = self._skipped_samples, live_rows
+        reach_fault_point("undo.finished", step=progress.step, host_index=self.host_index)
+        if uncommitted_steps:
+            self.hooks.start_commit(progress)
+        return digest
+
+    def _load_initial_values(self, digest: int) -> RestoreResult:
+        host, prepared = self._host, self.prepared
+        host.checkpointer.load_dense_values(prepared.workers.pool.get_initial_dense_values())
+        if not host.job.warm_start:
+            return RestoreResult(digest)
+        warm_start = WarmStart(host.job, prepared.layouts, prepared.dense_layout)
+        mark_rows = host.checkpointer.mark_loaded_rows
+        load_warm_start(warm_start, prepared.store.shards, mark_rows, self.record_work)
+        report = warm_start.report.format_summary() if self.host_index == 0 else ()
+        return RestoreResult(digest, warm_start.export_id, report, warm_start.adam_step_offsets)
+
+    def _score_warm_start(self, export_id: str) -> ShareResult:
+        def record_activity(is_active: bool) -> None:
+            self._cancellation.raise_if_canceled()
+            self.completed_work_count += is_active
+
+        host = (self.host_index, len(self.addresses))
+        share = ScoringShare(self._host.job, self.prepared.eval_listing, export_id, *host)
+        return run_share(share, record_activity)
+
+    def _train_steps(self, command: Train) -> TrainResult:
+        host, trainer = self._host, self.trainer
+        assert trainer
+        freeze_objects()
+        shorten_switch_interval()  # For the thread that marks rows.
+        assert self.mesh and self._plan
+        self.live_rows = LiveRows(
+            self.generation.generation_id,
+            self.host_index,
+            self._plan,
+            trainer.start_history(command.progress, command.follows_survived_fault),
+            self._skipped_samples,
+        )
+        self._meter = ResourceMeter(self.mesh, host.settings.worker_count)
+        host.recorder.begin_training(command.progress)
+        self.has_started_training = self.has_unfinished_work = True
+        self.hooks.begin_training(command.commit_history)
+        if command.starts_with_commit:
+            self.hooks.start_commit(command.progress)
+        host.events.append(
+            TrainingStartedEvent(
+                generation=self.generation.number,
+                step=command.progress.step,
+                host_count=len(self.addresses),
+                host_index=self.host_index,
+            )
+        )
+        try:
+            progress = trainer.train(
+                self.prepared.listing,
+                command.progress,
+                self._skipped_samples,
+                self._evaluate_model,
+            )
+        finally:
+            if counters := trainer.get_counters():
+                host.recorder.totals.exchange_bytes += counters.sent_bytes
+                host.recorder.totals.message_count += counters.sent_message_count
+        return TrainResult(progress, self.hooks.commit_count)
+
+    def _evaluate_model(self, progress: TrainingProgress) -> EvaluationPart:
+        self.has_unfinished_work = True
+        assert self.trainer
+        self.trainer.start_engine(progress)
+        skipped, start_time = SkippedSampleQueue(self._host.job), time.monotonic()
+        result = self.trainer.evaluate(self.prepared.eval_listing, skipped)
+        self._host.recorder.record_evaluation(
+            EvaluatedEvent(
+                progress.step,
+                result.sample_count,
+                result.labels,
+                self.host_index,
+                time.monotonic() - start_time,
+            )
+        )
+        return EvaluationPart(None if self.host_index else result, skipped.take_samples())
+
+    def _end_training(self) -> None:
+        """The last step that ran is committed."""
+        self.has_unfinished_work = False
+        step = self._host.recorder.progress.step
+        if step < self.prepared.step_count:
+            self._host.events.append(
+                TrainingPausedEvent(reason="stopped at a commit", step=step, is_fault=False)
+            )
+
+    def _export_shards(self, output: str) -> object:
+        prepared = self.prepared
+        sources = [build_array_source(s.shard, s.weights, s.state) for s in prepared.store.shards]
+        return write_part(
+            output,
+            self._host.job,
+            prepared.layouts,
+            self.generation.generation_id,
+            self.host_index,
+            sources,
+            on_progress=lambda _: self.record_work(),
+        )
+
+    def _submit_commit(self, index: int, wait_for_part: Callable[[], CommitPart]) -> None:
+        def submit_part() -> None:
+            try:
+                part = wait_for_part()
+                samples = self._skipped_samples.take_samples(part.commit.progress.step)
+                part = msgspec.structs.replace(part, skipped_samples=samples)
+                self.record_work()
+                self._results.submit_result(get_commit_key(index), part)
+            except Exception as error:
+                self._on_error(error)
+
+        start_thread("commit part", submit_part)
