@@ -1,5 +1,22 @@
-"""`python -m shardembed`."""
+"""The entry point of `shardembed` and `python -m shardembed`."""
 
-from shardembed.cli.main import main
+import signal
+import sys
 
-main()
+from shardembed.faults import reach_fault_point
+
+
+def main() -> None:
+    if sys.argv[1:2] == ["agent"]:
+        # A preempted agent must hand over its commit files, even if it is still importing modules.
+        # The signal stays pending until `catch_stop_signals`.
+        signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})
+        reach_fault_point("agent.launched")
+
+    from shardembed.cli import main as cli
+
+    cli.main()
+
+
+if __name__ == "__main__":
+    main()

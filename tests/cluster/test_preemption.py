@@ -107,6 +107,23 @@ def test_leaving_hosts_wait_for_the_files_of_restarting_ones(harness, etcd):
     finish_job(harness, etcd, agents, "f")
 
 
+def test_agents_that_get_the_notice_during_their_imports_hand_over_their_files(harness, etcd):
+    agents = start_job(harness, etcd, "abcde", *OPTIONS)
+    names = list_others(harness, "abcde")[:3]
+    for name in names:
+        agents.pop(name).kill()
+    for name in names:
+        harness.faults.add_rule(name, "agent.launched", "block")
+        agents[name] = harness.start_agent(name, etcd, 5, *OPTIONS)
+        assert harness.wait_for_fault(name) == agents[name].process.pid
+    leaving = send_notice(agents, names)
+    for name in names:
+        harness.faults.release(name)
+    delete_disks(harness, leaving)
+    assert harness.read_events("files_handed_over")
+    finish_job(harness, etcd, agents, "f")
+
+
 def test_no_host_leaves_while_the_remaining_disk_is_full(harness, etcd):
     harness.faults.add_rule(
         "full", "commit.create", "fill_disk", path="state/d/commits", is_repeated=True

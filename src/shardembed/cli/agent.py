@@ -82,19 +82,26 @@ def run_agent(
     """
     os.environ.update(AGENT_ENVIRONMENT)
 
+    from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME
     from shardembed.cli.console import error_console
     from shardembed.cli.rendering import ProgressDisplay
     from shardembed.cluster.agent import main
+    from shardembed.cluster.agent.signals import unblock_sigterm
     from shardembed.config.loader import load_job
     from shardembed.data.dense_vectors import expand_dense_vectors
     from shardembed.outages import retry_during_outage
+
+    def report_outage(reason: str) -> None:
+        if not (state_directory / COMMIT_DIRECTORY_NAME).exists():  # Nothing to hand over.
+            unblock_sigterm()
+        error_console.print(reason)
 
     if max_hosts is not None and max_hosts < min_hosts:
         raise InvalidJobError(f"--max-hosts {max_hosts} is less than --min-hosts {min_hosts}.")
     job = retry_during_outage(
         lambda: expand_dense_vectors(load_job(job_path, overrides or ())),
         wait_timeout,
-        error_console.print,
+        report_outage,
     )
     settings = AgentSettings(
         job_id=job_id,

@@ -8,6 +8,11 @@ from collections.abc import Iterator
 from shardembed.errors import RecoverableError
 
 
+def unblock_sigterm() -> None:
+    """Deliver the signal that `__main__` has deferred, and all later ones."""
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
+
+
 @contextlib.contextmanager
 def catch_stop_signals() -> Iterator[threading.Event]:
     """Yield an event that the first signal sets. A second SIGINT ends the block at once."""
@@ -25,6 +30,7 @@ def catch_stop_signals() -> Iterator[threading.Event]:
 
     handlers = {n: signal.signal(n, handle_signal) for n in (signal.SIGINT, signal.SIGTERM)}
     try:
+        unblock_sigterm()
         yield received
     except KeyboardInterrupt:
         raise RecoverableError("Interrupted without a final commit.") from None
