@@ -44,16 +44,17 @@ from shardembed.errors import ShardembedError
 from shardembed.planner.cluster import parse_bandwidth
 
 SLOW_LINK_BYTES_PER_SECOND = 250e6
+LONG_BAG_WORKLOADS = ("multihot", "long_bags")
 CLUSTER_FIELDS = ("host_count", "worker_count", "link_bandwidth")
 
 
-def choose_baseline_options(conditions: Conditions) -> list[str]:
+def choose_baseline_options(case: Case, conditions: Conditions) -> list[str]:
     """Return the TorchRec configurations that can be the fastest under `conditions`."""
     if conditions.host_count * conditions.worker_count == 1:
         return ["--steps 200", "--steps 200 --sequence-threshold 0"]
     if (conditions.link_bytes_per_second or float("inf")) <= SLOW_LINK_BYTES_PER_SECOND:
         return ["", "--replication-ratio 0.2 --sequence-threshold 1"]
-    return [""]
+    return ["", "--split-bag-length 50"] if case.workload in LONG_BAG_WORKLOADS else [""]
 
 
 def list_checkouts(arguments: argparse.Namespace) -> dict[str, Path]:
@@ -62,14 +63,14 @@ def list_checkouts(arguments: argparse.Namespace) -> dict[str, Path]:
 
 
 def list_systems(
-    arguments: argparse.Namespace, conditions: Conditions
+    arguments: argparse.Namespace, case: Case, conditions: Conditions
 ) -> dict[str, Callable[[], Measurements]]:
     systems = {
         name: functools.partial(run_product, conditions, not arguments.no_export, checkout)
         for name, checkout in list_checkouts(arguments).items()
     }
     python = arguments.torchrec_python
-    for options in arguments.baseline or choose_baseline_options(conditions):
+    for options in arguments.baseline or choose_baseline_options(case, conditions):
         if "torchrec" in arguments.systems:
             run = functools.partial(run_baseline, conditions, python, options)
             systems[f"torchrec {options}".strip()] = run
@@ -118,7 +119,7 @@ def measure_case(arguments: argparse.Namespace, case: Case, job_path: Path) -> C
         warm_kernel_cache(checkout, job.model.name, case.overrides)
     result = CaseResult(case.targets, step_count, reference_digest=arguments.reference_digest)
     for run_index in range(arguments.repeats):
-        for name, run_system in list_systems(arguments, conditions).items():
+        for name, run_system in list_systems(arguments, case, conditions).items():
             try:
                 measurements = run_system()
             except RunError as error:

@@ -5,6 +5,7 @@ import contextlib
 import ctypes.util
 import dataclasses
 import json
+import math
 import os
 import shlex
 import subprocess
@@ -141,10 +142,12 @@ def run_product(conditions: Conditions, is_exported: bool, checkout: Path) -> Me
     times = [max(commits.values()) - sample_count / rate, max(commits.values())]
     compute_seconds = np.median([event["compute_seconds"] for event in progress])
     # These times include the periodic commits, but not the last one, during which no step runs.
-    step_times = sorted(e["time"] for e in progress if e["step"] < summary["committed_step"])
-    steady = (
-        summarize_utilization(monitor, conditions, [times[0], *step_times]) if step_times else {}
-    )
+    steady: Measurements = {}
+    if earlier_events := [e for e in progress if e["step"] < summary["committed_step"]]:
+        last_event = max(earlier_events, key=lambda event: event["time"])
+        steady = summarize_utilization(monitor, conditions, [times[0], last_event["time"]])
+        steady_sample_count = sample_count * last_event["step"] / summary["committed_step"]
+        steady["samples_per_second"] = steady_sample_count / (last_event["time"] - times[0])
     return {
         "samples_per_second": rate,
         "step_ms_p50": 1000 * summary["step_seconds_p50"],
@@ -169,6 +172,7 @@ def parse_baseline_options(text: str) -> argparse.Namespace:
     parser.add_argument("--warmup-steps", type=int, default=5)
     parser.add_argument("--sequence-threshold", type=float, default=0.5)
     parser.add_argument("--replication-ratio", type=float, default=0.0)
+    parser.add_argument("--split-bag-length", type=float, default=math.inf)
     parser.add_argument("--transfer-precision", choices=["fp32", "fp16"], default="fp32")
     return parser.parse_args(shlex.split(text))
 

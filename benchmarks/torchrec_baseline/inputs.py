@@ -85,15 +85,29 @@ def choose_collections(
         is_pooled = table["collection"] == "pooled"
         vector_count = len(table["features"]) if is_pooled else table["id_count"]
         table["cost"] = (vector_count + LOOKUP_COST * table["id_count"]) * table["embedding_dim"]
+        # With a mean-pooled table among the split ones, TorchRec 1.8 divides other features too.
+        table["is_split"] = (
+            is_pooled
+            and table["pooling"] == "sum"
+            and table["id_count"] >= options.split_bag_length * vector_count
+        )
     return tables
 
 
 def assign_ranks(tables: list[dict], host_count: int, worker_count: int) -> None:
-    """Balance each collection, which has its own all-to-all, over ranks and then over hosts."""
+    """Balance each collection, which has its own all-to-all, over ranks and then over hosts.
+
+    A split table gets a `host`, whose ranks each hold a range of its rows. Others get a `rank`.
+    """
     loads = collections.defaultdict(lambda: np.zeros((host_count, worker_count)))
     for table in sorted(tables, key=lambda table: -table["cost"]):
-        if not table["is_replicated"]:
-            load = loads[table["collection"]]
+        if table["is_replicated"]:
+            continue
+        load = loads[table["collection"]]
+        if table["is_split"]:
+            table["host"] = int(load.sum(axis=1).argmin())
+            load[table["host"]] += table["cost"] / worker_count
+        else:
             host, worker = min(np.ndindex(load.shape), key=lambda r: (load[r], load[r[0]].sum()))
             load[host, worker] += table["cost"]
             table["rank"] = host * worker_count + worker

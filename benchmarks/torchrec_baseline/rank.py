@@ -22,7 +22,7 @@ from torchrec.distributed.fbgemm_qcomm_codec import (
     get_qcomm_codecs_registry,
 )
 from torchrec.distributed.train_pipeline import TrainPipelineSparseDist
-from torchrec.distributed.types import ShardingPlan
+from torchrec.distributed.types import ShardingPlan, ShardingType
 from torchrec.optim.keyed import CombinedOptimizer, KeyedOptimizerWrapper
 from torchrec.optim.rowwise_adagrad import RowWiseAdagrad
 
@@ -35,6 +35,21 @@ OPTIMIZERS = {
     "rowwise_adagrad": RowWiseAdagrad,
     "adam": functools.partial(torch.optim.Adam, fused=True),
 }
+
+
+class SplitBagSharder(EmbeddingBagCollectionSharder):
+    """Table-row-wise sharding works on Gloo, but TorchRec offers it only for CUDA."""
+
+    def sharding_types(self, compute_device_type: str) -> list[str]:
+        return [ShardingType.TABLE_ROW_WISE.value, *super().sharding_types(compute_device_type)]
+
+
+def get_placement(table: dict) -> sharding_plan.ParameterShardingGenerator:
+    if table["is_replicated"]:
+        return sharding_plan.data_parallel()
+    if table["is_split"]:
+        return sharding_plan.table_row_wise(table["host"])
+    return sharding_plan.table_wise(table["rank"])
 
 
 def load_batches(path: Path, model: ClickModel) -> list[Batch]:
@@ -53,19 +68,13 @@ def shard_model(model: ClickModel, setup: dict) -> DistributedModelParallel:
     options = {"fused_params": fused_parameters}
     if setup["options"]["transfer_precision"] == "fp16":
         options["qcomm_codecs_registry"] = get_qcomm_codecs_registry(FP16_TRANSFERS, device=CPU)
-    pooled_sharder = EmbeddingBagCollectionSharder(**options)
+    pooled_sharder = SplitBagSharder(**options)
     sequence_sharder = EmbeddingCollectionSharder(**options)
     plans = {}
     for name, tables in model.tables_by_collection.items():
-        placements = {
-            table["key"]: sharding_plan.table_wise(table["rank"])
-            if "rank" in table
-            else sharding_plan.data_parallel()
-            for table in tables
-        }
         plan = plans[f"collections.{name}"] = sharding_plan.construct_module_sharding_plan(
             model.collections[name],
-            placements,
+            {table["key"]: get_placement(table) for table in tables},
             pooled_sharder if name == "pooled" else sequence_sharder,
             local_size=setup["worker_count"],
             world_size=setup["rank_count"],
@@ -73,7 +82,7 @@ def shard_model(model: ClickModel, setup: dict) -> DistributedModelParallel:
         )
         # On CPU this helper chooses the dense kernel, which has no fused optimizer.
         for table in tables:
-            if "rank" in table:
+            if not table["is_replicated"]:
                 plan[table["key"]].compute_kernel = "fused"
     sharders = [pooled_sharder, sequence_sharder]
     return DistributedModelParallel(model, device=CPU, plan=ShardingPlan(plans), sharders=sharders)
