@@ -94,3 +94,9 @@ batch normalization that is PyTorch's update with the mean of the micro-batch st
 counter advances by one per step. Constants that finite float32 values cannot hold, such as a mask
 of `-inf` or a 64-bit seed, are stored as 16-bit words, so the dense table is always finite and
 needs no special case in the codec, the digest or the commit.
+
+## Portable arithmetic
+
+`training.portable_arithmetic` pins PyTorch's, oneDNN's and MKL's code paths. It is off by default, because
+MKL's compatible path is slower, and a host whose bits differ is refused when it joins. A mixed fleet
+therefore gets a message, not a wrong model.

@@ -11,8 +11,8 @@ def cluster(tmp_path):
         yield cluster
 
 
-class SweepGate:
-    """Holds the writers of full copies before their first row."""
+class WriterBarrier:
+    """Blocks the writers of full copies before their first row."""
 
     def __init__(self):
         self.is_open = threading.Event()
@@ -24,7 +24,7 @@ class SweepGate:
 
 @pytest.fixture
 def gate():
-    gate = SweepGate()
+    gate = WriterBarrier()
     with inject_faults(gate):
         yield gate
         gate.is_open.set()

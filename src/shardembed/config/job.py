@@ -87,6 +87,8 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     warmup_steps: NonNegativeInt = 0
     lr_schedule: Literal["constant", "linear", "cosine"] = "constant"
     max_gradient_norm: PositiveFloat | None = None
+    # Gives PyTorch the same bits on all x86 CPUs. It is off because it slows PyTorch's matrix
+    # products; turn it on for hosts of different CPU types. See journal/arithmetic.md.
     portable_arithmetic: bool = False
     # Rounds rows as read, pooled vectors and their gradients to this many bits per value. 16 sends
     # about 35% fewer bytes. It is unset because it changes the model's bits; set it when the link
@@ -151,6 +153,8 @@ class CommitConfig(Section, frozen=True, kw_only=True):
 class PlanConfig(Section, frozen=True, kw_only=True):
     sharding: Literal[Auto, Sharding] = "auto"
     scheme: Literal[Auto, Scheme] = "auto"
+    # "auto" never chooses "direct", whose deduplication per worker sends more bytes.
+    # Use it only as the baseline of a comparison. See journal/exchange-choices.md.
     route: Literal[Auto, Route] = "auto"
     hot_rows: Auto | NonNegativeInt = "auto"
     round_count: Auto | PositiveInt = "auto"

@@ -28,8 +28,8 @@ class MeshTuning:
     # A smaller frame is never held, since its acknowledgment would cost about as much as the frame.
     # It must be positive, and equal on all hosts.
     min_background_bytes: int = 2**15
-    # TCP_CONGESTION. None keeps the choice of `configure_socket`, which was faster on links without
-    # loss. Try "bbr" on a network that drops packets at random.
+    # TCP_CONGESTION. Only benchmarks/micro/all_to_all.py sets it, to compare algorithms. None keeps
+    # the choice of `configure_socket`.
     congestion_control: str | None = None
 
 
