@@ -1,4 +1,4 @@
-"""Compare the planner's predictions and choices with measured runs. Needs root and 16 cores.
+"""Compare the planner's predictions and choices with measured runs. Needs root.
 
 Usage: python -m benchmarks.planner.accuracy DIRECTORY OPTIONS
 
@@ -6,7 +6,8 @@ Usage: python -m benchmarks.planner.accuracy DIRECTORY OPTIONS
     --match multihot   only the cases whose name matches this pattern
     --report-only      predict again from the stored plans
 
-DIRECTORY holds the generated workloads and one record per case. The suites are:
+DIRECTORY holds the generated workloads and one record per case. The suite `choices` needs 8 cores,
+and the others need 16:
 
     fit        the cases to which fit_cost_model.py fits the model's constants
     accuracy   other models, clusters and plans
@@ -26,8 +27,9 @@ import numpy as np
 from benchmarks.planner.runs import Case, Record, measure_case
 from shardembed.planner.cost.estimate import compute_imbalance
 
-STANDARD_WORKLOADS = ("marketplace", "multihot", "uniform", "mixed", "long_bags", "low_skew")
-RELOCATABLE_WORKLOADS = ("marketplace", "uniform", "mixed", "low_skew")
+RELOCATABLE_WORKLOADS = ("marketplace", "uniform", "mixed", "low_skew", "narrow", "tapered")
+STANDARD_WORKLOADS = (*RELOCATABLE_WORKLOADS, "multihot", "long_bags")
+FORCED_ROUND_COUNTS = (1, 2, 4, 8)
 
 
 def force_plans(base: Case, *texts: str) -> list[Case]:
@@ -71,8 +73,8 @@ def list_accuracy_cases() -> list[Case]:
 
 def list_choice_cases() -> list[Case]:
     return [
-        Case(workload, bandwidth, row_count=16_000_000)
-        for bandwidth in ("5gbit", "none", "1gbit")
+        Case(workload, bandwidth, worker_count=2)
+        for bandwidth in ("5gbit", "1gbit")
         for workload in STANDARD_WORKLOADS
     ]
 
@@ -80,16 +82,12 @@ def list_choice_cases() -> list[Case]:
 def list_alternatives(case: Case, record: Record) -> list[Case]:
     """Return cases that each reverse one close decision of the automatic plan in `record`."""
     plan = record.plan
-    texts = [
-        f"round_count={plan.round_count // 2 if plan.round_count > 3 else 2 * plan.round_count}"
-    ]
-    if case.bandwidth != "1gbit":
-        texts.append(f"packing={not plan.is_packed}".lower())
-    else:
+    texts = [f"round_count={count}" for count in FORCED_ROUND_COUNTS if count != plan.round_count]
+    if case.bandwidth == "1gbit":
         texts.append("sharding=table_wise")
-    if case.bandwidth == "none":
-        texts.append("scheme=pooled")
-    elif case.workload in RELOCATABLE_WORKLOADS:
+    else:
+        texts.append(f"packing={not plan.is_packed}".lower())
+    if case.workload in RELOCATABLE_WORKLOADS:
         texts.append(f"relocation={not plan.relocation_pool_row_count}".lower())
     return force_plans(case, *texts)
 

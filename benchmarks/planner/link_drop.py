@@ -21,13 +21,18 @@ from shardembed.planner.cluster import parse_bandwidth
 
 INTERVAL_SECONDS = 10
 WARMUP_SECONDS = 15
-PRINTED_EVENTS = ("plan_reviewed", "stop_requested", "straggler_found", "step_committed")
+PRINTED_EVENTS = ("plan_reviewed", "stop_requested", "straggler_found", "commit_cost")
+HOST_EVENTS = ("training_started", "step_committed")
 
 
 def read_events(state_directory: Path) -> list[dict[str, Any]]:
     paths = state_directory.glob("host-*/events.jsonl")
-    lines = (line for path in paths for line in path.read_text().split("\n")[:-1])
-    return sorted(map(json.loads, lines), key=lambda event: event["time"])
+    events = (
+        json.loads(line) | {"host": path.parent.name}
+        for path in paths
+        for line in path.read_text().split("\n")[:-1]
+    )
+    return sorted(events, key=lambda event: event["time"])
 
 
 def limit_link(launcher_pid: int, host_index: int, bits_per_second: int) -> None:
@@ -50,15 +55,21 @@ def print_report(events: list[dict[str, Any]], start_time: float, drop_time: flo
         return float(np.diff(np.interp([start, stop], times, counts))[0] / (stop - start))
 
     quiet_rate = compute_rate(start_time + WARMUP_SECONDS, drop_time)
-    starts = np.arange(drop_time, times[-1] - INTERVAL_SECONDS, INTERVAL_SECONDS)
+    first_time = drop_time - (drop_time - start_time) // INTERVAL_SECONDS * INTERVAL_SECONDS
+    starts = np.arange(first_time, times[-1] - INTERVAL_SECONDS, INTERVAL_SECONDS)
     fractions = [compute_rate(start, start + INTERVAL_SECONDS) / quiet_rate for start in starts]
     for event in events:
-        is_first_host = event["event"] == "training_started" and event["host_index"] == 0
+        is_first_host = event["event"] in HOST_EVENTS and event["host"] == "host-0"
         if is_first_host or event["event"] in PRINTED_EVENTS:
             fields = {k: v for k, v in event.items() if k not in ("time", "host", "job_id")}
             print(f"{event['time'] - drop_time:6.1f} s {json.dumps(fields)}")
     print(f"Before the drop: {quiet_rate:.0f} samples/s")
-    print(f"Percent in each {INTERVAL_SECONDS} s after it:", *(f"{100 * x:.0f}" for x in fractions))
+    for name, is_selected in (
+        ("before", starts < drop_time - 1),
+        ("after", starts > drop_time - 1),
+    ):
+        percentages = 100 * np.compress(is_selected, fractions)
+        print(f"Percent in each {INTERVAL_SECONDS} s {name} it:", *percentages.round().astype(int))
     final_rate = compute_rate(drop_time + 120, times[-1])
     print(f"Percent after two minutes: {100 * final_rate / quiet_rate:.1f}")
 
