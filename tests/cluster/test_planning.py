@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
@@ -59,13 +60,21 @@ def test_returning_and_replaced_hosts_get_the_plans_before_their_losses(inputs):
     assert plans[2:] == [plans[0], result.plan]
 
 
-def measure_windows(inputs, monkeypatch, step_times, get_fields=lambda time: {}):
+def measure_windows(inputs, monkeypatch, step_times, get_fields=lambda time: {}, **options):
     """Return the windows of hosts whose last link has 60 of 100 MB/s."""
     windows = []
+
+    def run_review(_, run, *arguments):
+        run(*arguments)
+        end_time = time + options.get("review_seconds", 0)
+        return SimpleNamespace(done=lambda: time >= end_time, result=lambda: None)
+
     monkeypatch.setattr(PlanReview, "add_window", lambda _, window: windows.append(window))
-    monkeypatch.setattr(plan_reviewer, "start_thread", lambda _, run, *arguments: run(*arguments))
+    monkeypatch.setattr(plan_reviewer, "start_thread", run_review)
     monkeypatch.setattr(plan_reviewer, "time", SimpleNamespace(monotonic=lambda: 0.0))
     reviewer = plan_reviewer.PlanReviewer(*inputs, Correction(), ChangeHistory())
+    if options.get("is_starting"):
+        reviewer.begin_generation()
     for step, time in enumerate(step_times):
         heartbeats = []
         for index, name in enumerate("abcde"):
@@ -73,6 +82,7 @@ def measure_windows(inputs, monkeypatch, step_times, get_fields=lambda time: {})
             rates = tuple(15_000_000 if 4 in (index, peer) else 28_333_333 for peer in peers)
             fields = {"times": StepTimes(1.0, compute_seconds=0.1)} | get_fields(time)
             usage = ResourceUsage(peers=peers, peer_bytes_per_second=rates, peer_count=4)
+            usage = replace(usage, has_transfers=index == 4 and options.get("has_transfers", False))
             progress = TrainingProgress(step=step)
             fields["lookups_per_step"] = (1410, 1390, 1380, 1420, 810)[index]
             heartbeats.append(build_heartbeat(name, progress=progress, usage=usage, **fields))
@@ -89,12 +99,28 @@ def test_a_window_has_the_rates_of_the_links_and_omits_a_stall(inputs, monkeypat
     assert conditions.correction.byte_factor == pytest.approx(1.25)
 
 
+@pytest.mark.parametrize(
+    ("options", "first_steps"),
+    [
+        ({}, [0, 5, 10, 15, 20, 25]),
+        ({"is_starting": True}, [20, 25]),
+        ({"review_seconds": 10}, [0, 18]),
+        ({"has_transfers": True}, []),
+    ],
+)
+def test_no_window_includes_a_warmup_a_search_or_a_transfer(
+    inputs, monkeypatch, options, first_steps
+):
+    windows = measure_windows(inputs, monkeypatch, range(31), **options)
+    assert [10**6 - each.remaining_step_count - each.seconds for each in windows] == first_steps
+
+
 def test_no_window_is_measured_while_steps_wait_for_their_input(inputs, monkeypatch):
     times = StepTimes(1.0, read_seconds=0.5, compute_seconds=0.1)
     assert not measure_windows(inputs, monkeypatch, range(60), lambda _: {"times": times})
 
 
-@pytest.mark.parametrize(("step_count", "window_count"), [(30, 0), (41, 2)])
+@pytest.mark.parametrize(("step_count", "window_count"), [(120, 0), (131, 2)])
 def test_steps_during_a_commit_count_only_if_it_lasts(
     inputs, monkeypatch, step_count, window_count
 ):

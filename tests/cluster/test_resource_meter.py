@@ -10,7 +10,7 @@ from shardembed.transport.send_counters import SendCounters
 IDLE, HEALTHY, STALLED = (0, 0, 0, 0), (0.5, 10**7, 200, 0), (1.0, 0, 0, 0)
 
 
-def measure_connections(monkeypatch, increases):
+def measure_connections(monkeypatch, increases, agent_bytes=0):
     """Return the usage after one second in which the counters rose by `increases`."""
     clock = SimpleNamespace(monotonic=iter([0.0, 1.0]).__next__, process_time=lambda: 0.0)
     monkeypatch.setattr(resource_meter, "time", clock)
@@ -19,7 +19,15 @@ def measure_connections(monkeypatch, increases):
         read_send_counters=lambda _: {i: SendCounters(*x) for i, x in enumerate(next(samples))},
         get_descriptors=lambda: increases,
     )
-    return resource_meter.ResourceMeter(mesh, 1).measure_usage(0.0)
+    monkeypatch.setattr(resource_meter, "Stream", SimpleNamespace(total_bytes=0))
+    meter = resource_meter.ResourceMeter(mesh, 1)
+    resource_meter.Stream.total_bytes += agent_bytes
+    return meter.measure_usage(0.0)
+
+
+@pytest.mark.parametrize(("agent_bytes", "is_transfer"), [(2 * 10**6, False), (4 * 10**6, True)])
+def test_a_transfer_has_a_tenth_of_the_bytes_of_the_steps(monkeypatch, agent_bytes, is_transfer):
+    assert measure_connections(monkeypatch, [HEALTHY] * 3, agent_bytes).has_transfers == is_transfer
 
 
 def test_idle_connections_are_not_slow(monkeypatch):

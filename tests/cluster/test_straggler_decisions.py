@@ -75,6 +75,7 @@ def test_a_host_that_only_receives_slowly_is_named_instead_of_its_peers():
         build_load(link_fraction=0.1, median_bytes_per_second=1e6),
         build_load(disk_fraction=1.0, disk_bytes_per_second=1.5e8),
         build_load(median_bytes_per_second=2.5e7)._replace(is_committing=True),
+        build_load(median_bytes_per_second=2.5e7, has_transfers=True),
     ],
 )
 def test_more_work_or_an_idle_resource_is_not_suspect(load):
@@ -196,6 +197,14 @@ def test_short_disturbances_are_never_reported():
         record_seconds(tracker, Suspicion("link", 1000), 3)
         assert not tracker.list_stragglers()
         record_seconds(tracker, None, 15)
+
+
+def test_a_moderately_slow_link_is_penalized_only_after_a_minute():
+    tracker = StragglerTracker()
+    record_seconds(tracker, Suspicion("link", 4.5), 59)
+    assert [each.name for each in tracker.list_stragglers()] == ["b"] and not tracker.penalized
+    record_seconds(tracker, Suspicion("link", 4.5), 1)
+    assert list(tracker.penalized) == ["b"]
 
 
 def test_the_penalty_survives_a_coordinator_and_doubles_when_it_recurs():

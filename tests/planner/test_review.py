@@ -78,7 +78,7 @@ def test_a_slow_link_gets_fewer_bytes_after_one_change(relocation):
     quiet_seconds = job.run_seconds(60, HEALTHY_LINKS)
     assert job.change_times == []
     assert quiet_seconds / job.run_seconds(200, SLOW_LINKS) > 0.8
-    assert job.change_times == [75]
+    assert job.change_times == [85 if relocation else 80]
     assert job.history.unpaid_count == 0
     *others, slow = (host.sent_bytes for host in job.result.estimate.hosts)
     assert 0.48 < slow / np.mean(others) < 0.6
@@ -119,7 +119,7 @@ def test_a_job_returns_from_a_plan_that_measures_slower_and_then_waits_longer():
     job = SimulatedJob(slowdown=2, commit_seconds=10)
     job.run_seconds(150, SLOW_LINKS)
     assert job.result is job.first and len(job.change_times) == 2
-    job.run_seconds(900, SLOW_LINKS)
+    job.run_seconds(1200, SLOW_LINKS)
     first_time, return_time, retry_time = job.change_times[:3]
     assert retry_time - return_time > 4 * first_time
 

@@ -18,7 +18,7 @@ def propose_other_route(self, window):
 
 def try_grid_route():
     plan_reviewer.WINDOW_SECONDS, plan_reviewer.WINDOW_STEP_COUNT = 0, 1
-    plan_reviewer.MAX_COMMIT_SKIP_SECONDS = 0
+    plan_reviewer.MAX_COMMIT_SKIP_SECONDS = plan_reviewer.WARMUP_SECONDS = 0
     review.PlanReview.add_window = propose_other_route
 
 

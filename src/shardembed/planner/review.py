@@ -27,7 +27,7 @@ GENERATION_CHANGE_SECONDS = 2.0
 MIN_PAYOFF_FACTOR = 2.0
 # A gain is expected to last this multiple of the time for which it has been observed. Each earlier
 # change that has not repaid its pause divides that by UNPAID_CHANGE_FACTOR.
-PERSISTENCE_FACTOR = 20.0
+PERSISTENCE_FACTOR = 5.0
 UNPAID_CHANGE_FACTOR = 4.0
 # The job returns to the earlier plan if the new one is this much slower over so many windows.
 MAX_SLOWDOWN, SLOWDOWN_WINDOW_COUNT = 1.15, 16
@@ -194,13 +194,17 @@ class PlanReview:
             history.unpaid_count, history.latest = max(history.unpaid_count - 2, 0), None
         elif len(change.step_times) % SLOWDOWN_WINDOW_COUNT == 0:
             # The commit of the moved shards delays some of the windows.
-            step_seconds = np.quantile(change.step_times[-SLOWDOWN_WINDOW_COUNT:], 0.25)
+            step_seconds = float(np.quantile(change.step_times[-SLOWDOWN_WINDOW_COUNT:], 0.25))
             if step_seconds >= previous.measured_step_seconds:
                 history.latest = None
             if (
                 step_seconds > MAX_SLOWDOWN * previous.measured_step_seconds
                 and not change.is_return
             ):
+                gain = 1 - previous.measured_step_seconds / step_seconds
+                previous.observations = [
+                    (SLOWDOWN_WINDOW_COUNT * window.seconds, step_seconds, gain)
+                ]
                 self._candidate = previous
 
     def _compute_imbalance(self, conditions: Conditions) -> float:
@@ -230,8 +234,8 @@ class PlanReview:
 
     def _search_candidate(self, profile: AccessProfile, window: Window) -> None:
         running = self._running.plan
-        min_seconds = PERSISTENCE_FACTOR * MIN_VALIDATION_WINDOW_COUNT * window.seconds
-        step_count = min(window.remaining_step_count, 3 * min_seconds / window.step_seconds)
+        lasting_seconds = SEARCH_WINDOW_COUNT * window.seconds
+        step_count = min(window.remaining_step_count, lasting_seconds / window.step_seconds)
         result = self._search(profile, running, step_count, self._has_new_statistics)
         self._has_new_statistics = False
         if result and self._predict_ratio(profile, result.plan, window) < 1 - MIN_RELATIVE_GAIN:

@@ -22,6 +22,8 @@ class ResourceUsage(Struct, frozen=True, array_like=True):
     # While the disk is busy: recently, and since the agent started.
     disk_bytes_per_second: float = 0.0
     usual_disk_bytes_per_second: float = 0.0
+    # Whether commits, repairs or loads of any host have recently used much of this host's link.
+    has_transfers: bool = False
     # The remaining fields describe the sampled connections to other hosts, while they are busy.
     connection_count: int = 0
     link_fraction: float = 0.0  # Summed over the connections.

@@ -24,6 +24,9 @@ class Stream:
     blocking stream moves a frame in one call, and another stays registered between its reads.
     """
 
+    # Sent and received by all streams of this process. A rare lost update does not matter.
+    total_bytes = 0
+
     def __init__(self, connection: socket.socket) -> None:
         self.connection = connection
         self._timeout: float | None = None
@@ -77,9 +80,12 @@ class Stream:
         """Return the number of bytes that were sent, which is positive."""
         while True:
             try:
-                return self.connection.sendmsg(buffers, (), socket.MSG_NOSIGNAL)
+                byte_count = self.connection.sendmsg(buffers, (), socket.MSG_NOSIGNAL)
             except BlockingIOError:
                 await self._wait_until_writable()
+                continue
+            Stream.total_bytes += byte_count
+            return byte_count
 
     async def receive_into(self, target: memoryview, flags: int = 0) -> int:
         """Return the number of bytes that were received, which is positive."""
@@ -94,6 +100,7 @@ class Stream:
             if not byte_count:
                 raise ConnectionResetError("the peer closed the connection")
             self._is_drained = byte_count < len(target) and not self.connection.getblocking()
+            Stream.total_bytes += byte_count
             return byte_count
 
     async def _wait_until_readable(self) -> None:

@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from shardembed.system.disk_meter import disk_meter
 from shardembed.telemetry.resource_usage import LINK_AVERAGE_SECONDS, ResourceUsage
 from shardembed.transport.mesh import Mesh
+from shardembed.transport.streams import Stream
 
 SAMPLE_INTERVAL_SECONDS = 0.35
 HOST_AVERAGE_SECONDS = 1.0
@@ -19,6 +20,8 @@ LOSS_PENALTY = 20
 MIN_BUSY_FRACTION = 1e-9
 # A connection with less busy time and fewer bytes per second is idle, and has no rate.
 MIN_USED_FRACTION, MIN_USED_BYTES = 1e-3, 10
+# The agent's own traffic counts as a transfer above this rate, and this fraction of the steps'.
+MIN_TRANSFER_BYTES_PER_SECOND, MIN_TRANSFER_FRACTION = 2**20, 0.1
 
 
 class RateAverage:
@@ -57,7 +60,9 @@ class ResourceMeter:
             return self._usage
         host_counters = self._read_host_counters(task_seconds)
         host_rates = self._host_rates.update_rates(host_counters, elapsed_seconds)
-        task_fraction, agent_cpu_fraction, disk_fraction, written_bytes = host_rates.tolist()
+        task_fraction, agent_cpu_fraction, agent_bytes, disk_fraction, written_bytes = (
+            host_rates.tolist()
+        )
         link_rates = self._link_rates.update_rates(send_counters, elapsed_seconds)
         # A relay for the incomplete last row of a grid only receives from that row.
         is_used = (link_rates[:, 0] > MIN_USED_FRACTION) | (link_rates[:, 1] > MIN_USED_BYTES)
@@ -70,12 +75,15 @@ class ResourceMeter:
         peer_rates = tuple(np.where(busy_fractions > 0, send_rates, 0).astype(int).tolist())
         send_rates /= 1 + LOSS_PENALTY * retransmission_counts / np.maximum(tcp_segment_counts, 1)
         *_, total_disk_seconds, total_written_bytes = host_counters
+        step_bytes = link_rates[:, 1].mean() * self._peer_count
+        min_transfer_bytes = max(MIN_TRANSFER_FRACTION * step_bytes, MIN_TRANSFER_BYTES_PER_SECOND)
         self._usage = ResourceUsage(
             task_fraction=task_fraction,
             agent_cpu_fraction=agent_cpu_fraction,
             disk_fraction=disk_fraction,
             disk_bytes_per_second=written_bytes / max(disk_fraction, MIN_BUSY_FRACTION),
             usual_disk_bytes_per_second=total_written_bytes / (total_disk_seconds or math.inf),
+            has_transfers=bool(agent_bytes > min_transfer_bytes),
             connection_count=len(peers),
             link_fraction=float(busy_fractions.sum()),
             median_bytes_per_second=float(np.sort(send_rates)[len(send_rates) // 2]),
@@ -89,4 +97,5 @@ class ResourceMeter:
         return self._usage
 
     def _read_host_counters(self, task_seconds: float) -> tuple[float, ...]:
-        return task_seconds / self._worker_count, time.process_time(), *disk_meter.get_totals()
+        cpu_counters = task_seconds / self._worker_count, time.process_time()
+        return *cpu_counters, Stream.total_bytes, *disk_meter.get_totals()

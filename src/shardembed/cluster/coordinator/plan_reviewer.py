@@ -40,8 +40,11 @@ MIN_CONNECTION_BYTES = 2**18
 MIN_SPEED_FACTOR = 0.01
 # No plan shortens a stall, an evaluation or a wait for the input, so no window includes one.
 MAX_GAP_SECONDS, MAX_READ_FRACTION = 3.0, 0.2
-# A commit slows all links and cores, so its steps count only after this time without a window.
-MAX_COMMIT_SKIP_SECONDS = 30.0
+# Commits and other transfers slow links and cores. Their steps count only after this time without a
+# window.
+MAX_COMMIT_SKIP_SECONDS = 120.0
+# The first steps of a generation fault in buffers, and a restarted host's link is often slow.
+WARMUP_SECONDS = 20.0
 
 
 class Sample(NamedTuple):
@@ -79,7 +82,8 @@ class PlanReviewer:
         self._traffic = [TrafficCounters() for _ in profile.cluster.hosts]
         self._has_drifted = threading.Event()
         self._commit_seconds, self._commit_time = 0.0, -math.inf
-        self._step_time, self._stall_time = math.inf, -math.inf
+        self._step_time, self._is_starting = math.inf, False
+        self._next_window_time = -math.inf
         self._samples: list[Sample] = []
         self._quiet_window_time, self._has_commit = time.monotonic(), False
         self._has_searched = False
@@ -93,7 +97,7 @@ class PlanReviewer:
         return None
 
     def begin_generation(self) -> None:
-        self._samples, self._quiet_window_time = [], time.monotonic()
+        self._is_starting = True
 
     def add_commit(self, parts: Sequence[CommitPart], step: int) -> None:
         self._commit_seconds = max(part.commit_seconds for part in parts)
@@ -113,17 +117,22 @@ class PlanReviewer:
     ) -> None:
         """Call this when steps have finished. `speed_factors` are those of penalized hosts."""
         gap_seconds, self._step_time = now - self._step_time, now
-        if len(heartbeats) == 1 or (self._task and not self._task.done()) or self.get_proposal():
+        if len(heartbeats) == 1 or self.get_proposal():
             return
+        if self._is_starting:
+            self._is_starting = False
+            self._next_window_time = self._quiet_window_time = now + WARMUP_SECONDS
         step = max(beat.progress.step for beat in heartbeats if beat.progress)
         times = max((beat.times for beat in heartbeats), key=lambda times: times.read_seconds)
-        if gap_seconds > MAX_GAP_SECONDS + 2 * times.step_seconds:
-            self._stall_time = now
-        if any(beat.is_commit_running for beat in heartbeats):
+        # A search takes a core from the coordinator's host, which then looks slow.
+        is_searching = self._task and not self._task.done()
+        if is_searching or gap_seconds > MAX_GAP_SECONDS + 2 * times.step_seconds:
+            self._next_window_time = max(self._next_window_time, now + LINK_AVERAGE_SECONDS)
+        if any(beat.is_commit_running or beat.usage.has_transfers for beat in heartbeats):
             self._commit_time = now
         is_committing = now - self._commit_time < LINK_AVERAGE_SECONDS
         if (
-            now - self._stall_time < LINK_AVERAGE_SECONDS
+            now < self._next_window_time
             or times.read_seconds > MAX_READ_FRACTION * times.step_seconds
             or (is_committing and now - self._quiet_window_time < MAX_COMMIT_SKIP_SECONDS)
         ):

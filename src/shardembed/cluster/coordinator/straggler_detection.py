@@ -18,7 +18,7 @@ MAX_SUSPECT_COUNT = 8
 # The fraction of the time from which a resource is saturated, and the least suspect slowdown.
 MIN_TASK_FRACTION, MIN_CPU_SLOWDOWN = 0.5, 1.45
 MIN_LINK_FRACTION, MIN_LINK_SLOWDOWN = 0.7, 3.0
-# Commits share the links with the steps, and some hosts send and store more than others.
+# Commits, repairs and loads share the links with the steps, and use some more than others.
 MIN_COMMITTING_LINK_SLOWDOWN = 6.0
 MIN_DISK_FRACTION, MIN_DISK_SLOWDOWN = 0.8, 4.0
 MIN_READ_FRACTION, MIN_READ_SLOWDOWN = 0.3, 4.0
@@ -112,7 +112,7 @@ def find_slow_links(hosts: Sequence[HostLoad]) -> dict[int, float]:
     reference = select_reference(incoming_slowdowns)
     for index, slowdown in enumerate(incoming_slowdowns):
         slowdowns[index] = max(slowdowns.get(index, 0.0), slowdown / reference)
-    is_committing = any(host.is_committing for host in hosts)
+    is_committing = any(host.is_committing or host.usage.has_transfers for host in hosts)
     min_slowdown = MIN_COMMITTING_LINK_SLOWDOWN if is_committing else MIN_LINK_SLOWDOWN
     return {index: value for index, value in slowdowns.items() if value >= min_slowdown}
 

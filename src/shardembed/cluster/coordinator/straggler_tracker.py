@@ -18,6 +18,8 @@ SCORE_DECREASE_PER_SECOND = 0.25
 REPORT_SCORE, ACTION_SCORE = 4.0, 10.0
 # A new plan uses the measured speed of a CPU, so that must not come from a short disturbance.
 MIN_CPU_ACTION_SECONDS = 20.0
+# The links of restarted hosts were up to 5 times slower for 20 s, which cost less than a removal.
+MIN_LINK_ACTION_SECONDS, SEVERE_LINK_SLOWDOWN = 60.0, 6.0
 # A straggler is then treated as healthy again. The time doubles whenever it turns out not to be.
 MIN_PENALTY_SECONDS = 300.0
 
@@ -43,7 +45,10 @@ def add_suspicion(evidence: Evidence, suspicion: Suspicion, seconds: float) -> E
 
 def is_action_due(resource: Resource, evidence: Evidence) -> bool:
     """A slow reader is only reported: its successor would usually read from the same storage."""
-    is_measured = resource != "cpu" or evidence.suspect_seconds >= MIN_CPU_ACTION_SECONDS
+    min_seconds = MIN_CPU_ACTION_SECONDS if resource == "cpu" else 0.0
+    if resource == "link" and evidence.mean_slowdown < SEVERE_LINK_SLOWDOWN:
+        min_seconds = MIN_LINK_ACTION_SECONDS
+    is_measured = evidence.suspect_seconds >= min_seconds
     return evidence.score >= ACTION_SCORE and is_measured and resource != "input"
 
 
