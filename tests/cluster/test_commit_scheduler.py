@@ -36,13 +36,16 @@ class SimulatedHost:
     ):
         self.time, self.snapshot_steps = 0.0, []
         self.needs_commit, self.is_commit_running = needs_commit, False
+        self.is_local_snapshot_running = False
         clock = SimpleNamespace(monotonic=lambda: self.time, time=lambda: self.time)
         monkeypatch.setattr(commit_scheduler, "time", clock)
         recorder = SimpleNamespace(progress=TrainingProgress(), record_step=lambda report: None)
         recorder.get_recent_times = lambda: SimpleNamespace(step_seconds=1.0)
         self.recorder = recorder
         config, events = CommitConfig(interval_seconds=interval_seconds), EventLog(directory)
-        hooks = CommitScheduler(config, self, recorder, events, 0, step_count, lambda *_: None)
+        hooks = CommitScheduler(
+            config, self, recorder, events, 0, step_count, lambda *_: None, lambda each: each
+        )
         hooks.begin_training(history)
         counts = dict.fromkeys(StepReport.__struct_fields__, 0)
         for step in range(1, step_count + 1):
@@ -57,6 +60,9 @@ class SimulatedHost:
             )
             if step == step_count or hooks.get_commit_flags().requests_commit:
                 hooks.take_snapshot(progress)
+
+    def get_dirty_bytes(self):
+        return 0
 
     def take_snapshot(self, progress):
         self.snapshot_steps.append(progress.step)

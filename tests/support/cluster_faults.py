@@ -128,6 +128,10 @@ def run_action(action, released_path, context):
         from shardembed.cluster.coordinator import generation_state
 
         generation_state.MAX_TRANSFER_BYTES_PER_SECOND = 1
+    elif action == "await_restarts":
+        from shardembed.cluster.coordinator.rules import returning
+
+        returning.RESTART_WAIT_FRACTION = 1e6
     elif action == "corrupt_gradients":
         context["gradients"][:] = float("nan")
     elif action == "corrupt_replicas":

@@ -7,11 +7,13 @@ from pathlib import Path
 import psutil
 
 from shardembed.planner.cluster import HostDescription
+from shardembed.storage.commit_sizes import SNAPSHOT_DIRECTORY_NAME
 from shardembed.system.linux import read_cpu_quota, read_memory_limit
 
 # Left to the kernel and other processes, which took 450 to 610 MiB on machines of 4 GiB.
 SYSTEM_MEMORY_DIVISOR = 8
 MAX_SYSTEM_BYTES = 2**31
+SNAPSHOT_PATTERN = f"{SNAPSHOT_DIRECTORY_NAME}/*"
 
 
 def describe_host(
@@ -21,7 +23,9 @@ def describe_host(
     memory_bytes: int | None = None,
 ) -> HostDescription:
     """Measure this host. `local_host_count` agents share the machine's memory and disk equally."""
-    used_bytes = sum(path.stat().st_size for path in state_directory.glob("commits/*"))
+    # A commit deletes the local snapshots if it needs their space.
+    paths = (*state_directory.glob("commits/*"), *state_directory.glob(SNAPSHOT_PATTERN))
+    used_bytes = sum(path.stat().st_size for path in paths)
     physical_bytes = psutil.virtual_memory().total
     system_bytes = min(physical_bytes // SYSTEM_MEMORY_DIVISOR, MAX_SYSTEM_BYTES)
     job_bytes = min(read_memory_limit(), physical_bytes - system_bytes)

@@ -1,9 +1,13 @@
-"""The commits of one host in one generation."""
+"""The commits and local snapshots of one host in one generation."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future
 
-from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
+from shardembed.checkpoint.compaction import (
+    MAX_UNCHANGED_SEGMENT_COUNT,
+    SegmentUsage,
+    select_retired_segments,
+)
 from shardembed.checkpoint.files import compute_checksum
 from shardembed.checkpoint.format.chunks import ChunkEntry, encode_index
 from shardembed.checkpoint.format.names import FileName
@@ -14,12 +18,20 @@ from shardembed.checkpoint.format.records import (
     SlotMapInfo,
     get_next_sequence,
 )
+from shardembed.checkpoint.local_snapshots import (
+    LocalSnapshot,
+    LocalSnapshotStore,
+    SnapshotContext,
+    SnapshotFileWriter,
+    get_model_id,
+)
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
 from shardembed.checkpoint.relocation.slot_map import SlotSnapshot, compute_layout_checksum
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
+from shardembed.faults import reach_fault_point
 from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.slots import SlotChanges
 from shardembed.system.cancellation import Cancellation
@@ -27,7 +39,11 @@ from shardembed.system.threads import start_thread
 
 
 class HostCommitter:
-    """At most one commit is unconfirmed. A commit that fails cancels the generation."""
+    """At most one commit or local snapshot runs. A commit that fails cancels the generation.
+
+    `local_segments` are those of a local snapshot that `tracker` has loaded. The next commit
+    rewrites the rows of all local segments from memory.
+    """
 
     def __init__(
         self,
@@ -38,10 +54,14 @@ class HostCommitter:
         create_writer: Callable[[FileName], RedundantWriter],
         maintainer: FileMaintainer,
         cancellation: Cancellation,
+        local_snapshots: LocalSnapshotStore,
+        local_segments: Sequence[Segment] = (),
     ) -> None:
         self.tracker = tracker
         self.view = view
-        self.is_commit_running = False
+        self.is_commit_running = self.is_local_snapshot_running = False
+        self._local_snapshots = local_snapshots
+        self._local_segments = list(local_segments)
         self._generation = view.generation
         self._host_index = host_index
         self._job_tag = job_tag
@@ -72,20 +92,22 @@ class HostCommitter:
         self.tracker.mark_rows(row_keys)
 
     def take_snapshot(self, progress: TrainingProgress) -> Future[HostCommit]:
-        self._cancellation.wait_until(lambda: not self.is_commit_running)
+        self._wait_until_idle()
         self.is_commit_running = True
         self._maintainer.check_sizes()
         dirty_bytes, live_bytes = self.tracker.get_live_bytes()
-        retired = select_retired_segments(self._get_usages(live_bytes), dirty_bytes)
-        self.tracker.begin_snapshot(retired)
+        local_names = live_bytes.keys() & {segment.name for segment in self._local_segments}
+        changed_bytes = dirty_bytes + sum(live_bytes[name] for name in local_names)
+        retired = local_names | select_retired_segments(self._get_usages(live_bytes), changed_bytes)
         row_bytes = dirty_bytes + sum(live_bytes.pop(name) for name in retired)
-        slots = SlotSnapshot(self.tracker, list(live_bytes)) if self.tracker.slot_contents else None
+        slots, self._local_segments = self._begin_snapshot(retired, live_bytes), []
         sequence = get_next_sequence(self.view.head)
         name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
         writer = self._writer = self._create_writer(name)
 
         def write_commit() -> HostCommit:
             try:
+                self._local_snapshots.reserve_commit_space(row_bytes)
                 segment = self._write_segment(writer, sequence, row_bytes, slots)
             except BaseException as error:
                 self._cancellation.cancel(error)
@@ -103,6 +125,57 @@ class HostCommitter:
 
         return start_thread("commit", write_commit)
 
+    def take_local_snapshot(self, context: SnapshotContext) -> Future[LocalSnapshot | None]:
+        """The result is None if the snapshot was not stored. Only corrupt rows are an error."""
+        self._wait_until_idle()
+        store, head = self._local_snapshots, self.view.head
+        dirty_bytes, live_bytes = self.tracker.get_live_bytes()
+        retired = select_retired_segments(self._get_local_usages(live_bytes), dirty_bytes)
+        row_bytes = dirty_bytes + sum(live_bytes.pop(name) for name in retired)
+        self.is_local_snapshot_running = True
+
+        def write_snapshot() -> LocalSnapshot | None:
+            assert head
+            sequence = get_next_sequence(head)
+            name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
+            writer = SnapshotFileWriter(store, name.extend_uniquely("full"), self._cancellation)
+            store.delete_older_snapshots()
+            segment = self._write_segment(writer, sequence, row_bytes, slots)
+            self.tracker.confirm_snapshot(segment.name if segment else None, live_bytes)
+            kept = [item for item in self._local_segments if item.name in live_bytes]
+            self._local_segments = [*kept, *filter(None, [segment])]
+            snapshot = LocalSnapshot(
+                base_id=get_model_id(head),
+                context=context,
+                generation=self._generation,
+                digest=self.tracker.digest,
+                segments=tuple(self._local_segments),
+            )
+            self._cancellation.raise_if_canceled()
+            if (segment and segment.file.pieces[0].is_missing) or not store.add_snapshot(snapshot):
+                store.delete_snapshots()  # The next snapshot then rewrites their rows.
+                return None
+            step = context.progress.step
+            reach_fault_point("local_snapshot.stored", step=step, host_index=self._host_index)
+            return snapshot
+
+        def run_task(task: Callable[[], LocalSnapshot | None]) -> LocalSnapshot | None:
+            try:
+                return task()
+            except BaseException as error:
+                self._cancellation.cancel(error)
+                raise
+            finally:
+                self.is_local_snapshot_running = False
+                self._cancellation.notify()
+
+        if not (
+            head and len(live_bytes) <= MAX_UNCHANGED_SEGMENT_COUNT and store.has_space(row_bytes)
+        ):
+            return start_thread("snapshot", run_task, store.delete_snapshots)
+        slots = self._begin_snapshot(retired, live_bytes)
+        return start_thread("snapshot", run_task, write_snapshot)
+
     def confirm_commit(self, view: HostView) -> None:
         """Apply the view of the commit that this host has written. Ignore any other."""
         commit = self._written_commit
@@ -118,6 +191,25 @@ class HostCommitter:
         self.view, self._written_commit = view, None
         self.is_commit_running = False
         self._cancellation.notify()
+
+    def _wait_until_idle(self) -> None:
+        self._cancellation.wait_until(
+            lambda: not (self.is_commit_running or self.is_local_snapshot_running)
+        )
+
+    def _begin_snapshot(
+        self, retired_names: Collection[str], kept_names: Collection[str]
+    ) -> SlotSnapshot | None:
+        self.tracker.begin_snapshot(retired_names)
+        return SlotSnapshot(self.tracker, list(kept_names)) if self.tracker.slot_contents else None
+
+    def _get_local_usages(self, live_bytes: dict[str, int]) -> list[SegmentUsage]:
+        sizes = self._local_snapshots.list_files()
+        return [
+            SegmentUsage(item.name, own_bytes, own_bytes / item.row_bytes, item.name not in sizes)
+            for item in self._local_segments
+            if (own_bytes := live_bytes.get(item.name))
+        ]
 
     def _decouple_sweep(self) -> None:
         """Marking rows may wait for the sweep, which must then not wait for the link."""
@@ -138,7 +230,11 @@ class HostCommitter:
         return usages
 
     def _write_segment(
-        self, writer: RedundantWriter, sequence: int, row_bytes: int, slots: SlotSnapshot | None
+        self,
+        writer: RedundantWriter | SnapshotFileWriter,
+        sequence: int,
+        row_bytes: int,
+        slots: SlotSnapshot | None,
     ) -> Segment | None:
         if row_bytes == 0 and slots is None:
             self.tracker.end_snapshot()

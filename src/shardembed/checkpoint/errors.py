@@ -23,5 +23,9 @@ class DigestMismatchError(RecoverableError):
     """The rows in memory differ from those that were committed."""
 
 
+class LocalSnapshotError(RecoverableError):
+    """A local snapshot could not be loaded, and has been deleted. The commit is unaffected."""
+
+
 class CorruptFileError(RecoverableError):
     """A commit file is missing, unreadable or invalid. Another copy may be intact."""

@@ -13,8 +13,13 @@ from numpy.typing import NDArray
 
 from shardembed.checkpoint.committer import HostCommitter
 from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
-from shardembed.checkpoint.errors import CommitUnavailableError
-from shardembed.checkpoint.files import Bytes
+from shardembed.checkpoint.errors import (
+    CommitUnavailableError,
+    CorruptFileError,
+    DigestMismatchError,
+    LocalSnapshotError,
+)
+from shardembed.checkpoint.files import Bytes, FileStore
 from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_job_tag
 from shardembed.checkpoint.format.records import (
     CommitHead,
@@ -27,12 +32,20 @@ from shardembed.checkpoint.format.records import (
     select_latest_head,
 )
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
+from shardembed.checkpoint.local_snapshots import (
+    SNAPSHOT_ADDRESS,
+    LocalSnapshot,
+    LocalSnapshotStore,
+    SnapshotContext,
+    get_model_id,
+)
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.remote import (
     FAST_READ_TIMEOUT_SECONDS,
     FILE_METHOD,
+    READ_TIMEOUT_SECONDS,
     DiskResult,
     FileRequest,
     FileService,
@@ -91,6 +104,7 @@ class HostCheckpointer:
         server: Server,
         client: RpcClient,
         on_confirmed: Callable[[CommitHead], object] = lambda head: None,
+        sharing_host_count: int = 1,
     ) -> None:
         self.job_id = job_id
         self.job_tag = get_job_tag(job_id)
@@ -100,6 +114,7 @@ class HostCheckpointer:
         shared_store = open_store(config.url) if config.url else None
         self.locations = Locations(server.address, self._directory, shared_store, client)
         self.maintainer = FileMaintainer(self._directory)
+        self.local_snapshots = LocalSnapshotStore(Path(state_directory), sharing_host_count)
         self._buffer_fraction = config.buffer_fraction
         self._max_stripe_count = 1 if config.redundancy == "copies" else MAX_DATA_STRIPE_COUNT
         self._on_confirmed = on_confirmed
@@ -125,6 +140,10 @@ class HostCheckpointer:
         return bool((committer := self._committer) and committer.is_commit_running)
 
     @property
+    def is_local_snapshot_running(self) -> bool:
+        return bool((committer := self._committer) and committer.is_local_snapshot_running)
+
+    @property
     def needs_commit(self) -> bool:
         """Whether a file has lost redundancy, which the next commit restores."""
         committer = self._committer
@@ -139,6 +158,10 @@ class HostCheckpointer:
     def get_sent_bytes(self) -> int:
         """Return the bytes of commit files that this host has sent to others."""
         return self._sent_bytes
+
+    def get_dirty_bytes(self) -> int:
+        """Return the size of the rows that changed since the last commit or local snapshot."""
+        return self._get_committer().tracker.get_live_bytes()[0]
 
     def get_inventory(self) -> Inventory:
         sizes, head, read_error = {}, None, None
@@ -188,11 +211,7 @@ class HostCheckpointer:
         With `is_full`, neither the memory nor a slot map is trusted. With relocation, all members
         must call this at the same time.
         """
-        view, cancellation = self._view, self.cancellation
-        load_checkpoint_kernels()
-        cancellation.raise_if_canceled()
-        if view is None or view.generation != generation:
-            raise AbortedError(f"generation {generation} is not current on this host")
+        view, cancellation = self._begin_restore(generation), self.cancellation
         retained_state = self._take_retained_state(get_next_sequence(view.head) - 1)
         store.assign_shards(plan, host_index)
         reader = self.create_reader()
@@ -204,6 +223,43 @@ class HostCheckpointer:
             store, view.segments, slot_map, retained_state, reader, cancellation
         )
         self._create_committer(tracker, view, host_index)
+        return tracker.digest
+
+    def restore_local_snapshot(
+        self, generation: int, store: ShardStore, plan: Plan, snapshot: LocalSnapshot
+    ) -> int:
+        """Like `restore_shards`, for the state of `snapshot`, which the next commit makes durable.
+
+        If the rows cannot be read or have another digest, all local snapshots are deleted.
+        """
+        view, cancellation = self._begin_restore(generation), self.cancellation
+        assert view.head and snapshot.base_id == get_model_id(view.head)
+        self.local_snapshots.record_attempt()
+        segments, host_index = snapshot.append_segments(view), snapshot.context.host_index
+        local_segments = segments[len(view.segments) :]
+        retained_state = self._take_retained_state(view.head.sequence)
+        if retained_state and retained_state.sequence == view.head.sequence:
+            # A tracker that has a segment of the chain also has the changes of the earlier ones.
+            versions = retained_state.tracker.segment_versions
+            sequences = [item.sequence for item in local_segments if item.name in versions]
+            retained_state = retained_state._replace(sequence=max([view.head.sequence, *sequences]))
+        store.assign_shards(plan, host_index)
+        reader = self.create_reader()
+        try:
+            slot_map = read_own_slot_map(reader, segments, store.slots) if store.slots else None
+            if store.slots and slot_map is None:
+                raise CorruptFileError("it has no slot map for this plan")
+            tracker = self._load_shards(
+                store, segments, slot_map, retained_state, reader, cancellation
+            )
+            if tracker.digest != snapshot.digest:
+                raise DigestMismatchError(f"the digest is {tracker.digest}, not {snapshot.digest}")
+        except (CommitUnavailableError, CorruptFileError, DigestMismatchError) as error:
+            self.local_snapshots.delete_snapshots()
+            raise LocalSnapshotError(
+                f"cannot load the local snapshot of step {snapshot.context.progress.step}: {error}"
+            ) from error
+        self._create_committer(tracker, view, host_index, local_segments)
         return tracker.digest
 
     def list_resumable_commits(self) -> tuple[tuple[int, int], ...]:
@@ -284,6 +340,7 @@ class HostCheckpointer:
     def discard_rows(self) -> None:
         """Make the next restore load every row, since any may be corrupt. Call between restores."""
         self._preloaded = self._committer = None
+        self.local_snapshots.delete_snapshots()
 
     def record_moves(self, changes: SlotChanges) -> None:
         self._get_committer().record_moves(changes)
@@ -299,6 +356,10 @@ class HostCheckpointer:
         """
         return self._get_committer().take_snapshot(progress)
 
+    def take_local_snapshot(self, context: SnapshotContext) -> Future[LocalSnapshot | None]:
+        """Like `take_snapshot`, but only to this host's disk."""
+        return self._get_committer().take_local_snapshot(context)
+
     def abort(self) -> None:
         """Make running calls, and later calls until `fence_generation`, raise AbortedError."""
         self.cancellation.cancel()
@@ -313,15 +374,18 @@ class HostCheckpointer:
         self.cancellation.fence_accessors()
         self._service.set_generation(-1)
         self.maintainer.close()
+        self.local_snapshots.close()
 
     def create_reader(self) -> FileReader:
-        locations = self.locations
-        get_fast_store = functools.partial(
-            locations.get_store, read_timeout=FAST_READ_TIMEOUT_SECONDS
-        )
+        def get_store(address: str, read_timeout: float = READ_TIMEOUT_SECONDS) -> FileStore:
+            if address == SNAPSHOT_ADDRESS:
+                return self.local_snapshots.directory
+            return self.locations.get_store(address, read_timeout)
+
+        get_fast_store = functools.partial(get_store, read_timeout=FAST_READ_TIMEOUT_SECONDS)
         return FileReader(
-            locations.get_store,
-            locations.address,
+            get_store,
+            self.locations.address,
             self.maintainer.report_corruption,
             get_fast_store,
         )
@@ -333,6 +397,14 @@ class HostCheckpointer:
         return RedundantWriter(
             self.locations, candidates, stripe_count, name, cancellation, self._count_activity
         )
+
+    def _begin_restore(self, generation: int) -> HostView:
+        view = self._view
+        load_checkpoint_kernels()
+        self.cancellation.raise_if_canceled()
+        if view is None or view.generation != generation:
+            raise AbortedError(f"generation {generation} is not current on this host")
+        return view
 
     def _take_retained_state(self, sequence: int) -> RetainedState | None:
         """Return the rows in memory, if the commit `sequence` can be loaded on top of them.
@@ -406,7 +478,13 @@ class HostCheckpointer:
         )
         return tracker
 
-    def _create_committer(self, tracker: RowTracker, view: HostView, host_index: int) -> None:
+    def _create_committer(
+        self,
+        tracker: RowTracker,
+        view: HostView,
+        host_index: int,
+        local_segments: Sequence[Segment] = (),
+    ) -> None:
         cancellation = self.cancellation
         self._committer = HostCommitter(
             tracker,
@@ -416,6 +494,8 @@ class HostCheckpointer:
             lambda name: self.create_writer(name, view.storage_host_addresses, cancellation),
             self.maintainer,
             cancellation,
+            self.local_snapshots,
+            local_segments,
         )
 
     def _get_committer(self) -> HostCommitter:
@@ -465,6 +545,7 @@ class HostCheckpointer:
             self._view = view
         self.maintainer.set_referenced_files(view.referenced_files, previous is not None)
         if view.head:
+            self.local_snapshots.delete_obsolete_snapshots(view.head)
             if view.allows_deletion:
                 self.maintainer.schedule_deletion(self._directory, view.head, view.referenced_files)
             if view.head != self.confirmed_head:

@@ -148,6 +148,8 @@ class CommitConfig(Section, frozen=True, kw_only=True):
     # while that is cheap, and for a time after such a fault. Use true if workers are killed every
     # few minutes. See journal/commit-on-failure.md.
     pre_images: Auto | bool = "auto"
+    # The interval of snapshots to the local disk, or 0 for none. See journal/local-snapshots.md.
+    local_snapshot_seconds: Auto | NonNegativeFloat = "auto"
 
 
 class PlanConfig(Section, frozen=True, kw_only=True):

@@ -57,10 +57,10 @@ class SkippedRows(Struct, frozen=True):
 class SkippedSampleQueue:
     """The samples that one loader has skipped, possibly ahead of training."""
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, samples: Iterable[SkippedSample] = ()) -> None:
         self._job = job
         self._lock = threading.Lock()
-        self._samples: list[SkippedSample] = []
+        self._samples = list(samples)
         self._taken_samples: list[SkippedSample] = []  # Their commit may not be confirmed.
         self.row_count = 0
 
@@ -83,10 +83,9 @@ class SkippedSampleQueue:
 
     def copy_steps(self, steps: range) -> "SkippedSampleQueue":
         """Return a queue with the samples of `steps`, including those that were taken last."""
-        queue = SkippedSampleQueue(self._job)
         with self._lock:
-            queue._samples = [s for s in (*self._taken_samples, *self._samples) if s.step in steps]
-        return queue
+            samples = (*self._taken_samples, *self._samples)
+        return SkippedSampleQueue(self._job, (each for each in samples if each.step in steps))
 
 
 def create_limit_error(job: Job, message: str) -> InvalidInputError:

@@ -107,6 +107,7 @@ class ShardsRestoredEvent(Event, frozen=True):
     load_seconds: float
     setup_seconds: float
     is_resumed: bool = False  # The rows stayed in memory, with all finished steps.
+    is_local_snapshot: bool = False
 
 
 class TrainingStartedEvent(Event, frozen=True):
@@ -150,6 +151,17 @@ class StepCommittedEvent(Event, frozen=True):
     model_digest: str = ""
     sample_count: int | None = None
     commit_bytes: int = 0
+
+
+class LocalSnapshotEndedEvent(Event, frozen=True):
+    step: int
+    is_stored: bool  # False if the disk is full or has failed.
+    byte_count: int
+    write_seconds: float
+
+
+class LocalSnapshotCostEvent(Event, frozen=True):
+    cost_seconds: float
 
 
 class CommitCostEvent(Event, frozen=True):

@@ -23,6 +23,7 @@ from shardembed.training import priorities
 from shardembed.training.compiled_nodes import CompiledModelNodes
 from shardembed.training.deferred_products import DeferredProducts
 from shardembed.training.forward import ModelNodes
+from shardembed.training.hooks import CommitFlags
 from shardembed.training.indexing import IndexNodes
 from shardembed.training.load_balancing import DELAY_WORD_COUNT, LoadBalancer
 from shardembed.training.micro_batches import GradientSums, compute_gradients
@@ -53,7 +54,8 @@ class StepOutcome(NamedTuple):
     exponents: tuple[int, ...]
     must_redo: bool
     is_snapshot_due: bool
-    requires_stop: bool
+    is_local_snapshot_due: bool
+    commit_flags: CommitFlags
 
 
 class AttemptNodes:
@@ -177,10 +179,15 @@ class AttemptNodes:
                 f"step {step_input.step}: the model returned other gradients for the same input"
             )
         is_snapshot_due = not must_redo and self._decide_snapshot(step_input, summary)
-        must_pause = is_snapshot_due or (step_input.is_evaluation_scheduled and not must_redo)
+        flags = summary.commit_flags
+        is_local_due = flags.requests_local_snapshot and not flags.is_commit_running
+        must_pause = not must_redo and (
+            is_snapshot_due or is_local_due or step_input.is_evaluation_scheduled
+        )
         task.set_flag(state.redo_flag * must_redo | state.pause_flag * must_pause)
-        requires_stop = summary.commit_flags.requires_stop
-        return StepOutcome(summary.loss_sum, exponents, must_redo, is_snapshot_due, requires_stop)
+        return StepOutcome(
+            summary.loss_sum, exponents, must_redo, is_snapshot_due, is_local_due, flags
+        )
 
     def _decide_snapshot(self, step_input: StepInput, summary: StepSummary) -> bool:
         """Return whether a snapshot follows the step."""

@@ -13,12 +13,14 @@ class CommitFlags(Struct, frozen=True):
     """A host's requests. Each field is combined over all hosts with a logical OR in every step.
 
     A snapshot follows the step if `requires_stop`, or `requests_commit and not is_commit_running`,
-    or `commit.interval_steps` divides the step count, or the step is the last.
+    or `commit.interval_steps` divides the step count, or the step is the last. Otherwise a local
+    snapshot follows if `requests_local_snapshot and not is_commit_running`.
     """
 
     requests_commit: bool = False
-    is_commit_running: bool = False
+    is_commit_running: bool = False  # Or a local snapshot.
     requires_stop: bool = False
+    requests_local_snapshot: bool = False
 
 
 class StepReport(Struct, frozen=True):
@@ -35,6 +37,8 @@ class StepReport(Struct, frozen=True):
     request_count: int  # Vectors that this host requested, from itself too.
     served_row_count: int  # Rows that this host read for all requests.
     updated_row_count: int  # Distinct rows that this host updated.
+    pre_image_seconds: float = 0.0  # The predicted cost of this host's pre-images.
+    is_commit_running: bool = False  # The combined field of `CommitFlags`.
 
 
 class StepHooks(Protocol):
@@ -58,6 +62,9 @@ class StepHooks(Protocol):
 
         The replica checksums have been verified, and no row is being written.
         """
+
+    def take_local_snapshot(self, progress: TrainingProgress) -> None:
+        """Like `take_snapshot`, for a snapshot that is only written to the local disk."""
 
     def report_step(self, report: StepReport) -> None:
         """Record a finished step without blocking."""

@@ -53,7 +53,7 @@ class TrainingLoop:
                 engine.finish_request(request, self._hooks.get_commit_flags())
             else:
                 outcome = self._finish_step(request)
-                is_stopped = outcome.is_snapshot_due and outcome.requires_stop
+                is_stopped = outcome.is_snapshot_due and outcome.commit_flags.requires_stop
                 if is_stopped or self._progress.step == step_count:
                     return self._progress  # The unfinished request keeps the next step waiting.
                 self.waiting_for = "samples"
@@ -86,13 +86,16 @@ class TrainingLoop:
         end_time = request.release_time
         # It precedes the snapshot, so that no recovery skips it.
         evaluation_seconds = self._run_evaluation() if is_due else 0.0
-        if outcome.is_snapshot_due:
+        if outcome.is_snapshot_due or outcome.is_local_snapshot_due:
             self.waiting_for = "replica checksums"
             self._verify_replicas(step_input.step)
             self.waiting_for = "the running commit"
-            self._hooks.take_snapshot(self._progress)
+            if outcome.is_snapshot_due:
+                self._hooks.take_snapshot(self._progress)
+            else:
+                self._hooks.take_local_snapshot(self._progress)
             end_time = time.monotonic() - evaluation_seconds
-        self._report_step(request, step_input.sample_count, end_time)
+        self._report_step(request, outcome, step_input.sample_count, end_time)
         self._step_start_time += evaluation_seconds
         return outcome
 
@@ -105,7 +108,9 @@ class TrainingLoop:
         self._busy_seconds += monitor.get_busy_seconds() - busy_seconds
         return time.monotonic() - start_time
 
-    def _report_step(self, request: Request, sample_count: int, end_time: float) -> None:
+    def _report_step(
+        self, request: Request, outcome: StepOutcome, sample_count: int, end_time: float
+    ) -> None:
         engine, nodes, iteration = self._engine, self._nodes, request.iteration
         start_time, self._step_start_time = self._step_start_time, end_time
         task_seconds, read_seconds = engine.monitor.get_busy_seconds(), self._forwarder.read_seconds
@@ -137,6 +142,8 @@ class TrainingLoop:
             request_count=request_count * max(lookup_count, 1) // max(trained_count, 1),
             served_row_count=self._owner.served_row_count,
             updated_row_count=int(self._owner.shard_row_counts[self._is_counted].sum()),
+            pre_image_seconds=self._history.policy.copy_seconds,
+            is_commit_running=outcome.commit_flags.is_commit_running,
         )
         self._history.policy.record_step(report.step_seconds)
         self._hooks.report_step(report)

@@ -5,11 +5,14 @@ import gc
 import threading
 import time
 from collections.abc import Callable
+from importlib.metadata import version
 
 import msgspec
 
 from shardembed.calibration.kernels import measure_kernels
 from shardembed.calibration.links import measure_link
+from shardembed.checkpoint.errors import LocalSnapshotError
+from shardembed.checkpoint.local_snapshots import LocalSnapshot, SnapshotContext
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
 from shardembed.cluster.agent.live_rows import LiveRows
 from shardembed.cluster.agent.memory_warmer import create_memory_warmer
@@ -17,7 +20,8 @@ from shardembed.cluster.agent.resource_meter import ResourceMeter
 from shardembed.cluster.agent.result_sender import ResultSender
 from shardembed.cluster.agent.warm_start_loader import load_warm_start
 from shardembed.cluster.common.host import Host, PreparedJob
-from shardembed.cluster.common.live_state import LiveStateOffer
+from shardembed.cluster.common.identity import hash_value
+from shardembed.cluster.common.live_state import BeginResult, LiveStateOffer, SnapshotOffer
 from shardembed.cluster.common.messages import (
     Begin,
     Command,
@@ -68,6 +72,11 @@ def freeze_objects() -> None:
     gc.freeze()
 
 
+@functools.cache
+def compute_snapshot_fingerprint(job_fingerprint: str, worker_count: int) -> str:
+    return hash_value((version("shardembed"), job_fingerprint, worker_count))
+
+
 class CommandHandler:
     """`abort_lock` orders the creation of `mesh` and `trainer` against the generation's abort."""
 
@@ -108,6 +117,7 @@ class CommandHandler:
             self.host_index,
             prepared.step_count,
             self._submit_commit,
+            self._build_snapshot_context,
         )
 
     def start_warming_memory(self, is_coordinator: bool) -> None:
@@ -144,7 +154,8 @@ class CommandHandler:
             case Begin():
                 self.prepared.workers.pool.fence_workers()
                 self.discard_rows_after_crash()
-                return self._offer_live_state()
+                offers = (SnapshotOffer(s.base_id, s.context) for s in self._list_snapshots())
+                return BeginResult(self._offer_live_state(), tuple(offers))
             case MeasureLink(host_count, stream_seconds):
                 return self._measure_link(host_count, stream_seconds)
             case MeasureKernels(vector_rates):
@@ -182,6 +193,27 @@ class CommandHandler:
         commit_ids = self._host.checkpointer.list_resumable_commits()
         return self.live_rows.build_offer(commit_ids) if self.live_rows and commit_ids else None
 
+    def _get_snapshot_fingerprint(self) -> str:
+        worker_count = self._host.settings.worker_count
+        return compute_snapshot_fingerprint(self.prepared.fingerprint, worker_count)
+
+    def _list_snapshots(self) -> list[LocalSnapshot]:
+        snapshots = self._host.checkpointer.local_snapshots.list_snapshots()
+        return [s for s in snapshots if s.context.fingerprint == self._get_snapshot_fingerprint()]
+
+    def _build_snapshot_context(self, progress: TrainingProgress) -> SnapshotContext:
+        head = self._host.checkpointer.confirmed_head
+        steps = range(head.step if head else 0, progress.step)
+        return SnapshotContext(
+            generation_nonce=self.generation.nonce,
+            host_index=self.host_index,
+            fingerprint=self._get_snapshot_fingerprint(),
+            plan=None if self.host_index else self._plan,
+            progress=progress,
+            skipped_samples=tuple(self._skipped_samples.copy_steps(steps).take_samples()),
+            training_seconds=len(steps) * self._host.recorder.get_recent_times().step_seconds,
+        )
+
     def _connect_mesh(self, name: str, host_count: int, routes: set[Route]) -> Mesh:
         with self._abort_lock:
             self._cancellation.raise_if_canceled()
@@ -210,7 +242,11 @@ class CommandHandler:
         connect_time = time.monotonic()
         self.warmer.release_chunks()
         self._plan, live_progress = plan, command.live_progress
-        if live_progress:
+        if command.deletes_snapshots:
+            host.checkpointer.local_snapshots.delete_snapshots()
+        if live_progress and (nonce := command.snapshot_nonce):
+            result = RestoreResult(self._load_local_snapshot(plan, live_progress, nonce))
+        elif live_progress:
             result = RestoreResult(self._resume_live_state(plan, live_progress))
         else:
             self.live_rows = None
@@ -243,7 +279,8 @@ class CommandHandler:
                 connect_seconds=connect_time - start_time,
                 load_seconds=load_time - connect_time,
                 setup_seconds=time.monotonic() - load_time,
-                is_resumed=live_progress is not None,
+                is_resumed=live_progress is not None and not command.snapshot_nonce,
+                is_local_snapshot=bool(command.snapshot_nonce),
             )
         )
         return msgspec.structs.replace(result, commit_history=host.recorder.commit_history)
@@ -263,6 +300,24 @@ class CommandHandler:
         reach_fault_point("undo.finished", step=progress.step, host_index=self.host_index)
         if uncommitted_steps:
             self.hooks.start_commit(progress)
+        return digest
+
+    def _load_local_snapshot(self, plan: Plan, progress: TrainingProgress, nonce: str) -> int:
+        """Load the state after `progress`, begin to commit it, and return the digest."""
+        snapshots = {
+            (each.context.generation_nonce, each.context.progress.step): each
+            for each in self._list_snapshots()
+        }
+        if (snapshot := snapshots.get((nonce, progress.step))) is None:
+            raise LocalSnapshotError(f"the local snapshot of step {progress.step} is missing")
+        self.live_rows = None
+        reach_fault_point("local_snapshot.loading", step=progress.step, host_index=self.host_index)
+        digest = self._host.checkpointer.restore_local_snapshot(
+            self.generation.number, self.prepared.store, plan, snapshot
+        )
+        reach_fault_point("local_snapshot.loaded", step=progress.step, host_index=self.host_index)
+        self._skipped_samples = SkippedSampleQueue(self._host.job, snapshot.context.skipped_samples)
+        self.hooks.start_commit(progress)
         return digest
 
     def _load_initial_values(self, digest: int) -> RestoreResult:

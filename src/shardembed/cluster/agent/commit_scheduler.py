@@ -8,6 +8,13 @@ from msgspec.structs import replace
 
 from shardembed.checkpoint.format.records import HostCommit
 from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.local_snapshots import LocalSnapshot, SnapshotContext
+from shardembed.cluster.agent.snapshot_timer import (
+    SMOOTHED_SNAPSHOT_COUNT,
+    SnapshotCostMeter,
+    choose_snapshot_interval,
+    estimate_snapshot_cost,
+)
 from shardembed.cluster.common.commit_interval import (
     MIN_IDLE_STEP_COUNT,
     SMOOTHED_COMMIT_COUNT,
@@ -16,7 +23,8 @@ from shardembed.cluster.common.commit_interval import (
     choose_interval,
     choose_repair_delay,
     estimate_commit_cost,
-    estimate_seconds_between_faults,
+    estimate_seconds_between_recoveries,
+    estimate_seconds_between_rollbacks,
     smooth_commit_cost,
 )
 from shardembed.cluster.common.messages import CommitPart
@@ -27,7 +35,12 @@ from shardembed.faults import reach_fault_point
 from shardembed.planner.drift import TrafficCounters
 from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.slots import SlotChanges
-from shardembed.telemetry.events import CommitCostEvent, EventLog
+from shardembed.telemetry.events import (
+    CommitCostEvent,
+    EventLog,
+    LocalSnapshotCostEvent,
+    LocalSnapshotEndedEvent,
+)
 from shardembed.training.hooks import CommitFlags, StepReport
 
 # No commit is requested within this part of the interval before the last step.
@@ -50,6 +63,7 @@ class CommitScheduler:
         host_index: int,
         step_count: int,
         submit_commit: CommitSubmitter,
+        build_context: Callable[[TrainingProgress], SnapshotContext],
     ) -> None:
         self._config = config
         self._checkpointer = checkpointer
@@ -58,12 +72,18 @@ class CommitScheduler:
         self._host_index = host_index
         self._step_count = step_count
         self._submit_commit = submit_commit
-        self._snapshot_time = time.monotonic()
+        self._build_context = build_context
+        self._snapshot_time = self._local_snapshot_time = time.monotonic()
+        self._local_meter: SnapshotCostMeter | None = None  # Of a snapshot since the last commit.
+        self._is_local_snapshot_running = False  # On any host.
+        self._local_snapshot_step = 0
+        self._pre_image_fraction = 0.0
         self._is_periodic = False
         self._reset_measurements()
         self._history = CommitHistory()
         self.requires_stop = False
         self.commit_count = 0
+        self.requested_commit_count = 0  # Commits are due until `commit_count` reaches it.
 
     def begin_training(self, history: CommitHistory) -> None:
         self._history = self._recorder.commit_history = history
@@ -73,10 +93,10 @@ class CommitScheduler:
         if self._config.interval_steps:
             return self._config.interval_steps * self._recorder.get_recent_times().step_seconds
         if self._config.interval_seconds == "auto":
-            history, now = self._recorder.commit_history, time.time()
+            history = self._recorder.commit_history
             return choose_interval(
                 smooth_commit_cost(history.costs),
-                estimate_seconds_between_faults(now - each for each in history.fault_times),
+                estimate_seconds_between_rollbacks(history, time.time()),
                 history.interval_seconds,
             )
         return self._config.interval_seconds
@@ -84,10 +104,14 @@ class CommitScheduler:
     def get_commit_flags(self) -> CommitFlags:
         # One timer suffices, and the timers of other hosts could only shorten the interval.
         is_due = self._host_index == 0 and self._is_commit_due()
+        is_requested = self.commit_count < self.requested_commit_count
+        checkpointer = self._checkpointer
+        is_running = checkpointer.is_commit_running or checkpointer.is_local_snapshot_running
         return CommitFlags(
-            requests_commit=is_due or self._is_repair_due(),
-            is_commit_running=self._checkpointer.is_commit_running,
+            requests_commit=is_due or is_requested or self._is_repair_due(),
+            is_commit_running=is_running,
             requires_stop=self.requires_stop,
+            requests_local_snapshot=self._host_index == 0 and self._is_local_snapshot_due(),
         )
 
     def record_moves(self, changes: SlotChanges) -> None:
@@ -98,7 +122,27 @@ class CommitScheduler:
 
     def take_snapshot(self, progress: TrainingProgress) -> None:
         is_urgent = self.requires_stop or self._checkpointer.needs_commit
+        is_urgent = is_urgent or self.commit_count < self.requested_commit_count
         self.start_commit(progress, is_periodic=progress.step < self._step_count and not is_urgent)
+
+    def take_local_snapshot(self, progress: TrainingProgress) -> None:
+        reach_fault_point("local_snapshot.begin", step=progress.step, host_index=self._host_index)
+        self._finish_local_measurement()
+        self._local_snapshot_time = start_time = time.monotonic()
+        self._local_meter, self._is_local_snapshot_running = SnapshotCostMeter(), True
+        self._local_snapshot_step = progress.step
+
+        def log_snapshot(future: Future[LocalSnapshot | None]) -> None:
+            if not future.exception():
+                snapshot, seconds = future.result(), time.monotonic() - start_time
+                size = (
+                    snapshot.segments[-1].file.byte_count if snapshot and snapshot.segments else 0
+                )
+                event = LocalSnapshotEndedEvent(progress.step, bool(snapshot), size, seconds)
+                self._events.append(event)
+
+        future = self._checkpointer.take_local_snapshot(self._build_context(progress))
+        future.add_done_callback(log_snapshot)
 
     def start_commit(self, progress: TrainingProgress, is_periodic: bool = False) -> None:
         reach_fault_point("cluster.snapshot", step=progress.step, host_index=self._host_index)
@@ -107,7 +151,11 @@ class CommitScheduler:
         traffic, start_time = self._traffic, time.monotonic()
         if self._is_periodic and self._host_index == 0:
             self._log_cost()
-        self._history = self._recorder.commit_history
+        if is_periodic and self._local_meter is None:  # A high cost is measured again eventually.
+            self._history = replace(self._history, snapshot_costs=self._history.snapshot_costs[1:])
+        self._finish_local_measurement()
+        snapshot_costs = self._history.snapshot_costs
+        self._history = replace(self._recorder.commit_history, snapshot_costs=snapshot_costs)
         if is_periodic:
             self._history = replace(self._history, interval_seconds=elapsed_seconds)
         self._snapshot_time = time.monotonic()
@@ -122,8 +170,14 @@ class CommitScheduler:
     def report_step(self, report: StepReport) -> None:
         self._recorder.record_step(report)
         is_busy = self._checkpointer.is_commit_running
-        durations = self._busy if is_busy else self._idle
-        durations.add(report.step_seconds)
+        if self._local_meter:
+            if report.progress.step > self._local_snapshot_step:
+                self._is_local_snapshot_running &= report.is_commit_running
+            self._local_meter.record_step(report, self._is_local_snapshot_running)
+        if not self._is_local_snapshot_running:
+            (self._busy if is_busy else self._idle).add(report.step_seconds)
+        if step_seconds := self._recorder.get_recent_times().step_seconds:
+            self._pre_image_fraction = report.pre_image_seconds / step_seconds
         self._blocked_seconds += report.commit_wait_seconds * is_busy
         self._update_history(report.progress.step)
         self._traffic.add(
@@ -144,7 +198,44 @@ class CommitScheduler:
         # A repair rewrites unchanged rows, so it predicts nothing about the next commit.
         if self._is_periodic and self._idle.count >= MIN_IDLE_STEP_COUNT:
             costs = (*costs, self._estimate_cost())[-SMOOTHED_COMMIT_COUNT:]
-        self._recorder.commit_history = replace(self._history, step=step, costs=costs)
+        self._recorder.commit_history = replace(
+            self._history, step=step, costs=costs, snapshot_costs=self._list_snapshot_costs()
+        )
+
+    def _list_snapshot_costs(self) -> tuple[float, ...]:
+        costs, meter = self._history.snapshot_costs, self._local_meter
+        if meter and meter.is_complete:
+            costs = (*costs, meter.estimate_cost())[-SMOOTHED_SNAPSHOT_COUNT:]
+        return costs
+
+    def _finish_local_measurement(self) -> None:
+        if self._host_index == 0 and (meter := self._local_meter) and meter.is_complete:
+            self._events.append(LocalSnapshotCostEvent(meter.estimate_cost()))
+        self._history = replace(self._history, snapshot_costs=self._list_snapshot_costs())
+        self._local_meter, self._is_local_snapshot_running = None, False
+
+    def _is_local_snapshot_due(self) -> bool:
+        interval_seconds, now = self._config.local_snapshot_seconds, time.monotonic()
+        elapsed_seconds = now - max(self._snapshot_time, self._local_snapshot_time)
+        remaining_seconds = self._snapshot_time + self.get_interval_seconds() - now
+        if remaining_seconds < 0 and not (self._config.interval_steps or self._is_cost_measured()):
+            return False  # The next commit waits for steps without a snapshot.
+        if interval_seconds != "auto":
+            return 0 < interval_seconds <= elapsed_seconds
+        history = self._recorder.commit_history
+        interval_seconds = choose_snapshot_interval(
+            estimate_snapshot_cost(history.snapshot_costs, self._checkpointer.get_dirty_bytes()),
+            self._pre_image_fraction,
+            estimate_seconds_between_recoveries(history, time.time()),
+        )
+        # A snapshot just before a commit would protect few steps.
+        remaining_seconds = min(remaining_seconds, self._estimate_remaining_seconds())
+        is_measured = self._local_meter is None or self._local_meter.is_complete
+        return (
+            is_measured
+            and elapsed_seconds >= interval_seconds
+            and remaining_seconds >= AUTOMATIC_FINAL_FRACTION * interval_seconds
+        )
 
     def _is_repair_due(self) -> bool:
         delay_seconds = choose_repair_delay(smooth_commit_cost(self._history.costs))
@@ -171,11 +262,14 @@ class CommitScheduler:
         interval_seconds = self.get_interval_seconds()
         # A commit just before the last step would only delay the final one.
         is_automatic = self._config.interval_seconds == "auto"
-        is_measured = not is_automatic or self._idle.count >= MIN_IDLE_STEP_COUNT
         fraction = AUTOMATIC_FINAL_FRACTION if is_automatic else FIXED_FINAL_FRACTION
         if self._estimate_remaining_seconds() < fraction * interval_seconds:
             return False
-        return is_measured and time.monotonic() - self._snapshot_time >= interval_seconds
+        is_overdue = time.monotonic() - self._snapshot_time >= interval_seconds
+        return is_overdue and self._is_cost_measured()
+
+    def _is_cost_measured(self) -> bool:
+        return self._config.interval_seconds != "auto" or self._idle.count >= MIN_IDLE_STEP_COUNT
 
     def _estimate_remaining_seconds(self) -> float:
         remaining_step_count = self._step_count - self._recorder.progress.step

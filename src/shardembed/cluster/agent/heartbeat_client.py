@@ -130,6 +130,7 @@ class HeartbeatClient:
     def _build_heartbeat(self) -> Heartbeat:
         host, executor = self._host, self.executor
         prepared, recorder = host.prepared, host.recorder
+        snapshot = host.checkpointer.local_snapshots.get_latest_snapshot()
         heartbeat = Heartbeat(
             member=host.member,
             worker_count=host.settings.worker_count,
@@ -140,6 +141,9 @@ class HeartbeatClient:
             is_leaving=self.is_leaving,
             leaving_seconds=host.clock.get_time() - self.leave_time if self.leave_time else 0.0,
             needs_release=self.needs_release,
+            snapshot_generation=snapshot.generation if snapshot else 0,
+            snapshot_index=snapshot.context.host_index if snapshot else 0,
+            snapshot_seconds=snapshot.context.training_seconds if snapshot else 0.0,
             activity_counter=host.listing_provider.activity_counter,
             waiting_for="" if prepared else host.startup_wait_reason,
         )

@@ -18,6 +18,8 @@ MAX_GROWTH_FACTOR = 4.0
 # The assumed time between faults immediately after a single one. Each further fault weakens it.
 FAULT_PRIOR_SECONDS = 300.0
 FAULT_EXPIRY_SECONDS = 3600.0
+# A fault that did not roll back to the commit counts as this part of one that did.
+RECOVERY_WEIGHT = 1 / 3
 MIN_IDLE_STEP_COUNT = 5
 SMOOTHED_COMMIT_COUNT = 3
 MAX_FAULT_COUNT = 8
@@ -33,7 +35,9 @@ class CommitHistory(Struct, frozen=True):
     step: int = 0  # The latest that the host has finished.
     costs: tuple[float, ...] = ()  # In seconds, of the latest periodic commits, oldest first.
     interval_seconds: float = 0.0  # Before the latest periodic commit.
-    fault_times: tuple[float, ...] = ()  # The Unix times of the faults that lost steps.
+    fault_times: tuple[float, ...] = ()  # The Unix times of the rollbacks that lost steps.
+    recovery_times: tuple[float, ...] = ()  # Those of all faults.
+    snapshot_costs: tuple[float, ...] = ()  # Like `costs`, of local snapshots.
 
 
 @dataclass
@@ -78,15 +82,33 @@ def estimate_seconds_between_faults(fault_ages: Iterable[float]) -> float:
     return min(means, default=math.inf)
 
 
+def estimate_seconds_between_rollbacks(history: CommitHistory, now: float) -> float:
+    return min(
+        estimate_seconds_between_faults(now - each for each in history.fault_times),
+        estimate_seconds_between_recoveries(history, now) / RECOVERY_WEIGHT,
+    )
+
+
+def estimate_seconds_between_recoveries(history: CommitHistory, now: float) -> float:
+    return estimate_seconds_between_faults(now - each for each in history.recovery_times)
+
+
 def merge_histories(
-    histories: Iterable[CommitHistory], generation: int, step: int, now: float
+    histories: Iterable[CommitHistory],
+    generation: int,
+    step: int,
+    now: float,
+    is_recovery: bool = False,
+    is_from_local_snapshot: bool = False,
 ) -> CommitHistory:
     """Return the history of all members of `generation`, which starts from `step` at `now`."""
     history = max(histories, key=lambda each: (each.generation, each.step))
-    fault_times = history.fault_times
-    if history.step > step + 1:  # A commit after a fault can omit a step that some hosts finished.
-        fault_times = (*fault_times, now)[-MAX_FAULT_COUNT:]
-    return replace(history, generation=generation, step=step, fault_times=fault_times)
+    # A commit after a fault can omit a step that some hosts finished.
+    if history.step > step + 1 and not is_from_local_snapshot:
+        history = replace(history, fault_times=(*history.fault_times, now)[-MAX_FAULT_COUNT:])
+    if is_recovery:
+        history = replace(history, recovery_times=(*history.recovery_times, now)[-MAX_FAULT_COUNT:])
+    return replace(history, generation=generation, step=step)
 
 
 def choose_repair_delay(cost_seconds: float) -> float:

@@ -113,6 +113,7 @@ class Host:
             self.server,
             self.client,
             on_confirmed=self._report_commit,
+            sharing_host_count=settings.local_agent_count or 1,
         )
         self.piece_copier = PieceCopier(
             self.checkpointer.job_tag,

@@ -1,4 +1,7 @@
-"""The agreement to continue from the hosts' memory. See journal/commit-on-failure.md."""
+"""The agreement to continue from the hosts' memory or from their local snapshots.
+
+See journal/commit-on-failure.md and journal/local-snapshots.md.
+"""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -6,6 +9,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from shardembed.checkpoint.format.records import CommitHead
+from shardembed.checkpoint.local_snapshots import SnapshotContext, get_model_id
 from shardembed.config.progress import TrainingProgress
 from shardembed.storage.plan import Plan
 
@@ -22,9 +26,44 @@ class LiveStateOffer(Struct, frozen=True, kw_only=True):
     reachable_progress: tuple[TrainingProgress, ...]
 
 
+class SnapshotOffer(Struct, frozen=True):
+    base_id: tuple[int, str]
+    context: SnapshotContext
+
+
+class BeginResult(Struct, frozen=True):
+    live_state: LiveStateOffer | None
+    snapshots: tuple[SnapshotOffer, ...] = ()
+
+
 class LiveState(NamedTuple):
+    """A state that the members commit before they train, unless the head has it."""
+
     plan: Plan
     progress: TrainingProgress
+    snapshot_nonce: str | None = None  # Set if they load it from their local snapshots.
+
+
+def find_local_snapshot(
+    offers: Sequence[Sequence[SnapshotOffer]], head: CommitHead | None
+) -> LiveState | None:
+    """Return the newest snapshot of which each member has the part of its host index."""
+    if head is None:
+        return None
+    parts = [
+        {
+            (context.progress.step, context.generation_nonce): context
+            for offer in host_offers
+            if offer.base_id == get_model_id(head)
+            if (context := offer.context).host_index == host_index
+        }
+        for host_index, host_offers in enumerate(offers)
+    ]
+    for key in sorted(set(parts[0]).intersection(*parts), reverse=True):
+        context = parts[0][key]
+        if context.plan and context.plan.host_count == len(offers):
+            return LiveState(context.plan, context.progress, context.generation_nonce)
+    return None
 
 
 def find_live_state(

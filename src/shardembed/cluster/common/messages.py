@@ -48,6 +48,10 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     leaving_seconds: float = 0.0  # Since the signal.
     # False for a leaving agent that exits at once, because the job has nothing on its host.
     needs_release: bool = True
+    # Of the latest local snapshot: its generation, host index and training time since the head.
+    snapshot_generation: int = 0
+    snapshot_index: int = 0
+    snapshot_seconds: float = 0.0
     # The newest generation that this process took part in. The fields below belong to it.
     generation: GenerationRecord | None = None
     host_index: int = 0
@@ -146,6 +150,9 @@ class Restore(Struct, frozen=True, tag=True):
     # If set, the hosts load nothing. They undo later steps, and commit it unless the head has it.
     live_progress: TrainingProgress | None = None
     unrecorded_settings: UnrecordedSettings = ()  # Of the commit's job.
+    # If set, the hosts load `live_progress` from their local snapshots of this generation.
+    snapshot_nonce: str | None = None
+    deletes_snapshots: bool = False
 
 
 class RestoreResult(Struct, frozen=True):

@@ -90,8 +90,18 @@ class AgentRegistry:
         return any(contact.heartbeat.has_head for contact in self._contacts.values())
 
     def get_latest_host_indices(self) -> dict[str, int]:
-        """Return, by disk ID, the indices of the agents that report the highest generation."""
-        return {beat.member.disk_id: beat.host_index for beat in self._list_latest_members()}
+        """Return, by disk ID, the indices of the agents that report the highest generation.
+
+        A restarted agent reports none, and has the index of its local snapshot.
+        """
+        beats = [contact.heartbeat for contact in self._contacts.values()]
+        number = max((beat.snapshot_generation for beat in beats), default=0)
+        indices = {
+            beat.member.disk_id: beat.snapshot_index
+            for beat in beats
+            if beat.generation is None and beat.snapshot_generation == number > 0
+        }
+        return indices | {b.member.disk_id: b.host_index for b in self._list_latest_members()}
 
     def list_live_ids(self) -> tuple[str, ...]:
         """Return the members of the highest generation, if it may have steps left to commit.
@@ -135,6 +145,11 @@ class AgentRegistry:
                 commit_index=commit_indices.get(member.disk_id),
                 returned_seconds=now - contact.return_time,
                 is_port_open=contact.port_probes.result if contact.port_probes else None,
+                is_unresponsive=bool(
+                    contact.port_probes and contact.port_probes.result is not False
+                ),
+                snapshot_generation=heartbeat.snapshot_generation,
+                snapshot_seconds=heartbeat.snapshot_seconds,
                 is_unreachable=member.agent_id in self.unreachable_ids,
                 has_failed_disk=member.agent_id in self.failed_disk_ids,
                 straggler=self.stragglers.penalized.get(member.agent_id),

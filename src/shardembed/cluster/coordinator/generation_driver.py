@@ -16,7 +16,12 @@ from shardembed.cluster.common.commit_interval import merge_histories
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import describe_plan_settings
 from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata
-from shardembed.cluster.common.live_state import LiveState, LiveStateOffer, find_live_state
+from shardembed.cluster.common.live_state import (
+    BeginResult,
+    LiveState,
+    find_live_state,
+    find_local_snapshot,
+)
 from shardembed.cluster.common.messages import (
     Begin,
     Command,
@@ -101,12 +106,17 @@ class GenerationDriver:
         self.deadline_reached = threading.Event()
         self._publisher = ModelPublisher(host, self._run_command)
         self._state = GenerationState()
-        self._follows_survived_fault = False
+        self._follows_survived_fault = self._is_from_local_snapshot = False
         self._fence: RunFence | None = None
         if (token := host.settings.run_token) and (
             store := host.checkpointer.locations.shared_store
         ):
             self._fence = RunFence(store, host.settings.job_id, RunToken(*token))
+
+    @property
+    def _trusts_snapshots(self) -> bool:
+        """After repeated storage failures, a commit may need their disk space."""
+        return not (self.request.is_full_restore or self.request.requires_commit)
 
     def abort(self) -> None:
         self._cancellation.cancel()
@@ -215,6 +225,8 @@ class GenerationDriver:
             self.request.is_full_restore,
             live_progress,
             unrecorded_settings=list_unrecorded_settings(self._host.job),
+            snapshot_nonce=live_state.snapshot_nonce if live_state else None,
+            deletes_snapshots=not self._trusts_snapshots,
         )
         results: list[RestoreResult] = self._run_command(restore, RestoreResult)
         if manifest and not self._state.has_live_state:
@@ -270,7 +282,12 @@ class GenerationDriver:
         self._update_state(start_step=progress.step)
         histories = [result.commit_history for result in results]
         history = merge_histories(
-            histories, self._get_generation().number, progress.step, time.time()
+            histories,
+            self._get_generation().number,
+            progress.step,
+            time.time(),
+            self.request.is_recovery,
+            self._is_from_local_snapshot,
         )
         self._enter_phase("training")
         state = msgspec.structs.replace(self._state, confirmed_manifest=None)
@@ -338,7 +355,7 @@ class GenerationDriver:
             )
             self._update_state(generation=generation, head=head, store_call_time=None)
             begin = Begin(generation, host.member.address, self.addresses, request.pause_reason)
-            offers = self._run_command(begin, LiveStateOffer | None)
+            results: list[BeginResult] = self._run_command(begin, BeginResult)
             inventories = self._collect_inventories()
             if self._fence:
                 self._fence.register_generation(generation.number)
@@ -352,8 +369,12 @@ class GenerationDriver:
                 break
         if head and head != self._state.head:
             self._publish_head(head)
+        offers = [result.live_state for result in results]
         self._follows_survived_fault = request.is_recovery and all(offers)
         live_state = None if request.is_full_restore else find_live_state(offers, head)
+        if live_state is None and self._trusts_snapshots:
+            live_state = find_local_snapshot([result.snapshots for result in results], head)
+            self._is_from_local_snapshot = live_state is not None
         self._update_state(
             has_live_state=bool(live_state and head and live_state.progress.step > head.step)
         )

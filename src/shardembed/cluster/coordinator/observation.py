@@ -32,6 +32,11 @@ class AgentView:
     returned_seconds: float = math.inf
     # Whether the machine of a silent agent accepts connections. None if it does not answer.
     is_port_open: bool | None = None
+    # Whether it is silent although its agent may not have exited.
+    is_unresponsive: bool = False
+    # See `Heartbeat`.
+    snapshot_generation: int = 0
+    snapshot_seconds: float = 0.0
     is_registered: bool = True
     # Whether a later agent runs with the same disk.
     is_replaced: bool = False

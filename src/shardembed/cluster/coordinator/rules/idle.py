@@ -25,7 +25,7 @@ from shardembed.cluster.coordinator.rules.members import (
     select_members,
     verify_connectivity,
 )
-from shardembed.cluster.coordinator.rules.returning import select_returned
+from shardembed.cluster.coordinator.rules.returning import is_restart_awaited, select_returned
 from shardembed.errors import RESUMABLE_EXIT_STATUS
 
 # On a cluster that no other host can join, an attempt that failed this often cannot succeed.
@@ -115,6 +115,8 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         return Wait("the coordinator's own heartbeat")
     if refusal := find_refusal(ready):
         return refusal
+    if is_restart_awaited(observation, policy, connected):
+        return Wait("the restart of a host that has a local snapshot")
     returned = select_returned(observation, policy, connected)
     if any(not agent.has_trained for agent in select_starting(returned)):
         return Wait("the workers of restarted hosts")

@@ -1,7 +1,8 @@
 """Whether to wait for an absent member or to move its shards. See journal/returning-hosts.md.
 
-A silent member may still have its memory and connections, so the generation waits for it. For one
-whose agent has exited nothing waits: the others continue, and go back if it returns in time.
+A silent member may still have its memory and connections, so the generation waits for it. One
+whose agent has exited is awaited only for the sake of its local snapshot. Otherwise the others
+continue, and go back if it returns in time.
 """
 
 from collections.abc import Sequence
@@ -28,6 +29,8 @@ SPARE_TRANSFER_COUNT = 2
 UNREACHABLE_WAIT_FRACTION = 1 / 4
 # Of the progress timeout, which also bounds the calls that wait for the silent host.
 MAX_WAIT_FRACTION = 1 / 2
+# Of the restart timeout, and of the replay that the local snapshots would avoid.
+RESTART_WAIT_FRACTION = 1 / 2
 
 
 def estimate_replacement_seconds(observation: Observation, policy: Policy) -> float:
@@ -97,6 +100,32 @@ def prepare_replacement(
     return Preload(agent_ids) if is_overdue and has_spare else SearchPlan(agent_ids)
 
 
+def estimate_snapshot_seconds(connected: Sequence[AgentView]) -> float:
+    """Return the replay that the members of the latest commit avoid if all of them return."""
+    members = [agent for agent in connected if agent.is_commit_member]
+    if len({agent.snapshot_generation for agent in members}) != 1:
+        return 0.0
+    return min(agent.snapshot_seconds for agent in members)
+
+
+def is_restart_awaited(
+    observation: Observation, policy: Policy, connected: Sequence[AgentView]
+) -> bool:
+    """Return whether to wait for members whose agents have exited, since they may restart."""
+    if sum(agent.is_commit_member for agent in connected) >= observation.committed_host_count:
+        return False
+    if observation.predecessor and observation.predecessor[1] is not False:
+        return False
+    # The generation has already waited for a silent machine.
+    if any(
+        a.is_commit_member and a.is_unresponsive and not a.is_replaced for a in observation.agents
+    ):
+        return False
+    seconds = min(estimate_snapshot_seconds(connected), policy.timeouts.restart_seconds)
+    is_leaving = any(agent.is_leaving for agent in connected)
+    return not is_leaving and observation.absence_seconds < RESTART_WAIT_FRACTION * seconds
+
+
 def select_returned(
     observation: Observation, policy: Policy, connected: Sequence[AgentView]
 ) -> list[AgentView]:
@@ -105,6 +134,7 @@ def select_returned(
     is_blocked = observation.retry_state and observation.retry_state.exit_status
     absence_seconds = max(observation.idle_seconds, observation.absence_seconds)
     timeout = policy.timeouts.restart_seconds + MOVE_TRANSFER_COUNT * observation.transfer_seconds
+    timeout += estimate_snapshot_seconds(connected)
     return [
         agent
         for agent in connected
@@ -120,6 +150,7 @@ def handle_returned_hosts(
     """End a generation that lacks a member of the latest commit, if that member is back in time."""
     # Going back costs the steps so far and a new start. It saves at least the two repairs.
     lost_seconds = generation.replay_seconds + policy.timeouts.probe_seconds
+    lost_seconds -= estimate_snapshot_seconds(select_connected(observation, policy))
     is_cheaper = lost_seconds < (MOVE_TRANSFER_COUNT - 1) * observation.transfer_seconds
     if generation.phase == "training" and any(
         agent.is_commit_member and agent.is_leaving for agent in observation.agents
