@@ -47,10 +47,10 @@ def test_command_reaches_1000_hosts_once_with_a_bounded_fanout(broken_pairs):
     assert network.dropped_pairs == broken_pairs
 
 
-def probe_network(network, suspected_addresses, known_pairs=()):
+def probe_network(network, suspected_addresses, *options):
     ids_by_address = {address: address for address in network.control_clients}
     control_rpc = network.control_clients["0"]
-    return probe_agents(control_rpc, ids_by_address, suspected_addresses, 60, known_pairs)
+    return probe_agents(control_rpc, ids_by_address, suspected_addresses, 60, *options)
 
 
 def test_probes_of_1000_hosts_are_bounded_and_include_reported_pairs():
@@ -64,7 +64,20 @@ def test_probes_of_1000_hosts_are_bounded_and_include_reported_pairs():
     result = probe_network(network, registry.suspected_addresses, {("700", "30")})
     assert ("700", "30") in result.broken_pairs
     assert result.failed_ids == {"999"}
-    assert all(count <= MAX_PROBE_TARGET_COUNT for count in network.ping_counts.values())
+    assert max(network.ping_counts.values()) <= 2 * MAX_PROBE_TARGET_COUNT
+    assert sum(network.ping_counts.values()) <= 1000 * 1.1 * MAX_PROBE_TARGET_COUNT
+
+
+def test_grid_is_probed_again_without_excluded_hosts_and_never_all_pairs():
+    network = InMemoryNetwork(400, is_silent=False)
+    # Hosts 100 and 221 share a column only after host 150 has been excluded.
+    links = {frozenset(pair) for pair in [("150", "30"), ("150", "50"), ("100", "221")]}
+    unused_link = frozenset(("5", "252"))
+    for link in (*links, unused_link):
+        network.blocked_pairs.update(itertools.permutations(link))
+    result = probe_network(network, {}, (), False)
+    assert set(map(frozenset, result.broken_pairs)) == links
+    assert max(network.ping_counts.values()) < 400 / 3
 
 
 @pytest.mark.parametrize(("host_count", "suspected"), [(100, {}), (260, {"3": {"53"}}), (260, {})])

@@ -47,15 +47,15 @@ class Network:
         def is_broken(address):
             return self.is_broken[agent_index, self.get_agent_index(address)]
 
-        async def handle_probe(control_rpc, request):
+        async def handle_probe(control_rpc, timeouts):
             """All pairs of 1,000 agents would take minutes here, so omit most working links."""
-            addresses, timeout = request
+            addresses = list(timeouts)
             if len(addresses) > MAX_FULL_PROBE_COUNT:
                 addresses = {
                     *filter(is_broken, addresses),
                     *random.sample(addresses, SAMPLED_LINK_COUNT),
                 }
-            return await probe_addresses(control_rpc, (list(addresses), timeout))
+            return await probe_addresses(control_rpc, {key: timeouts[key] for key in addresses})
 
         probe_addresses, ControlRpcClient._handle_probe = (
             ControlRpcClient._handle_probe,

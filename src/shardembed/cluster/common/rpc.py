@@ -43,7 +43,7 @@ class ControlRpcClient:
         self._client = client
         self.router = Router(server.methods, client, DETOUR_DELAY_SECONDS)
         self.register_method("ping", type(None), self._handle_ping)
-        self.register_method("probe", tuple[list[str], float], self._handle_probe)
+        self.register_method("probe", dict[str, float], self._handle_probe)
 
     def register_method(self, name: str, request_type: Any, handler: Callable[[Any], Any]) -> None:
         methods.register_method(self._server, METHOD_PREFIX + name, request_type, handler)
@@ -105,7 +105,7 @@ class ControlRpcClient:
         start_coroutine(self._forward_command(header, encoded_command, timeout)).result()
 
     def find_unreachable(self, addresses: Sequence[str], timeout: float) -> list[str]:
-        return start_coroutine(self._handle_probe((addresses, timeout))).result()
+        return start_coroutine(self._handle_probe(dict.fromkeys(addresses, timeout))).result()
 
     async def is_reachable(self, address: str, timeout: float) -> bool:
         """Return whether a new, direct connection to `address` works."""
@@ -118,7 +118,7 @@ class ControlRpcClient:
 
     async def is_reached_by(self, address: str, own_address: str, timeout: float) -> bool:
         """Return whether new connections to and from `address` work."""
-        method, content = METHOD_PREFIX + "probe", msgspec.msgpack.encode(([own_address], timeout))
+        method, content = METHOD_PREFIX + "probe", msgspec.msgpack.encode({own_address: timeout})
         try:
             _, reply = await self._client.call_async(address, method, b"", content, timeout, False)
         except PeerError:
@@ -128,16 +128,16 @@ class ControlRpcClient:
     async def _handle_ping(self, request: None) -> None:
         pass
 
-    async def _handle_probe(self, request: tuple[Sequence[str], float]) -> list[str]:
-        addresses, timeout = request
+    async def _handle_probe(self, timeouts: Mapping[str, float]) -> list[str]:
+        """Return the addresses in `timeouts` that do not answer a ping in time."""
         semaphore = asyncio.Semaphore(MAX_CONCURRENT_PINGS)
 
         async def ping_address(address: str) -> bool:
             async with semaphore:
-                return await self.is_reachable(address, timeout)
+                return await self.is_reachable(address, timeouts[address])
 
-        results = await asyncio.gather(*map(ping_address, addresses))
-        return [address for address, result in zip(addresses, results, strict=True) if not result]
+        results = await asyncio.gather(*map(ping_address, timeouts))
+        return [address for address, result in zip(timeouts, results, strict=True) if not result]
 
     async def _forward_command(
         self, header: CommandHeader, command: msgspec.Raw, timeout: float

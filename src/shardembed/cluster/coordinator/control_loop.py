@@ -229,7 +229,9 @@ class Coordinator:
         match decision:
             case decisions.Continue():
                 return
-            case decisions.Wait(reason):
+            case decisions.Wait(reason, probe_ids):
+                if probe_ids:
+                    self._probe_early(probe_ids, probe_result, policy.timeouts.probe_seconds)
                 if reason != state.logged_wait_reason:
                     self._host.events.append(WaitingEvent(reason=reason))
                 state.waiting_for = state.logged_wait_reason = reason
@@ -279,6 +281,15 @@ class Coordinator:
         elif monitor and (search is None or search.done()):
             monitor.planned_ids = agent_ids
 
+    def _probe_early(
+        self, agent_ids: tuple[str, ...], result: ProbeResult | None, timeout: float
+    ) -> None:
+        """Keep `result` for the next pass, unless an agent was too busy starting to answer."""
+        if result and result.agent_ids.issuperset(agent_ids) and not result.failed_ids:
+            self._state.probe_result = result
+        else:
+            self._start_probe(agent_ids, timeout)
+
     def _start_probe(self, agent_ids: tuple[str, ...], timeout: float) -> None:
         state, registry = self._state, self._state.registry
         if state.probe is None:
@@ -288,6 +299,7 @@ class Coordinator:
                 dict(registry.suspected_addresses),
                 timeout,
                 registry.broken_pairs,
+                self._planning.needs_all_pairs(),
             )
             state.probe = start_thread("probe", probe_agents, self._host.control_rpc, *arguments)
             state.probe.add_done_callback(lambda task: self._events.put(ProbeFinished(task)))

@@ -14,6 +14,8 @@ class Continue:
 @dataclass(frozen=True)
 class Wait:
     reason: str
+    # The probable members of the next generation, whose links are probed meanwhile.
+    probe_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -25,6 +25,7 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.coordinator.plan_reviewer import PlanReviewer
 from shardembed.cluster.coordinator.plan_search import PlanSearch, needs_process
+from shardembed.exchange.routing import list_routes
 from shardembed.planner.cluster import (
     ClusterDescription,
     HostDescription,
@@ -41,6 +42,7 @@ from shardembed.planner.statistics import (
     list_vector_rates,
 )
 from shardembed.storage.plan import Plan
+from shardembed.storage.slots import has_relocation
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 
@@ -224,6 +226,11 @@ class Planning:
         """Return the hosts of the latest placement, with the speeds that its estimate assumes."""
         assert self._placement
         return self._placement.cluster.hosts
+
+    def needs_all_pairs(self) -> bool:
+        """Return whether the latest plan connects more hosts than the peers of its grid."""
+        plan = placement.result.plan if (placement := self._placement) else None
+        return plan is not None and (list_routes(plan) != ["grid"] or has_relocation(plan))
 
     def review_commit(self, parts: Sequence[CommitPart], step: int) -> None:
         if reviewer := self._reviewer:

@@ -1,22 +1,27 @@
 """Connectivity probes between the candidates for a generation. See journal/control-plane.md."""
 
-import random
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 
 from shardembed.checkpoint.redundancy.locations import list_candidates
 from shardembed.cluster.common.rpc import MAX_CONCURRENT_PINGS, ControlRpcClient
 from shardembed.cluster.coordinator.observation import ProbeResult
+from shardembed.cluster.coordinator.rules.members import find_excluded
+from shardembed.config.host_grid import HostGrid
 from shardembed.errors import PeerError
 
 # Up to this many agents, each probes all others. Up to the next, each pair is probed once.
 MAX_PROBE_TARGET_COUNT = 32
 MAX_ALL_PAIRS_AGENT_COUNT = 256
-# In a larger cluster each host first probes a sample, the pairs that have failed before, and the
-# hosts that store its commits, to which the mesh may have no connection.
-LARGE_CLUSTER_SAMPLE_COUNT = 4
+# An exclusion gives the remaining hosts another grid, which is probed in the next round.
+MAX_GRID_ROUND_COUNT = 4
 # Allowed for each ping that waits for others. One takes about 1 ms of CPU.
 QUEUED_PING_SECONDS = 0.04
+# A pair that has failed before usually fails again, and every recovery would wait for its timeout.
+# This one still allows for a retransmitted SYN.
+KNOWN_PAIR_TIMEOUT_SECONDS = 1.5
+
+Pair = tuple[str, str]  # The addresses of a ping's source and target.
 
 
 def list_successors(addresses: Sequence[str], index: int) -> list[str]:
@@ -25,31 +30,82 @@ def list_successors(addresses: Sequence[str], index: int) -> list[str]:
     return [addresses[(index + distance) % count] for distance in range(1, count // 2 + 1)]
 
 
+def list_grid_targets(addresses: Sequence[str], index: int) -> list[str]:
+    """Return the grid peers among `list_successors`, and the hosts that store the commits."""
+    count = len(addresses)
+    peers = HostGrid(count).get_peers(index)
+    targets = [addresses[peer] for peer in peers if (peer - index) % count <= count // 2]
+    return [*targets, *list_candidates(addresses, index)]
+
+
+class Prober:
+    """Accumulates the results of several rounds of pings."""
+
+    def __init__(
+        self, control_rpc: ControlRpcClient, timeout: float, known_pairs: Collection[Sequence[str]]
+    ) -> None:
+        self._control_rpc, self._timeout = control_rpc, timeout
+        self._known_pairs = set(map(frozenset, known_pairs))
+        self.failed_addresses: set[str] = set()
+        self.broken_pairs: set[Pair] = set()
+
+    def probe_targets(self, targets: Mapping[str, Sequence[str]]) -> bool:
+        """Return whether a pair between two responsive agents has failed for the first time."""
+        pairs = self._ping_targets(targets)
+        # One ping can time out on a link that still drains, and an exclusion moves a host's shards.
+        repeated: defaultdict[str, list[str]] = defaultdict(list)
+        for source, target in pairs:
+            if target in self.failed_addresses or self._is_known(source, target):
+                self.broken_pairs.add((source, target))
+            else:
+                repeated[source].append(target)
+        new_pairs = self._ping_targets(repeated) if repeated else set()
+        self.broken_pairs |= new_pairs
+        self._known_pairs.update(map(frozenset, new_pairs))
+        return bool(new_pairs)
+
+    def build_result(self, ids_by_address: Mapping[str, str]) -> ProbeResult:
+        return ProbeResult(
+            frozenset(ids_by_address.values()),
+            frozenset(ids_by_address[address] for address in self.failed_addresses),
+            frozenset((ids_by_address[a], ids_by_address[b]) for a, b in self.broken_pairs),
+        )
+
+    def _is_known(self, source: str, target: str) -> bool:
+        return frozenset((source, target)) in self._known_pairs
+
+    def _ping_targets(self, targets: Mapping[str, Sequence[str]]) -> set[Pair]:
+        known_timeout = min(self._timeout, KNOWN_PAIR_TIMEOUT_SECONDS)
+        requests = {
+            source: {
+                target: known_timeout if self._is_known(source, target) else self._timeout
+                for target in sorted(set(targets[source]) - {source})
+            }
+            for source in targets
+        }
+        queued_count = max(0, max(map(len, requests.values()), default=0) - MAX_CONCURRENT_PINGS)
+        call_timeout = 1.5 * self._timeout + QUEUED_PING_SECONDS * queued_count
+        replies = self._control_rpc.start_calls("probe", requests, list[str], call_timeout).result()
+        failed = {source for source, reply in replies.items() if isinstance(reply, PeerError)}
+        self.failed_addresses |= failed
+        return {(source, each) for source in replies.keys() - failed for each in replies[source]}
+
+
 def probe_agents(
     control_rpc: ControlRpcClient,
     ids_by_address: Mapping[str, str],
     suspected_addresses: Mapping[str, frozenset[str]],
     timeout: float,
     known_pairs: Collection[tuple[str, ...]] = (),
+    needs_all_pairs: bool = True,
 ) -> ProbeResult:
     """Ask each agent which of the others it cannot connect to.
 
-    A broken link is rarely the only one, so one that is not among the `known_pairs` of addresses
-    makes even a large cluster probe all pairs.
+    A large cluster probes its grid, in the order of `ids_by_address`, and the suspected pairs. A
+    broken link is rarely the only one. So if the plan `needs_all_pairs`, one that is not among the
+    `known_pairs` of addresses makes it probe all pairs.
     """
-    addresses = list(ids_by_address)
-    failed: set[str] = set()
-
-    def find_broken_pairs(targets: Mapping[str, Sequence[str]]) -> set[tuple[str, str]]:
-        requests = {key: (sorted(set(targets[key]) - {key}), timeout) for key in targets}
-        queued_count = max(0, max(map(len, targets.values()), default=0) - MAX_CONCURRENT_PINGS)
-        call_timeout = 1.5 * timeout + QUEUED_PING_SECONDS * queued_count
-        replies = control_rpc.start_calls("probe", requests, list[str], call_timeout).result()
-        failed.update(key for key, reply in replies.items() if isinstance(reply, PeerError))
-        return {(key, target) for key in replies.keys() - failed for target in replies[key]}
-
-    def is_known(source: str, target: str) -> bool:
-        return (source, target) in known_pairs or (target, source) in known_pairs
+    addresses, prober = list(ids_by_address), Prober(control_rpc, timeout, known_pairs)
 
     def choose_targets(index: int, address: str) -> list[str]:
         if len(addresses) <= MAX_PROBE_TARGET_COUNT:
@@ -57,24 +113,22 @@ def probe_agents(
         suspected = [a for a in suspected_addresses.get(address, ()) if a in ids_by_address]
         if len(addresses) <= MAX_ALL_PAIRS_AGENT_COUNT:
             return suspected + list_successors(addresses, index)
-        sample = random.sample(addresses, LARGE_CLUSTER_SAMPLE_COUNT)
-        return [*suspected[:MAX_PROBE_TARGET_COUNT], *sample, *list_candidates(addresses, index)]
+        return suspected[:MAX_PROBE_TARGET_COUNT] + list_grid_targets(addresses, index)
 
-    pairs = find_broken_pairs({a: choose_targets(i, a) for i, a in enumerate(addresses)})
-    has_new_pair = any(not is_known(*pair) and pair[1] not in failed for pair in pairs)
-    if has_new_pair and len(addresses) > MAX_ALL_PAIRS_AGENT_COUNT:
-        alive = [address for address in addresses if address not in failed]
-        pairs |= find_broken_pairs({a: list_successors(alive, i) for i, a in enumerate(alive)})
-    # One ping can time out on a link that still drains, and an exclusion moves a host's shards.
-    repeated: defaultdict[str, list[str]] = defaultdict(list)
-    for source, target in pairs:
-        if target not in failed and not is_known(source, target):
-            repeated[source].append(target)
-    if repeated:
-        pairs -= {(source, target) for source in repeated for target in repeated[source]}
-        pairs |= find_broken_pairs(repeated)
-    return ProbeResult(
-        frozenset(ids_by_address.values()),
-        frozenset(ids_by_address[address] for address in failed),
-        frozenset((ids_by_address[source], ids_by_address[target]) for source, target in pairs),
-    )
+    has_new_pair = prober.probe_targets({a: choose_targets(i, a) for i, a in enumerate(addresses)})
+    if len(addresses) <= MAX_ALL_PAIRS_AGENT_COUNT:
+        return prober.build_result(ids_by_address)
+    if needs_all_pairs:
+        if has_new_pair:
+            alive = [address for address in addresses if address not in prober.failed_addresses]
+            prober.probe_targets({a: list_successors(alive, i) for i, a in enumerate(alive)})
+        return prober.build_result(ids_by_address)
+    probed = addresses
+    for _ in range(MAX_GRID_ROUND_COUNT - 1):
+        excluded_ids = set(find_excluded(prober.build_result(ids_by_address), ()))
+        remaining = [a for a in addresses if ids_by_address[a] not in excluded_ids]
+        if remaining == probed:
+            break
+        prober.probe_targets({a: list_grid_targets(remaining, i) for i, a in enumerate(remaining)})
+        probed = remaining
+    return prober.build_result(ids_by_address)

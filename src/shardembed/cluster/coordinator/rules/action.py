@@ -8,13 +8,30 @@ from shardembed.cluster.coordinator.decisions import (
 from shardembed.cluster.coordinator.observation import (
     Observation,
     Policy,
+    select_connected,
+    select_starting,
 )
 from shardembed.cluster.coordinator.rules.idle import (
     decide_between_generations,
 )
 from shardembed.cluster.coordinator.rules.leaving import decide_hand_over
+from shardembed.cluster.coordinator.rules.members import select_members
 from shardembed.cluster.coordinator.rules.running import decide_during_generation
 from shardembed.errors import RESUMABLE_EXIT_STATUS
+
+# The probe of fewer agents takes milliseconds.
+MIN_EARLY_PROBE_COUNT = 16
+
+
+def select_early_probe_ids(observation: Observation, policy: Policy) -> tuple[str, ...]:
+    """Return the next members, if all have connected and only their workers are still starting."""
+    connected = select_connected(observation, policy)
+    expected_count = observation.previous_host_count or policy.min_host_count
+    is_complete = len(connected) >= expected_count and not observation.unconnected_agent_count
+    if not (is_complete and len(connected) >= MIN_EARLY_PROBE_COUNT and select_starting(connected)):
+        return ()
+    candidates = [agent for agent in connected if agent.worker_count and not agent.is_leaving]
+    return select_members(observation, policy, candidates)
 
 
 def decide_action(observation: Observation, policy: Policy) -> Decision:
@@ -28,4 +45,6 @@ def decide_action(observation: Observation, policy: Policy) -> Decision:
         )
     if isinstance(decision, Wait) and observation.hand_over:
         return decide_hand_over(observation, policy, is_blocked=True) or decision
+    if isinstance(decision, Wait):
+        return Wait(decision.reason, select_early_probe_ids(observation, policy))
     return decision
