@@ -99,6 +99,7 @@ class LocalSnapshotStore:
 
     def __init__(self, state_directory: Path, sharing_host_count: int = 1) -> None:
         self.directory = CommitDirectory(state_directory / SNAPSHOT_DIRECTORY_NAME)
+        self.activity_counter = 0  # Rises with each block that is written.
         self._sharing_host_count = sharing_host_count
         self._lock = threading.Lock()
         self._deleter = ThreadPoolExecutor(1, "snapshot-delete")
@@ -220,6 +221,7 @@ class SnapshotFileWriter:
         return StoredFile(stream.byte_count, checksum or 0, 0, (piece,))
 
     def _append_block(self, content: Bytes) -> None:
+        self._store.activity_counter += 1
         if self._sender:
             try:
                 self._sender.append(content)

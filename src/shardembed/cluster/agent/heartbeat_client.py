@@ -161,9 +161,11 @@ class HeartbeatClient:
             failure=executor.failure,
             training_index=executor.host_index if executor.is_adoptable else None,
             activity_counter=executor.get_activity_counter(),
-            commit_activity_counter=host.checkpointer.get_activity_counter(),
-            is_commit_running=executor.handler.hooks.commit_count > 0
-            and host.checkpointer.is_commit_running,
+            commit_activity_counter=host.checkpointer.get_activity_counter()
+            + host.checkpointer.local_snapshots.activity_counter,
+            # A local snapshot that hangs would prevent all commits, so it is a stall too.
+            is_commit_running=host.checkpointer.is_local_snapshot_running
+            or (executor.handler.hooks.commit_count > 0 and host.checkpointer.is_commit_running),
             commit_interval_seconds=executor.handler.hooks.get_interval_seconds(),
             waiting_for=trainer.get_activity().waiting_for if trainer else "",
             progress=recorder.progress if executor.handler.has_started_training else None,
