@@ -89,9 +89,9 @@ class LoopDisk:
     def delete_filler(self):
         (self._mount_path / FILLER_NAME).unlink()
 
-    def corrupt_files(self, rng):
-        """Flip a bit in, truncate or delete each commit file, with a probability of 3 in 4."""
-        for path in sorted(self.state_directory.glob("commits/*")):
+    def corrupt_files(self, rng, pattern="commits/*"):
+        """Flip a bit in, truncate or delete each matching file, with a probability of 3 in 4."""
+        for path in sorted(self.state_directory.glob(pattern)):
             corruption, position = rng.choice(["flip", "truncate", "delete", "none"]), rng.random()
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
                 offset = int(position * os.fstat(file.fileno()).st_size)

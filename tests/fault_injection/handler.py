@@ -21,6 +21,7 @@ from tests.support.task_delays import delay_task
 TRIGGER_DIRECTORY_VARIABLE = "FAULT_INJECTION_TRIGGER_DIRECTORY"
 FEATURES_VARIABLE = "FAULT_INJECTION_FEATURES"
 SMALL_BUFFER_BYTES = 4096
+SNAPSHOT_SECONDS = 20.0
 FIRED_NAME = "fired"
 POLL_SECONDS = 0.02
 FLIP_DELAY_SECONDS = 0.01
@@ -89,9 +90,19 @@ def set_small_send_buffer(connection, queued_bytes=None):
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SMALL_BUFFER_BYTES)
 
 
+def await_restarts(point, **context):
+    """These jobs commit so often that no wait for a restart would be predicted to pay."""
+    if point == "cluster.control_loop":
+        from shardembed.cluster.coordinator.rules import returning
+
+        returning.estimate_snapshot_seconds = lambda connected: SNAPSHOT_SECONDS
+
+
 feature_names = os.environ.get(FEATURES_VARIABLE, "").split(",")
 if "small_socket_buffers" in feature_names:
     tuning.limit_send_buffer = set_small_send_buffer
+if "local_snapshots" in feature_names:
+    fault_handlers.append(await_restarts)
 if "task_delays" in feature_names:
     fault_handlers.append(delay_task)
 if injected_bug := os.environ.get(INJECTED_BUG_VARIABLE):

@@ -40,6 +40,8 @@ WRITE_POINTS = tuple(
     for name in ("update_rows", "install_rows", "publish_replicas", "install_replicas")
 )
 UNDO_POINTS = ("undo.started", "undo.block", "undo.finished")
+SNAPSHOT_POINTS = ("local_snapshot.begin", "local_snapshot.swept", "local_snapshot.stored")
+SNAPSHOT_LOAD_POINTS = ("local_snapshot.loading", "local_snapshot.loaded", "commit.synced")
 
 # The relative frequency of each method of Scenarios, by name.
 SCENARIO_WEIGHTS = {}
@@ -233,6 +235,40 @@ class Scenarios(FaultInjector):
         host.disarm_trigger()
         host.disk.lose_power()
         self.restart_hosts([host], fault_time)
+
+    @register_scenario(4)
+    def lose_power_in_local_snapshot(self):
+        """Any hosts restart at once. Their snapshots may be corrupt, or a second fault may follow.
+
+        Only jobs with the feature `local_snapshots` take any between their frequent commits.
+        """
+        testbed = self.testbed
+        testbed.wait_for_members(testbed.hosts)
+        hosts = self.rng.sample(testbed.hosts, self.rng.choice([1, 1, 2, len(testbed.hosts)]))
+        point, sequel = self.rng.choice(SNAPSHOT_POINTS), self.rng.choice(["", "corrupt", "kill"])
+        testbed.sleep(self.rng.uniform(0, 1))
+        hosts[0].arm_trigger(point, "pause")
+        testbed.poll_until(hosts[0].has_trigger_fired, 2)
+        fault_time = self.kill_hosts("power_loss_in_snapshot", hosts, point=point, sequel=sequel)
+        hosts[0].disarm_trigger()
+        for host in hosts:
+            host.disk.lose_power()
+            if sequel == "corrupt":
+                host.disk.corrupt_files(self.rng, "snapshots/*")
+        second = self.rng.choice(testbed.hosts)
+        if sequel == "kill":
+            second.arm_trigger(point := self.rng.choice(SNAPSHOT_LOAD_POINTS), "pause")
+        testbed.start_agents(hosts)
+        if sequel == "kill":
+            testbed.wait_until(
+                lambda: second.has_trigger_fired() or testbed.record.list_generations(fault_time),
+                "a restore",
+            )
+            fault_time = self.kill_hosts("power_loss_in_restore", [second], point=point)
+            second.disarm_trigger()
+            second.disk.lose_power()
+            testbed.start_agents([second])
+        testbed.wait_for_members(testbed.hosts, fault_time)
 
     @register_scenario(1)
     def hang_agent_thread(self):

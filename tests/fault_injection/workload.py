@@ -48,6 +48,7 @@ FEATURES = {
     "no_pre_images": ("commit.pre_images=false",),
     "small_socket_buffers": (),
     "task_delays": (),
+    "local_snapshots": ("commit.local_snapshot_seconds=0.05",),
 }
 
 
