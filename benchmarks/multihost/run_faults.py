@@ -17,16 +17,19 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import psutil
 
+from benchmarks.multihost.run import read_resources
 from shardembed.telemetry.events import EVENT_FILE_NAME
 from shardembed.telemetry.status import read_latest_status
 
-STOP_TIMEOUT_SECONDS = 180
+STATUS_POLL_SECONDS = 0.5
+RESOURCE_INTERVAL_SECONDS = 10
 
 
 class Host:
@@ -41,6 +44,7 @@ class Host:
         command = [sys.executable, "-m", "shardembed", "agent", arguments.job]
         command += [f"--address={arguments.address}", f"--state-dir={arguments.state_directory}"]
         command += [f"--name={arguments.address}"]
+        self.record_event("agent_launched")
         with (arguments.result_directory / "output.log").open("a") as log:
             self.agent = psutil.Popen(command + arguments.agent_arguments, stdout=log, stderr=log)
 
@@ -54,10 +58,25 @@ class Host:
         status = read_latest_status([self._arguments.state_directory])
         return status is not None and status.coordinator == self._arguments.address
 
+    def wait_for_commit(self, timeout: float) -> float:
+        """Return the Unix time of the job's first commit, which is the same on all hosts."""
+        deadline = time.monotonic() + timeout
+        while self.is_running() and time.monotonic() < deadline:
+            status = read_latest_status([self._arguments.state_directory])
+            if status and status.commit_time:
+                return status.commit_time
+            time.sleep(STATUS_POLL_SECONDS)
+        sys.exit(f"the agent has exited, or made no commit within {timeout:g} s")
+
+    def record_resources(self) -> None:
+        while True:
+            self.record_event("resources", **read_resources(self._arguments.interface))
+            time.sleep(RESOURCE_INTERVAL_SECONDS)
+
     def record_event(self, name: str, **fields: object) -> None:
         event = {"event": name, "time": time.time(), "address": self._arguments.address} | fields
         with self._result_path.open("a") as file:
-            print(json.dumps(event), file=file)
+            file.write(json.dumps(event) + "\n")
 
     def delete_state(self) -> None:
         with self._result_path.open("ab") as file:
@@ -122,7 +141,7 @@ class Host:
         if self.is_running():
             self.agent.terminate()
             with contextlib.suppress(psutil.TimeoutExpired):
-                self.agent.wait(STOP_TIMEOUT_SECONDS)
+                self.agent.wait(self._arguments.stop_seconds)
             self.kill_processes()
         if self._event_path.exists():
             self.delete_state()
@@ -161,9 +180,14 @@ def drop_tcp_packets(interface: str) -> Iterator[None]:
 
 
 def break_links(host: Host, addresses: list[str], index: int, pair_count: int) -> None:
-    """Break `pair_count` links between members, and as many of the coordinator."""
+    """Break `pair_count` links between members, and as many of the coordinator.
+
+    Every other pair is of adjacent hosts, which exchange commit files on every route.
+    """
     count = len(addresses)
-    peers = [index + count // 4] if 0 <= index - count // 2 < pair_count else []
+    pair_index, remainder = divmod(index - count // 2, 2)
+    distance = count // 4 if pair_index % 2 else 1
+    peers = [index + distance] if 0 <= pair_index < pair_count and not remainder else []
     peers += [index + 2 + each for each in range(pair_count)] if host.is_coordinator() else []
     for peer in peers:
         ip_address = socket.gethostbyname(addresses[peer % count].rpartition(":")[0])
@@ -175,9 +199,13 @@ def break_links(host: Host, addresses: list[str], index: int, pair_count: int) -
 
 def run_schedule(arguments: argparse.Namespace) -> None:
     host, addresses = Host(arguments), arguments.addresses.split(",")
-    fault_time = time.monotonic() + arguments.quiet_seconds
+    threading.Thread(target=host.record_resources, daemon=True).start()
     target_counts = {"preempt": arguments.preempted_host_count, "power": arguments.power_host_count}
     try:
+        fault_time = time.monotonic() + arguments.quiet_seconds
+        if arguments.launch_timeout:
+            commit_time = host.wait_for_commit(arguments.launch_timeout)
+            fault_time = time.monotonic() + commit_time - time.time() + arguments.quiet_seconds
         for index, kind in enumerate(arguments.faults):
             time.sleep(max(0.0, fault_time - time.monotonic()))
             if index == arguments.broken_link_index:
@@ -187,8 +215,12 @@ def run_schedule(arguments: argparse.Namespace) -> None:
             is_target = (addresses.index(arguments.address) - index - 1) % len(
                 addresses
             ) < target_count
-            if host.is_running() and (
-                host.is_coordinator() if kind.endswith("coordinator") else is_target
+            if target_count > 1 and arguments.spares_coordinator:
+                is_target = is_target and not host.is_coordinator()
+            if (
+                kind in FAULTS
+                and host.is_running()
+                and (host.is_coordinator() if kind.endswith("coordinator") else is_target)
             ):
                 host.record_event("fault_injected", kind=kind, is_coordinator=host.is_coordinator())
                 FAULTS[kind](host)
@@ -211,8 +243,11 @@ def main() -> None:
     add_option("--address", required=True, help="of this host")
     add_option("--state-directory", type=Path, required=True, help="is deleted at the end")
     add_option("--result-directory", type=Path, required=True)
-    add_option("--faults", nargs="*", choices=FAULTS, default=DEFAULT_FAULTS)
+    add_option("--faults", nargs="*", choices=[*FAULTS, "none"], default=DEFAULT_FAULTS)
     add_option("--quiet-seconds", type=float, default=230, help="from launch to the first fault")
+    add_option("--launch-timeout", type=float, help="the quiet time begins at the first commit")
+    add_option("--stop-seconds", type=float, default=180, help="from the last SIGTERM to SIGKILL")
+    add_option("--spares-coordinator", action="store_true", help="in faults of several hosts")
     add_option("--interval-seconds", type=float, default=150)
     add_option("--final-seconds", type=float, default=0, help="after the last interval")
     add_option("--suspension-seconds", type=float, default=20)

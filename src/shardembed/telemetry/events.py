@@ -121,6 +121,11 @@ class FirstStepFinishedEvent(Event, frozen=True):
     step_seconds: float
 
 
+class SlowStepFinishedEvent(Event, frozen=True):
+    step: int
+    step_seconds: float
+
+
 class ProgressEvent(Event, frozen=True):
     step: int = 0
     sample_count: int = 0

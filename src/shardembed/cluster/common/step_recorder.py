@@ -10,13 +10,20 @@ import numpy as np
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.commit_interval import CommitHistory
 from shardembed.config.progress import TrainingProgress
-from shardembed.telemetry.events import EvaluatedEvent, EventLog, FirstStepFinishedEvent
+from shardembed.telemetry.events import (
+    EvaluatedEvent,
+    EventLog,
+    FirstStepFinishedEvent,
+    SlowStepFinishedEvent,
+)
 from shardembed.telemetry.status import StepTimes
 from shardembed.telemetry.summary import HostTotals
 from shardembed.training.hooks import StepReport
 
 RECENT_STEP_COUNT = 32
 RECENT_EVALUATION_COUNT = 8
+# A step that exceeds the mean of the recent ones by this much is logged.
+SLOW_STEP_SECONDS = 1.0
 
 
 class StepRecorder:
@@ -46,6 +53,11 @@ class StepRecorder:
             self._start = (start_time, report.progress.sample_count - report.sample_count)
         if not self._recent_reports:
             self._events.append(FirstStepFinishedEvent(step_seconds=report.step_seconds))
+        elif (
+            report.step_seconds > SLOW_STEP_SECONDS
+            and report.step_seconds > SLOW_STEP_SECONDS + self.get_recent_times().step_seconds
+        ):
+            self._events.append(SlowStepFinishedEvent(report.progress.step, report.step_seconds))
         self.progress = report.progress
         self._recent_reports.append(report)
         self._step_durations.append(report.step_seconds)
