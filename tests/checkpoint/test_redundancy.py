@@ -10,8 +10,9 @@ from shardembed.checkpoint import host as host_module
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
-from shardembed.checkpoint.redundancy import byte_queue, writer
+from shardembed.checkpoint.redundancy import byte_queue, locations, writer
 from shardembed.checkpoint.redundancy.locations import Locations
+from shardembed.errors import PeerError
 from tests.support.checkpoints import CheckpointCluster, build_job, flip_byte, inject_faults
 
 
@@ -229,6 +230,44 @@ def test_stripe_on_a_failing_disk_is_placed_elsewhere(cluster, point, code):
         cluster.train()
     assert not cluster.needs_commit
     check_two_host_tolerance(cluster, range(4))
+
+
+class BrokenLinkClient:
+    """Its calls of `address` are refused, or get no reply until their timeout or `is_ended`."""
+
+    def __init__(self, client, address, is_refused):
+        self.client, self.address, self.is_refused = client, address, is_refused
+        self.is_ended = threading.Event()
+
+    def call(self, address, *arguments, timeout):
+        if address == self.address:
+            self.is_ended.wait(0 if self.is_refused else timeout)
+            raise PeerError("injected")
+        return self.client.call(address, *arguments, timeout=timeout)
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_stripe_behind_a_broken_link_is_placed_elsewhere(cluster, monkeypatch, is_refused):
+    monkeypatch.setattr(writer, "LINK_CHECK_SECONDS", 0.05)
+    monkeypatch.setattr(locations, "PING_TIMEOUT_SECONDS", 1)
+    cluster.begin_generation(range(5))
+    sender, address = cluster.members[1].checkpointer.locations, cluster.members[3].server.address
+    sender.client = BrokenLinkClient(sender.client, address, is_refused)
+    try:
+        cluster.train(2)
+    finally:
+        sender.client.is_ended.set()
+    assert address not in {piece.address for piece in cluster.host_commits[1].segment.file.pieces}
+    assert not cluster.needs_commit
+    check_two_host_tolerance(cluster, range(5))
+
+
+def test_host_that_answers_on_no_route_keeps_its_stripe(cluster):
+    cluster.begin_generation(range(5))
+    sender, address = cluster.members[1].checkpointer.locations, cluster.members[3].server.address
+    sender.client, sender.router = (BrokenLinkClient(sender.client, address, True) for _ in "ab")
+    with pytest.raises(PeerError, match="injected"):
+        cluster.train()
 
 
 @pytest.mark.parametrize(("point", "code"), FAILURES)

@@ -97,6 +97,8 @@ def test_files_that_an_inventory_missed_are_not_deleted(cluster, monkeypatch):
     monkeypatch.setattr(checkpointer, "get_inventory", lambda: inventory)
     cluster.begin_generation(range(3))
     assert cluster.list_files() == files
+    cluster.commit()  # No copy appears in that inventory, so the next commit rewrites the rows.
+    assert set(cluster.list_files()) >= set(files) and cluster.needs_commit
     cluster.commit()
     assert cluster.list_unreferenced_files() == []
 

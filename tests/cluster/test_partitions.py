@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -46,3 +47,27 @@ def test_one_way_partition_excludes_one_host_until_it_heals(
     harness.wait_for_event("training_started", lambda e: e["time"] > start["time"], host_count=4)
     harness.faults.release("delay")
     assert harness.check_result(command)["recovery_count"] == 1
+
+
+@pytest.mark.parametrize("outcome", ["returns", "lost", "coordinator is killed"])
+def test_files_are_repaired_while_the_job_waits_for_an_unreachable_host(harness, outcome):
+    harness.write_job(24, commit={"interval_steps": 8})
+    harness.add_step_barrier(10)
+    harness.faults.add_rule("repair", "commit.pieces_copied", "block")
+    command = harness.start_train(5, "--link-bandwidth", "1gbit", "--host-timeout", 10)
+    harness.wait_for_fault("barrier")
+    harness.wait_for_event("step_committed", step=8)
+    index = (int(harness.get_coordinator_name().removeprefix("host-")) + 1) % 5
+    drop_packets(harness, index, set(range(5)) - {index})
+    coordinator_pid = harness.wait_for_fault("repair")
+    assert not harness.read_events("training_paused", host=harness.get_coordinator_name())
+    if outcome == "returns":
+        apply_firewall(harness, index, "delete table ip partition")
+    elif outcome == "coordinator is killed":
+        os.kill(coordinator_pid, signal.SIGKILL)
+    harness.faults.release("repair")
+    harness.faults.release("barrier")
+    if outcome != "returns":
+        harness.wait_for_event("step_committed", step=16)
+        apply_firewall(harness, index, "delete table ip partition")
+    harness.check_result(command)

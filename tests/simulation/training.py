@@ -134,7 +134,7 @@ class SimulatedTrainer:
         ]
         self._history = []  # The progress before and after the last step.
 
-    def train(self, listing, progress, skipped_samples, evaluate_model):
+    def train(self, listing, progress, skipped_samples, evaluate_model, wait_for_steps=None):
         mesh, steps, batch_size = self._mesh, self._steps, self._job.training.batch_size
         all_flags = steps.flags[mesh.generation_number, : mesh.host_count]
         while True:

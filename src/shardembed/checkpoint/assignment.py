@@ -13,23 +13,25 @@ from shardembed.storage.slots import has_relocation
 
 
 class PieceIndex:
-    """The address of each file by name. Of two files with one name, the larger is preferred."""
+    """The addresses of each file by name. Of files with one name, only the largest count."""
 
     def __init__(self, listings: Iterable[tuple[str, Mapping[str, int]]]) -> None:
-        self._entries: dict[str, tuple[str, int]] = {}
+        self._entries: dict[str, tuple[list[str], int]] = {}
         for address, sizes in listings:
             for name, size in sizes.items():
-                if size > self._entries.get(name, ("", -1))[1]:
-                    self._entries[name] = address, size
+                addresses, largest_size = self._entries.get(name, ([], -1))
+                if size > largest_size:
+                    self._entries[name] = [address], size
+                elif size == largest_size:
+                    addresses.append(address)
 
     def locate_file(self, file: StoredFile) -> StoredFile:
-        pieces = tuple(
-            replace(piece, address=self._entries[piece.name][0], is_missing=False)
-            if piece.name in self._entries
-            else replace(piece, is_missing=True)
-            for piece in file.pieces
-        )
-        return replace(file, pieces=pieces)
+        """A piece that is still at its stored address keeps that as its first one."""
+        pieces = []
+        for piece in file.pieces:
+            addresses, _ = self._entries.get(piece.name, ([], 0))
+            pieces.append(piece.move_to(sorted(addresses, key=piece.address.__ne__)))
+        return replace(file, pieces=tuple(pieces))
 
     def locate_segments(self, manifest: Manifest) -> Manifest:
         segments = (replace(item, file=self.locate_file(item.file)) for item in manifest.segments)
@@ -108,6 +110,6 @@ def group_pieces(files: Iterable[StoredFile]) -> defaultdict[str, dict[str, int]
     sizes: defaultdict[str, dict[str, int]] = defaultdict(dict)
     for file in files:
         for index, piece in enumerate(file.pieces):
-            if not piece.is_missing:
-                sizes[piece.address][piece.name] = get_piece_size(file, index)
+            for address in piece.addresses:
+                sizes[address][piece.name] = get_piece_size(file, index)
     return sizes

@@ -32,11 +32,7 @@ from shardembed.checkpoint.format.records import (
 )
 from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
 from shardembed.checkpoint.reader import check_readable, read_manifest
-from shardembed.checkpoint.redundancy.locations import (
-    REDUNDANT_HOST_COUNT,
-    has_full_redundancy,
-    list_candidates,
-)
+from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT, list_candidates
 from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS, DiskResult
 from shardembed.checkpoint.redundancy.retention import (
     delete_abandoned_files,
@@ -44,6 +40,7 @@ from shardembed.checkpoint.redundancy.retention import (
     select_job_files,
     write_head,
 )
+from shardembed.checkpoint.repair import FileRepair
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
 from shardembed.errors import PeerError
@@ -116,6 +113,8 @@ class CommitCoordinator:
     ) -> None:
         """Fence earlier generations, confirm the head, and send each member its segments."""
         self._set_members(generation, plan, member_addresses)
+        if self.manifest:
+            self.manifest = self._repair.drop_surplus_copies(self.manifest)
         failures = self._call_agents(
             START_METHOD,
             lambda address: GenerationStart(
@@ -181,6 +180,10 @@ class CommitCoordinator:
             raise CommitWriteError(f"the parts of commit {sequence} are not all of one step")
         previous = self.manifest
         segments, assignments = merge_segments(previous.segments if previous else (), commits)
+        self._corrupt_files.update(*(commit.corrupt_files for commit in commits))
+        if self.head and not self.is_redundant:
+            repaired = self._repair.repair_segments(segments, self.head)
+            segments, assignments = merge_segments(repaired, commits)
         plans = (previous.plans if previous else {}) | {self._generation: self._plan}
         generations = {self._generation, *(segment.generation for segment in segments)}
         manifest = Manifest(
@@ -193,7 +196,6 @@ class CommitCoordinator:
             segments=tuple(segments),
             cluster_state=cluster_state,
         )
-        self._corrupt_files.update(*(commit.corrupt_files for commit in commits))
         shared_sizes = self._checkpointer.list_shared_files()
         self._check_head_is_latest({SHARED_ADDRESS: shared_sizes})  # Another run may use the URL.
         for name, size in group_pieces(item.file for item in segments)[SHARED_ADDRESS].items():
@@ -238,6 +240,12 @@ class CommitCoordinator:
             raise ValueError(
                 f"the plan needs the inventories of {plan.host_count} distinct members"
             )
+        self._repair = FileRepair(
+            self._checkpointer,
+            self._members,
+            self._corrupt_files,
+            self._cancellation,
+        )
 
     def _check_head_is_latest(self, listings: dict[str, dict[str, int]]) -> None:
         for address, sizes in listings.items():
@@ -274,25 +282,15 @@ class CommitCoordinator:
             message = f"cannot write the head: {'; '.join(failures.values())}"
             raise CommitWriteError(message, min(self._member_set & failures.keys()))
 
-    def _is_degraded(self, file: StoredFile) -> bool:
-        is_intact = [
-            not (item.is_missing or item.name in self._corrupt_files) for item in file.pieces
-        ]
-        return not has_full_redundancy(file, is_intact, self._member_set, bool(self._shared_store))
-
     def _send_views(self, assignments: Sequence[Sequence[Segment]], is_first: bool = False) -> None:
         files = self.list_files()
         referenced = group_pieces(files)
         piece_names = {piece.name for file in files for piece in file.pieces}
         self._corrupt_files &= piece_names
-        degraded = {file.name for file in files if self._is_degraded(file)}
+        degraded = {file.name for file in files if self._repair.is_degraded(file)}
         self.is_redundant = not degraded
-        if degraded:  # After a hand-over, a piece can be on several hosts.
-            for address, inventory in self._inventories.items():
-                copies = {
-                    name: inventory.files[name] for name in piece_names & inventory.files.keys()
-                }
-                referenced[address] = copies | referenced[address]
+        manifest = self.manifest if degraded else None
+        rewritten = self._repair.select_rewritten_segments(manifest) if manifest else set()
         allows_deletion = not any(
             piece.is_missing for file in files if file.name in degraded for piece in file.pieces
         )
@@ -308,8 +306,8 @@ class CommitCoordinator:
                 referenced_files=referenced.get(address, {}),
                 allows_deletion=allows_deletion,
                 segments=segments,
-                degraded_segments=frozenset(degraded.intersection(item.name for item in segments)),
-                is_manifest_degraded=bool(files) and files[0].name in degraded,
+                degraded_segments=frozenset(rewritten.intersection(item.name for item in segments)),
+                is_manifest_degraded=bool(degraded),
                 storage_host_addresses=()
                 if index is None
                 else list_candidates(self._members, index),

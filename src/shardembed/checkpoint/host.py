@@ -42,6 +42,12 @@ from shardembed.checkpoint.local_snapshots import (
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
+from shardembed.checkpoint.redundancy.piece_copier import (
+    COPY_METHOD,
+    INVENTORY_METHOD,
+    CopyRequest,
+    PieceCopier,
+)
 from shardembed.checkpoint.redundancy.remote import (
     FAST_READ_TIMEOUT_SECONDS,
     FILE_METHOD,
@@ -129,6 +135,11 @@ class HostCheckpointer:
         self._sent_bytes = 0
         self._service = FileService(self._directory, self.job_tag, self._count_activity)
         self._all_to_all = AllToAll(server, client)
+        self.piece_copier = PieceCopier(
+            self.job_tag, self.locations, self.maintainer, self._count_activity
+        )
+        register_method(server, COPY_METHOD, CopyRequest, self.piece_copier.handle_request)
+        register_method(server, INVENTORY_METHOD, type(None), lambda _: self.get_inventory())
         register_bulk_method(server, FILE_METHOD, FileRequest, self._service.handle_request)
         register_method(server, START_METHOD, GenerationStart, self._handle_start)
         register_method(server, HEAD_METHOD, CommitHead, self._handle_head)
@@ -373,6 +384,7 @@ class HostCheckpointer:
         """Abort, and finish deleting obsolete files."""
         self.cancellation.fence_accessors()
         self._service.set_generation(-1)
+        self.piece_copier.close()
         self.maintainer.close()
         self.local_snapshots.close()
 

@@ -12,9 +12,10 @@ import numpy as np
 from shardembed.checkpoint.errors import DigestMismatchError
 from shardembed.checkpoint.files import STORE_ERRORS, verify_file
 from shardembed.checkpoint.format.chunks import ChunkEntry
-from shardembed.checkpoint.format.records import Segment, StoredFile
+from shardembed.checkpoint.format.records import Piece, Segment
 from shardembed.checkpoint.reader import StoredCommit, check_readable, open_commit
 from shardembed.checkpoint.redundancy.stripes import get_piece_size, is_readable
+from shardembed.checkpoint.redundancy.tolerance import survives_losses
 from shardembed.checkpoint.restore import RowLoader, read_index
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.errors import RecoverableError, ShardembedError
@@ -48,19 +49,28 @@ def open_stored_commit(locations: list[str], job_id: str | None) -> Iterator[Sto
         raise ShardembedError(str(error)) from error
 
 
-def list_required_pieces(commit: StoredCommit, file: StoredFile) -> range:
-    """With `commit.url`, the full copy on the writing host is only a cache."""
-    return range(1 if commit.manifest.job.commit.url else 0, len(file.pieces))
+def list_required_pieces(commit: StoredCommit) -> list[tuple[Piece, int]]:
+    """Return each copy of each piece, with its size.
+
+    With `commit.url`, the full copy on the writing host is only a cache. A missing piece is not
+    required if copies of the others have replaced it.
+    """
+    pieces = []
+    for file, stored_file in zip(commit.files, commit.stored_files, strict=True):
+        is_protected = survives_losses(file)
+        for index in range(1 if commit.manifest.job.commit.url else 0, len(file.pieces)):
+            piece, stored = file.pieces[index], stored_file.pieces[index]
+            copies = [piece.move_to([address]) for address in piece.addresses]
+            if not is_protected and len(copies) <= len(stored.copy_addresses):
+                copies.append(piece.move_to(()))
+            pieces += [(copy, get_piece_size(file, index)) for copy in copies]
+    return pieces
 
 
 def describe_commit(commit: StoredCommit) -> dict[str, Any]:
     """Return a JSON-serializable description. Only the manifest is read."""
     head, manifest = commit.head, commit.manifest
-    pieces = [
-        (file.pieces[index], get_piece_size(file, index))
-        for file in commit.files
-        for index in list_required_pieces(commit, file)
-    ]
+    pieces = list_required_pieces(commit)
     created_at = datetime.datetime.fromtimestamp(head.time, datetime.UTC)
     return {
         "kind": "commit",
@@ -165,9 +175,8 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
     Raise an error if the model cannot be restored. `problems` lists any lost redundancy.
     """
 
-    def verify_piece(task: tuple[StoredFile, int]) -> str | None:
-        file, index = task
-        piece, size = file.pieces[index], get_piece_size(file, index)
+    def verify_piece(task: tuple[Piece, int]) -> str | None:
+        piece, size = task
         if piece.is_missing:
             return f"{piece.name} is missing"
         try:
@@ -176,7 +185,7 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
             return f"{piece.address}: {error}"
         return None
 
-    tasks = [(file, i) for file in commit.files for i in list_required_pieces(commit, file)]
+    tasks = list_required_pieces(commit)
     problems = [problem for problem in map_lazily(verify_piece, tasks) if problem]
     for _ in iterate_restored_shards(commit):
         pass
@@ -185,7 +194,7 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
         "step": commit.head.step,
         "model_digest": commit.head.model_digest,
         "file_count": len(tasks),
-        "byte_count": sum(get_piece_size(*task) for task in tasks),
+        "byte_count": sum(size for _, size in tasks),
         "problems": problems,
     }
 

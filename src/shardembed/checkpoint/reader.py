@@ -145,7 +145,10 @@ class StoredCommit:
         self.reader = FileReader(self.stores.__getitem__)
         index = PieceIndex(self.listings.items())
         self.manifest_file = index.locate_file(head.manifest)
-        self.manifest = index.locate_segments(read_manifest(self.reader, head, self.manifest_file))
+        manifest = read_manifest(self.reader, head, self.manifest_file)
+        self.manifest = index.locate_segments(manifest)
+        # Like `files`, with the addresses that the pieces had when the commit was made.
+        self.stored_files = [head.manifest, *(segment.file for segment in manifest.segments)]
 
     @property
     def files(self) -> list[StoredFile]:

@@ -1,6 +1,6 @@
 """The records in commit files and in messages between hosts. See docs/commit-format.md."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
@@ -27,6 +27,17 @@ class Piece(Struct, frozen=True):
     # Where it was written, or last found. Readers locate pieces by name, in inventories.
     address: str
     is_missing: bool = False
+    # The other hosts that have it, after a repair or a hand-over.
+    copy_addresses: tuple[str, ...] = ()
+
+    @property
+    def addresses(self) -> tuple[str, ...]:
+        return () if self.is_missing else (self.address, *self.copy_addresses)
+
+    def move_to(self, addresses: Sequence[str]) -> "Piece":
+        """Return the same piece at `addresses`. Without any, it is missing."""
+        address, *copy_addresses = addresses or (self.address,)
+        return Piece(self.name, address, not addresses, tuple(copy_addresses))
 
 
 class StoredFile(Struct, frozen=True):
@@ -158,8 +169,9 @@ class HostView(Struct, frozen=True, kw_only=True):
     allows_deletion: bool
     # The other fields are empty for an agent that is not a member.
     segments: tuple[Segment, ...] = ()  # Those with rows of this host, oldest first.
+    # The next commit must rewrite these. It makes copies of the pieces of other degraded files.
     degraded_segments: frozenset[str] = frozenset()
-    is_manifest_degraded: bool = False
+    is_manifest_degraded: bool = False  # Or any other file.
     # This host, then the members on which it may store pieces, in the order of preference.
     storage_host_addresses: tuple[str, ...] = ()
     # Only at the start of a generation: the plan of `head`, and the members by host index.

@@ -1,25 +1,30 @@
-"""Chooses the pieces that remaining hosts copy, so that a commit needs no leaving host."""
+"""Chooses the pieces to copy, so that a commit needs no leaving host or regains its redundancy."""
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
-from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
-from shardembed.checkpoint.redundancy.piece_copier import PieceCopy
+from shardembed.checkpoint.format.records import StoredFile
+from shardembed.checkpoint.redundancy.piece_copier import PieceCopy, StripeRebuild
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
+from shardembed.checkpoint.redundancy.tolerance import (
+    TOLERATED_LOSS_COUNT,
+    count_missing_stripes,
+    list_losses,
+    list_remaining_pieces,
+    survives_losses,
+)
 
 
-def count_missing_stripes(file: StoredFile, piece_indices: Collection[int]) -> int:
-    """Return how many more stripes make `file` readable from the pieces `piece_indices`."""
-    if 0 in piece_indices:
-        return 0
-    return max(0, max(1, file.data_stripe_count) - len(piece_indices))
+def get_key(file: StoredFile, piece_index: int) -> tuple[str, int]:
+    return file.pieces[piece_index].name, get_piece_size(file, piece_index)
 
 
 class CopyPlanner:
     """Collects in `copies` what each of `receivers` must copy, balancing the bytes per link.
 
     `listings` has the size of each intact piece by address and name. The addresses that are not in
-    `leaving_addresses` remain, and `receivers` are those of them that can store more.
+    `leaving_addresses` remain, and `receivers` are those of them that can store more. The hosts in
+    `rebuilds` must first compute lost stripes from their full copies.
     """
 
     def __init__(
@@ -37,6 +42,7 @@ class CopyPlanner:
         self._sent_bytes: Counter[str] = Counter()
         self._received_bytes: Counter[str] = Counter()
         self.copies: defaultdict[str, list[PieceCopy]] = defaultdict(list)
+        self.rebuilds: defaultdict[str, list[StripeRebuild]] = defaultdict(list)
 
     def protect_files(self, files: Iterable[StoredFile], tolerates_loss: bool) -> bool:
         """Return whether the remaining hosts can read all `files` after `copies`.
@@ -44,8 +50,26 @@ class CopyPlanner:
         With `tolerates_loss`, a file that has a piece on a leaving host also gets the copies with
         which it survives the loss of any one remaining host, as far as there are receivers.
         """
-        ordered = sorted(files, key=lambda file: -file.byte_count)
-        return all([self._protect_file(file, tolerates_loss) for file in ordered])  # noqa: C419
+        are_readable = True
+        for file in sorted(files, key=lambda file: -file.byte_count):
+            holders = self._list_holders(file)
+            is_affected = holders != self._list_sources(file)
+            if not self._survive_loss(file, holders, (), None):
+                are_readable = False
+            elif is_affected and tolerates_loss:
+                self._survive_losses(file, holders, 1, None)
+        return are_readable
+
+    def repair_file(self, file: StoredFile) -> int | None:
+        """Add the copies with which `file` survives any two losses among the remaining hosts.
+
+        Return their size, or None if there are too few pieces or receivers.
+        """
+        holders, earlier_bytes = self._list_holders(file), self._received_bytes.total()
+        rebuilder = min(holders[0].intersection(self._receivers), default=None)
+        self._survive_losses(file, holders, TOLERATED_LOSS_COUNT, rebuilder)
+        byte_count = self._received_bytes.total() - earlier_bytes
+        return byte_count if survives_losses(file, holders) else None
 
     def protect_all_pieces(self) -> None:
         """Copy each piece that only leaving hosts have, for a commit that is unreadable now."""
@@ -53,40 +77,60 @@ class CopyPlanner:
             if self._receivers and self._leaving_addresses.issuperset(sources):
                 self._add_copy(key, min(self._receivers, key=self._received_bytes.__getitem__))
 
-    def _protect_file(self, file: StoredFile, tolerates_loss: bool) -> bool:
-        keys = [(piece.name, get_piece_size(file, i)) for i, piece in enumerate(file.pieces)]
-        sources = [set(self._sources.get(key, ())) for key in keys]
-        holders = [addresses - self._leaving_addresses for addresses in sources]
-        is_affected = holders != sources
+    def _list_sources(self, file: StoredFile) -> list[set[str]]:
+        return [set(self._sources.get(get_key(file, i), ())) for i in range(len(file.pieces))]
 
-        def survive_loss(lost_address: str | None) -> bool:
-            present = {i for i, addresses in enumerate(holders) if addresses - {lost_address}}
-            if not (missing_count := count_missing_stripes(file, present)):
-                return True
-            receivers = [address for address in self._receivers if address != lost_address]
-            stripes = [i for i in range(1, len(keys)) if sources[i] and i not in present]
-            stripes.sort(key=lambda index: bool(holders[index]))
-            needs_copy = len(stripes) < missing_count or missing_count >= file.data_stripe_count
-            indices = [0] if needs_copy and sources[0] else stripes[:missing_count]
-            if not receivers or count_missing_stripes(file, {*present, *indices}):
-                return False
-            for index in indices:
-                # Pieces that share a host are lost together.
-                loads = self._received_bytes.copy()
-                for (_, size), addresses in zip(keys, holders, strict=True):
-                    loads.update(dict.fromkeys(addresses, size))
-                holders[index].add(receiver := min(receivers, key=loads.__getitem__))
-                self._add_copy(keys[index], receiver)
+    def _list_holders(self, file: StoredFile) -> list[set[str]]:
+        return [addresses - self._leaving_addresses for addresses in self._list_sources(file)]
+
+    def _survive_losses(
+        self, file: StoredFile, holders: list[set[str]], loss_count: int, rebuilder: str | None
+    ) -> None:
+        """A copy can add a host, and so more combinations of lost hosts."""
+        checked: set[tuple[str, ...]] = set()
+        while losses := [each for each in list_losses(holders, loss_count) if each not in checked]:
+            checked.update(losses)
+            for lost_addresses in losses:
+                self._survive_loss(file, holders, lost_addresses, rebuilder)
+
+    def _survive_loss(
+        self,
+        file: StoredFile,
+        holders: list[set[str]],
+        lost_addresses: Collection[str],
+        rebuilder: str | None,
+    ) -> bool:
+        """Add to `holders` the copies that make `file` readable without `lost_addresses`.
+
+        `rebuilder` is a host that can compute a lost stripe from its full copy.
+        """
+        present = list_remaining_pieces(holders, lost_addresses)
+        if not (missing_count := count_missing_stripes(file, present)):
             return True
-
-        is_readable = survive_loss(None)
-        checked_addresses = {SHARED_ADDRESS}
-        while is_readable and is_affected and tolerates_loss:
-            if not (addresses := set().union(*holders) - checked_addresses):
-                break
-            checked_addresses.add(min(addresses))
-            survive_loss(min(addresses))
-        return is_readable
+        sources = self._list_sources(file)
+        receivers = [address for address in self._receivers if address not in lost_addresses]
+        stripes = [
+            index
+            for index in range(1, len(holders))
+            if (sources[index] or rebuilder) and index not in present
+        ]
+        # A stripe that is lost together with the full copy helps after the most losses.
+        stripes.sort(key=lambda index: len(holders[index] - holders[0]))
+        needs_copy = len(stripes) < missing_count or missing_count >= file.data_stripe_count
+        indices = [0] if needs_copy and sources[0] else stripes[:missing_count]
+        if not receivers or count_missing_stripes(file, {*present, *indices}):
+            return False
+        for index in indices:
+            if rebuilder and not sources[index]:
+                self.rebuilds[rebuilder].append(StripeRebuild(file, index))
+                self._sources[get_key(file, index)].append(rebuilder)
+            # Pieces that share a host are lost together.
+            loads = self._received_bytes.copy()
+            for piece_index, addresses in enumerate(holders):
+                loads.update(dict.fromkeys(addresses, get_piece_size(file, piece_index)))
+            holders[index].add(receiver := min(receivers, key=loads.__getitem__))
+            self._add_copy(get_key(file, index), receiver)
+        return True
 
     def _add_copy(self, key: tuple[str, int], receiver: str) -> None:
         name, size = key

@@ -9,14 +9,15 @@ from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.files import FileStore, ManagedFileStore
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
 from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS, RemoteDirectory
+from shardembed.checkpoint.redundancy.tolerance import TOLERATED_LOSS_COUNT, survives_losses
 from shardembed.transport.rpc import Caller
 
-# With this many hosts that have a piece, any two can be lost.
-REDUNDANT_HOST_COUNT = 3
+REDUNDANT_HOST_COUNT = TOLERATED_LOSS_COUNT + 1
 # A file has at most MAX_DATA_STRIPE_COUNT + 2 pieces. The other hosts replace failed disks.
 MAX_CANDIDATE_COUNT = 16
-# A disk on which a write has failed gets no piece for this long, unless it is indispensable.
+# A failed disk or one behind a broken link gets no piece for this long, unless it is needed.
 EXCLUSION_SECONDS = 600
+PING_TIMEOUT_SECONDS = 2.0
 
 
 class PiecePlacement(NamedTuple):
@@ -33,19 +34,13 @@ def list_candidates(member_addresses: Sequence[str], host_index: int) -> tuple[s
     )
 
 
-def has_full_redundancy(
-    file: StoredFile, intact_pieces: Sequence[bool], member_addresses: set[str], is_shared: bool
-) -> bool:
+def has_full_redundancy(file: StoredFile, member_addresses: set[str]) -> bool:
     """Return whether `file` is as durable as one that these members would write now."""
-    addresses = {
-        piece.address
-        for piece, is_intact in zip(file.pieces, intact_pieces, strict=True)
-        if is_intact
-    }
-    if is_shared:
-        return SHARED_ADDRESS in addresses
+    addresses = {piece.address for piece in file.pieces if not piece.is_missing}
     required_count = min(REDUNDANT_HOST_COUNT, len(member_addresses))
-    return len(addresses & member_addresses) == len(file.pieces) >= required_count
+    if len(addresses & member_addresses) == len(file.pieces) >= required_count:
+        return True
+    return survives_losses(file, [member_addresses & {*piece.addresses} for piece in file.pieces])
 
 
 class Locations:
@@ -76,6 +71,17 @@ class Locations:
         locations = copy.copy(self)
         locations.client = self.router
         return locations
+
+    def is_link_broken(self, address: str) -> bool:
+        """Return whether `address` answers only through another host. A silent one may return."""
+        if address in (self.address, SHARED_ADDRESS) or self.client is self.router:
+            return False
+        direct, routed = (
+            RemoteDirectory(client, address, PING_TIMEOUT_SECONDS)
+            for client in (self.client, self.router)
+        )
+        # The host may have resumed between the first two pings.
+        return not direct.is_reachable() and routed.is_reachable() and not direct.is_reachable()
 
     def exclude_disk(self, address: str) -> None:
         self._failure_times[address] = time.monotonic()

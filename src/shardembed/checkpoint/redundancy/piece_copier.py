@@ -1,26 +1,37 @@
 """Copies pieces from other hosts into this host's directory, under their own names.
 
-Readers locate pieces by name, so such a copy counts without a new manifest.
+Readers locate pieces by name, so such a copy counts without a new manifest. A lost stripe is
+rebuilt under its name too. See journal/piece-repair.md.
 """
 
 import time
+from collections.abc import Callable
 from concurrent.futures import wait
 
+import numpy as np
+import xxhash
 from msgspec import Struct
 
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
-from shardembed.checkpoint.files import Bytes, FileWriter, verify_file
+from shardembed.checkpoint.files import Bytes, FileWriter, build_trailer, verify_file
 from shardembed.checkpoint.format.names import HEAD_LABEL, parse_file_name
-from shardembed.checkpoint.format.records import CommitHead, Count
+from shardembed.checkpoint.format.records import CommitHead, Count, StoredFile
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.retention import select_job_files, write_head
+from shardembed.checkpoint.redundancy.stripes import encode_groups, get_piece_size
+from shardembed.checkpoint.redundancy.writer import get_block_bytes
 from shardembed.errors import PeerError, RecoverableError
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import map_in_threads, start_thread
 
+COPY_METHOD = "checkpoint.copy"
+INVENTORY_METHOD = "checkpoint.inventory"
 # A piece is read, verified and written block by block, so it takes several to fill a link.
 THREAD_COUNT = 8
+# Each thread holds two large blocks.
+REBUILD_THREAD_COUNT = 2
+STALL_SECONDS = 15.0
 
 
 class PieceCopy(Struct, frozen=True):
@@ -29,8 +40,23 @@ class PieceCopy(Struct, frozen=True):
     source_address: str
 
 
+class StripeRebuild(Struct, frozen=True):
+    file: StoredFile
+    piece_index: Count
+
+    def __post_init__(self) -> None:
+        if not 0 < self.piece_index < len(self.file.pieces):
+            raise ValueError(f"{self.file.name} has no stripe {self.piece_index}")
+
+    def build_copy(self, address: str) -> PieceCopy:
+        """Describe the stripe after it has been rebuilt at `address`."""
+        index = self.piece_index
+        return PieceCopy(self.file.pieces[index].name, get_piece_size(self.file, index), address)
+
+
 class CopyRequest(Struct, frozen=True):
     copies: list[PieceCopy]
+    rebuilds: list[StripeRebuild]  # Of files whose full copy the receiver has.
     # The commit that the pieces belong to. The receiver stores it too.
     head: CommitHead | None
     # The views of commits up to this one do not list the copies.
@@ -45,15 +71,19 @@ class CopyResult(Struct, frozen=True):
 
 
 class PieceCopier:
-    """A request cancels the previous one, and fails after `stall_seconds` without progress."""
+    """A request cancels the previous one, and fails after STALL_SECONDS without progress."""
 
     def __init__(
-        self, job_tag: str, locations: Locations, maintainer: FileMaintainer, stall_seconds: float
+        self,
+        job_tag: str,
+        locations: Locations,
+        maintainer: FileMaintainer,
+        report_activity: Callable[[], object],
     ) -> None:
         self._job_tag = job_tag
         self._locations = locations
         self._maintainer = maintainer
-        self._stall_seconds = stall_seconds
+        self._report_activity = report_activity
         self._cancellation = Cancellation()
         self._activity_time = 0.0
         self._is_closed = False
@@ -71,9 +101,10 @@ class PieceCopier:
         return any(name.label != HEAD_LABEL for name in names.values())
 
     def handle_request(self, request: CopyRequest) -> CopyResult:
-        for copy in request.copies:
-            if (name := parse_file_name(copy.name)) is None or name.job_tag != self._job_tag:
-                raise PeerError(f"{copy.name!r} is not a commit file of this job")
+        pieces = [piece for rebuild in request.rebuilds for piece in rebuild.file.pieces]
+        for name in [copy.name for copy in request.copies] + [piece.name for piece in pieces]:
+            if (parsed := parse_file_name(name)) is None or parsed.job_tag != self._job_tag:
+                raise PeerError(f"{name!r} is not a commit file of this job")
         self._cancellation.cancel()
         self._cancellation = cancellation = Cancellation()
         if self._is_closed:
@@ -81,9 +112,9 @@ class PieceCopier:
         self._activity_time = time.monotonic()
         task = start_thread("piece-copy", self._copy_pieces, request, cancellation)
         try:
-            while wait([task], self._stall_seconds / 4).not_done:
-                if time.monotonic() - self._activity_time > self._stall_seconds:
-                    raise PeerError(f"no byte was copied for {self._stall_seconds:g} s")
+            while wait([task], STALL_SECONDS / 4).not_done:
+                if time.monotonic() - self._activity_time > STALL_SECONDS:
+                    raise PeerError(f"no byte was copied for {STALL_SECONDS:g} s")
             return CopyResult(task.result())
         except (OSError, RecoverableError) as error:
             cancellation.cancel()
@@ -91,6 +122,12 @@ class PieceCopier:
 
     def _copy_pieces(self, request: CopyRequest, cancellation: Cancellation) -> list[PieceCopy]:
         self._maintainer.retain_files(request.sequence)
+        map_in_threads(
+            lambda rebuild: self._rebuild_stripe(rebuild, cancellation),
+            request.rebuilds,
+            REBUILD_THREAD_COUNT,
+            cancellation,
+        )
         results = map_in_threads(
             lambda copy: self._copy_piece(copy, cancellation),
             request.copies,
@@ -114,7 +151,7 @@ class PieceCopier:
                     file.append(block)
                 except OSError as error:
                     raise CommitWriteError(f"cannot write {copy.name}: {error}") from error
-                self._activity_time = time.monotonic()
+                self._record_activity()
 
             try:
                 append_block(verify_file(source, copy.name, copy.size, append_block))
@@ -126,3 +163,33 @@ class PieceCopier:
         except CorruptFileError:
             return False
         return True
+
+    def _rebuild_stripe(self, rebuild: StripeRebuild, cancellation: Cancellation) -> None:
+        """The name appears only if the full copy has the file's checksum."""
+        file, directory = rebuild.file, self._locations.directory
+        name, stripe_count = file.pieces[rebuild.piece_index].name, file.data_stripe_count
+        block_bytes = get_block_bytes(stripe_count)
+
+        def write_contents(output: FileWriter) -> None:
+            file_hasher, stripe_hasher, byte_count = xxhash.xxh3_64(), xxhash.xxh3_64(), 0
+            for offset in range(0, file.byte_count, block_bytes):
+                cancellation.raise_if_canceled()
+                count = min(block_bytes, file.byte_count - offset)
+                block = directory.read_range(file.name, offset, count)
+                file_hasher.update(block)
+                stripes = encode_groups(np.frombuffer(block, np.uint8), stripe_count, True)
+                part = stripes[rebuild.piece_index - 1].data
+                stripe_hasher.update(part)
+                output.append(part)
+                byte_count += len(part)
+                self._record_activity()
+            if file_hasher.intdigest() != file.checksum:
+                self._maintainer.report_corruption(file.name)
+                raise CorruptFileError(f"{file.name} does not match the checksum in the manifest")
+            output.append(build_trailer(name, byte_count, stripe_hasher.intdigest()))
+
+        directory.publish_contents(name, write_contents)
+
+    def _record_activity(self) -> None:
+        self._activity_time = time.monotonic()
+        self._report_activity()

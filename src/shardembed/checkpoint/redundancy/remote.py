@@ -29,7 +29,7 @@ FAST_READ_TIMEOUT_SECONDS = 2
 
 
 class FileRequest(Struct, frozen=True, array_like=True):
-    operation: Literal["append", "finish", "discard", "read"]
+    operation: Literal["append", "finish", "discard", "read", "ping"]
     name: str
     offset: Count = 0
     byte_count: Count = 0
@@ -70,6 +70,8 @@ class FileService:
             self._discard_file(name)
 
     def handle_request(self, request: FileRequest, payload: memoryview) -> tuple[DiskResult, Bytes]:
+        if request.operation == "ping":
+            return DiskResult(), b""
         name = parse_file_name(request.name)
         if name is None or name.job_tag != self._job_tag or request.byte_count > MAX_TRANSFER_BYTES:
             raise PeerError(f"invalid file request: {request}")
@@ -140,8 +142,16 @@ class RemoteDirectory:
             raise PeerError(f"{self._address} sent {len(content)} of {byte_count} bytes of {name}")
         return content
 
+    def is_reachable(self) -> bool:
+        try:
+            self.send_request(FileRequest("ping", ""))
+        except PeerError:
+            return False
+        return True
+
     def send_request(self, request: FileRequest, payload: Bytes = b"") -> memoryview:
-        timeout = self._read_timeout if request.operation == "read" else WRITE_TIMEOUT_SECONDS
+        is_read = request.operation in ("read", "ping")
+        timeout = self._read_timeout if is_read else WRITE_TIMEOUT_SECONDS
         result, content = call_bulk_method(
             self._client, self._address, FILE_METHOD, request, payload, DiskResult, timeout
         )

@@ -5,9 +5,10 @@ each group, and the parity stripe has their XOR. The last group has smaller, zer
 """
 
 import functools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.files import (
@@ -20,6 +21,7 @@ from shardembed.checkpoint.files import (
 )
 from shardembed.checkpoint.format.records import Piece, StoredFile
 from shardembed.checkpoint.redundancy.parity import write_stripes
+from shardembed.checkpoint.redundancy.tolerance import TOLERATED_LOSS_COUNT, list_losses
 from shardembed.errors import PeerError
 from shardembed.system.buffers import acquire_buffer
 
@@ -116,35 +118,66 @@ class FileReader:
         """Like `read_verified`, for a range whose checksums `is_valid` compares."""
         failures: dict[str, None] = {}
         suspects: set[str] = set()
-        tried_sources: set[int] = set()
-        while sources := [
-            source
-            for source in self._order_sources(file, offset, byte_count)
-            if source not in tried_sources
-        ]:
-            source = sources[0]
-            tried_sources.add(source)
-            used_pieces: set[str] = set()
+        tried_reads: set[frozenset[Piece]] = set()
+        while read := next(
+            (
+                (variant, source, pieces)
+                for variant in self._iterate_variants(file)
+                for source in self._order_sources(variant, offset, byte_count)
+                if (pieces := self._list_pieces(variant, source, offset, byte_count))
+                not in tried_reads
+            ),
+            None,
+        ):
+            variant, source, pieces = read
+            tried_reads.add(pieces)
+            used_names = {piece.name for piece in pieces}
             try:
-                content = self._read_source(file, source, offset, byte_count, used_pieces)
+                content = self._read_source(variant, source, offset, byte_count)
             except FastReadError:
-                tried_sources.remove(source)  # It is now ordered last, with the long timeout.
+                tried_reads.remove(pieces)  # It is now ordered last, with the long timeout.
                 continue
             except STORE_ERRORS as error:
                 failures[str(error)] = None
                 continue
             if is_valid(content):
-                for name in suspects - used_pieces:
+                for name in suspects - used_names:
                     self._report_corruption(name)
                 return content
-            failures[f"wrong checksum in {' or '.join(sorted(used_pieces))}"] = None
-            suspects |= used_pieces
+            failures[f"wrong checksum in {' or '.join(sorted(used_names))}"] = None
+            suspects |= used_names
         if any(piece.is_missing for piece in file.pieces):
             failures[describe_missing_pieces(file)] = None
         raise CommitUnavailableError(
             f"cannot read bytes {offset} to {offset + byte_count} of the commit file {file.name}: "
             + "; ".join(failures)
         )
+
+    def _iterate_variants(self, file: StoredFile) -> Iterator[StoredFile]:
+        """Yield `file` with one address per piece: the cheapest, then others for any two hosts."""
+
+        def select_copies(avoided_addresses: Collection[str]) -> StoredFile:
+            def get_rank(address: str) -> tuple[bool, float]:
+                return address in avoided_addresses, self._get_address_cost(address)
+
+            pieces = (
+                item.move_to(sorted(item.addresses, key=get_rank)[:1]) for item in file.pieces
+            )
+            return replace(file, pieces=tuple(pieces))
+
+        if any(piece.copy_addresses for piece in file.pieces):
+            yield select_copies(())
+            holders = [set(piece.addresses) for piece in file.pieces]
+            yield from map(select_copies, list_losses(holders, TOLERATED_LOSS_COUNT))
+        else:
+            yield file
+
+    def _list_pieces(
+        self, file: StoredFile, source: int, offset: int, byte_count: int
+    ) -> frozenset[Piece]:
+        extents = iterate_extents(file, offset, byte_count) if source else ()
+        indices = {i for extent in extents for i in self._get_operands(file, source, extent[0])}
+        return frozenset(file.pieces[index] for index in indices or {0})
 
     def _order_sources(self, file: StoredFile, offset: int, byte_count: int) -> list[int]:
         """Return the usable sources, cheapest first.
@@ -167,11 +200,12 @@ class FileReader:
         return sorted((source for source in costs if costs[source] < np.inf), key=costs.__getitem__)
 
     def _get_cost(self, piece: Piece) -> float:
-        if piece.is_missing:
-            return np.inf
-        if piece.address in self._unreachable_addresses:
+        return np.inf if piece.is_missing else self._get_address_cost(piece.address)
+
+    def _get_address_cost(self, address: str) -> float:
+        if address in self._unreachable_addresses:
             return 1e6
-        return 0.1 if piece.address == self._local_address else 1.0
+        return 0.1 if address == self._local_address else 1.0
 
     def _get_operands(self, file: StoredFile, source: int, piece_index: int) -> list[int]:
         if piece_index != source:
@@ -179,7 +213,7 @@ class FileReader:
         return [index for index in range(1, len(file.pieces)) if index != source]
 
     def _read_source(
-        self, file: StoredFile, source: int, offset: int, byte_count: int, used_pieces: set[str]
+        self, file: StoredFile, source: int, offset: int, byte_count: int
     ) -> memoryview:
         extents = [(0, offset, byte_count)]
         if source:
@@ -187,7 +221,6 @@ class FileReader:
         parts = []
         for piece_index, start, count in extents:
             indices = self._get_operands(file, source, piece_index) if source else [0]
-            used_pieces.update(file.pieces[index].name for index in indices)
             for part_start in range(start, start + count, MAX_TRANSFER_BYTES):
                 part_count = min(MAX_TRANSFER_BYTES, start + count - part_start)
                 operands = [

@@ -20,8 +20,13 @@ from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.byte_queue import BoundedByteQueue
-from shardembed.checkpoint.redundancy.locations import Locations, PiecePlacement
+from shardembed.checkpoint.redundancy.locations import (
+    REDUNDANT_HOST_COUNT,
+    Locations,
+    PiecePlacement,
+)
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES, encode_groups
+from shardembed.errors import PeerError
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 
@@ -30,6 +35,7 @@ MAX_PENDING_BLOCK_COUNT = 2
 # Each call costs thread switches and competes with the step driver for the GIL, so calls are large.
 TARGET_BLOCK_BYTES = 2**23
 MIN_BLOCK_GROUP_COUNT = 2
+LINK_CHECK_SECONDS = 2.0
 
 Producer = Callable[[BlockStream], None]
 
@@ -57,8 +63,15 @@ def attribute_disk_errors(piece: Piece) -> Iterator[None]:
 class PieceSender:
     """Writes one piece in its own thread. As a context manager, it discards the piece on error."""
 
-    def __init__(self, store: FileStore, piece: Piece, cancellation: Cancellation) -> None:
+    def __init__(
+        self,
+        store: FileStore,
+        piece: Piece,
+        cancellation: Cancellation,
+        can_avoid_link: Callable[[str], bool] = lambda address: False,
+    ) -> None:
         self._piece = piece
+        self._can_avoid_link = can_avoid_link
         self._cancellation = cancellation
         self._executor = ThreadPoolExecutor(1, "commit-send")
         self._pending: deque[Future[None]] = deque()
@@ -84,7 +97,21 @@ class PieceSender:
 
     def wait(self, max_pending_count: int = 0) -> None:
         while len(self._pending) > max_pending_count:
-            self._cancellation.get_result(self._pending.popleft())
+            self._wait_for_operation(self._pending.popleft())
+
+    def _wait_for_operation(self, operation: Future[None]) -> None:
+        """No step may use this link, and then nothing else would notice that it is broken."""
+        operation.add_done_callback(lambda _: self._cancellation.notify())
+        while True:
+            self._cancellation.wait_until(operation.done, LINK_CHECK_SECONDS)
+            is_done = operation.done()
+            is_suspect = not is_done or isinstance(operation.exception(), PeerError)
+            if is_suspect and self._can_avoid_link(self._piece.address):
+                raise DiskError(
+                    self._piece.address, self._piece.name, OSError("the link is broken")
+                )
+            if is_done:
+                return operation.result()
 
     def _submit_operation(self, function: Callable[..., None], *arguments: Bytes) -> None:
         def run() -> None:
@@ -171,7 +198,13 @@ class RedundantWriter:
         return sender.writer.hasher.intdigest()
 
     def _create_sender(self, piece: Piece) -> PieceSender:
-        return PieceSender(self._locations.get_store(piece.address), piece, self._cancellation)
+        store = self._locations.get_store(piece.address)
+        return PieceSender(store, piece, self._cancellation, self._can_avoid_link)
+
+    def _can_avoid_link(self, address: str) -> bool:
+        """Return whether the link to `address` is broken, and other hosts can take its piece."""
+        has_spare_disk = len(self._candidates) > REDUNDANT_HOST_COUNT
+        return has_spare_disk and self._locations.is_link_broken(address)
 
     def _write_stripes(self, placement: PiecePlacement) -> list[Piece]:
         stripe_count = placement.data_stripe_count

@@ -289,11 +289,11 @@ class Supervisor:
         host, heartbeat_client = self._host, self._heartbeat_client
         is_disk_expendable = bool(host.settings.local_agent_count or host.job.commit.url)
         if heartbeat_client.leave_time is None:
-            host.piece_copier.close()
+            host.checkpointer.piece_copier.close()
             heartbeat_client.needs_release = (
                 heartbeat_client.executor is not None
                 or bool(self._coordinator and self._coordinator.status.host_count)
-                or (host.piece_copier.has_pieces() and not is_disk_expendable)
+                or (host.checkpointer.piece_copier.has_pieces() and not is_disk_expendable)
             )
             heartbeat_client.leave_time = now
             heartbeat_client.request_heartbeat()

@@ -13,7 +13,6 @@ from shardembed.calibration.host import describe_host
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
-from shardembed.checkpoint.redundancy.piece_copier import CopyRequest, PieceCopier
 from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.identity import JobIdentity, build_identity, hash_value
 from shardembed.cluster.common.job_metadata import MemberRecord
@@ -115,15 +114,6 @@ class Host:
             on_confirmed=self._report_commit,
             sharing_host_count=settings.local_agent_count or 1,
         )
-        self.piece_copier = PieceCopier(
-            self.checkpointer.job_tag,
-            self.checkpointer.locations,
-            self.checkpointer.maintainer,
-            self.timeouts.abort_seconds,
-        )
-        self.control_rpc.register_method(
-            "copy_pieces", CopyRequest, self.piece_copier.handle_request
-        )
         self.deadline_time = parse_deadline(job.training.deadline, datetime.datetime.now())
         self.checkpointer.locations.router = self.control_rpc.router
         self.training_records = TrainingRecords(self.control_rpc, self.timeouts.command_seconds)
@@ -223,7 +213,6 @@ class Host:
                 self.shard_lock.release()
 
     def close(self) -> None:
-        self.piece_copier.close()
         self.checkpointer.close()
         self.client.close()
         self.server.close()

@@ -25,6 +25,7 @@ from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.early_repair import EarlyRepair
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver, GenerationRequest
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor, is_recovery
 from shardembed.cluster.coordinator.hand_over import HandOver
@@ -119,6 +120,7 @@ class Coordinator:
         self._straggler_monitor = StragglerMonitor(self._stragglers, host.events)
         self.status = build_job_status(host, (), None, None, None, "", stragglers)
         self._responses = ResponseTable(HeartbeatResponse(status=self.status))
+        self._early_repair = EarlyRepair(host)
         self._watcher = StoreWatcher(metadata, self._events.put)
         host.events.append(CoordinatorElectedEvent())
         shorten_switch_interval()
@@ -167,6 +169,7 @@ class Coordinator:
             self._on_outcome(build_error_outcome(error, is_job_ended=False))
         finally:
             self.close()
+            self._early_repair.cancel()
             if state.monitor:
                 state.monitor.driver.abort()
             if state.hand_over:
@@ -200,6 +203,7 @@ class Coordinator:
         )
         for agent in select_silent_members(observation, policy):
             state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
+        self._early_repair.observe_cluster(observation, policy, connected)
         generation = None if state.last_monitor else state.snapshot.state.generation
         decision: decisions.Decision | None
         decision = decide_adoption(observation, policy, generation, connected)

@@ -1,0 +1,107 @@
+"""Restores the redundancy of a commit's files, by copies of pieces or by a rewrite of their rows.
+
+See journal/piece-repair.md.
+"""
+
+from collections.abc import Collection, Sequence
+
+from msgspec.structs import replace
+
+from shardembed.checkpoint.assignment import group_pieces
+from shardembed.checkpoint.format.records import (
+    SHARED_ADDRESS,
+    CommitHead,
+    Manifest,
+    Segment,
+    StoredFile,
+)
+from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.piece_transfer import PieceTransfer
+from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
+from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT, has_full_redundancy
+from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
+from shardembed.checkpoint.redundancy.tolerance import TOLERATED_LOSS_COUNT, drop_surplus_copies
+from shardembed.system.cancellation import Cancellation
+
+
+class FileRepair:
+    """For the members of one generation. The caller keeps `corrupt_names` current."""
+
+    def __init__(
+        self,
+        checkpointer: HostCheckpointer,
+        member_addresses: Sequence[str],
+        corrupt_names: Collection[str],
+        cancellation: Cancellation,
+    ) -> None:
+        self._checkpointer = checkpointer
+        self._members, self._member_set = member_addresses, set(member_addresses)
+        self._corrupt_names = corrupt_names
+        self._cancellation = cancellation
+        self._is_shared = checkpointer.locations.shared_store is not None
+        # Each commit would otherwise repeat copies that have failed.
+        self._can_copy = not self._is_shared and len(member_addresses) >= REDUNDANT_HOST_COUNT
+
+    def is_degraded(self, file: StoredFile) -> bool:
+        if self._is_shared:  # The full copy is only a cache.
+            intact = (piece for piece in file.pieces if piece.name not in self._corrupt_names)
+            return not any(SHARED_ADDRESS in piece.addresses for piece in intact)
+        return self._has_corrupt_piece(file) or not has_full_redundancy(file, self._member_set)
+
+    def drop_surplus_copies(self, manifest: Manifest) -> Manifest:
+        segments = (self._trim_segment(item, item.file) for item in manifest.segments)
+        return replace(manifest, segments=tuple(segments))
+
+    def select_rewritten_segments(self, manifest: Manifest) -> set[str]:
+        """Return the degraded segments for which a rewrite sends no more than copies would."""
+        degraded = [segment for segment in manifest.segments if self.is_degraded(segment.file)]
+        listings = group_pieces(segment.file for segment in degraded)
+        members = {address: listings[address] for address in self._members}
+        planner, names = CopyPlanner(members, (), self._members), set()
+        for segment in degraded:
+            copy_bytes = planner.repair_file(segment.file) if self._is_copyable(segment) else None
+            if copy_bytes is None or copy_bytes >= self._estimate_rewrite_bytes(segment, manifest):
+                names.add(segment.name)
+        return names
+
+    def repair_segments(self, segments: Sequence[Segment], head: CommitHead) -> list[Segment]:
+        """Copy pieces of the degraded `segments`, which `head` has. Return all of them, located."""
+        files = [s.file for s in segments if self._is_copyable(s) and self.is_degraded(s.file)]
+        if not files:
+            return list(segments)
+        transfer = PieceTransfer(
+            self._checkpointer, self._members, (), WRITE_TIMEOUT_SECONDS, self._cancellation
+        )
+        transfer.collect_inventories()
+        repaired = {
+            file.name: file
+            for file in transfer.repair_files(files, head)
+            if not self.is_degraded(file)
+        }
+        self._can_copy = len(repaired) == len(files)
+        return [
+            self._trim_segment(segment, repaired[segment.name])
+            if segment.name in repaired
+            else segment
+            for segment in segments
+        ]
+
+    def _has_corrupt_piece(self, file: StoredFile) -> bool:
+        return any(piece.name in self._corrupt_names for piece in file.pieces)
+
+    def _is_copyable(self, segment: Segment) -> bool:
+        return self._can_copy and not self._has_corrupt_piece(segment.file)
+
+    def _trim_segment(self, segment: Segment, file: StoredFile) -> Segment:
+        if not (self._is_shared or self._has_corrupt_piece(file)):
+            file = drop_surplus_copies(file, self._member_set)
+        return segment if file is segment.file else replace(segment, file=file)
+
+    def _estimate_rewrite_bytes(self, segment: Segment, manifest: Manifest) -> float:
+        """Steps wait for the busiest link, so a single sender's bytes count for each member."""
+        file, member_count = segment.file, len(self._members)
+        stripe_count = max(1, min(file.data_stripe_count, member_count - TOLERATED_LOSS_COUNT))
+        live_bytes = file.byte_count * segment.live_bytes / max(1, segment.row_bytes)
+        is_writer_replaced = member_count >= manifest.plan.host_count
+        is_writer_replaced &= self._member_set.isdisjoint(file.pieces[0].addresses)
+        return live_bytes * (1 + 1 / stripe_count) * (member_count if is_writer_replaced else 1)
