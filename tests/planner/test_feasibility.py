@@ -2,10 +2,13 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.config.job import CommitConfig, WarmStartConfig
+from shardembed.config.tables import build_table_layouts
 from shardembed.data.workloads import SyntheticTable
 from shardembed.errors import InvalidJobError
 from shardembed.planner.search import InfeasiblePlanError
+from shardembed.planner.snapshot_buffer import create_fitting_plan
 from tests.support.planning import (
+    DENSE_ROW_COUNT,
     GIB,
     build_cluster,
     build_job,
@@ -47,6 +50,20 @@ def test_a_smaller_snapshot_buffer_leaves_memory_for_tables():
     assert "commit.buffer_fraction" in str(get_refusal(JOB, cluster))
     job = replace(JOB, commit=CommitConfig(buffer_fraction=0.02))
     create_checked_plan(job, draw_statistics(TABLES), cluster)
+
+
+def test_snapshot_buffer_shrinks_only_as_far_as_needed_and_stays_small():
+    inputs = (JOB, build_table_layouts(JOB, DENSE_ROW_COUNT), draw_statistics(TABLES))
+    results = [
+        create_fitting_plan(*inputs, build_cluster(8, memory_bytes=gibibytes * GIB))
+        for gibibytes in (20, 16.5, 15.75)
+    ]
+    assert [result.plan.max_buffer_fraction for result in results] == [None, 1 / 8, 1 / 16]
+    assert results[2].estimate.max_host_memory_bytes <= 15.75 * GIB
+    cluster = build_cluster(8, memory_bytes=20 * GIB)
+    assert create_fitting_plan(*inputs, cluster, results[2].plan, range(8)).plan == results[2].plan
+    with pytest.raises(InfeasiblePlanError, match="commit snapshots 6% more"):
+        create_fitting_plan(*inputs, build_cluster(8, memory_bytes=14 * GIB))
 
 
 @pytest.mark.parametrize(

@@ -467,7 +467,9 @@ class HostCheckpointer:
         names = [segment.name for segment in segments]
         tracker = RowTracker(store.shards, names, cancellation, store.slots, store.relocation_pools)
         shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
-        budget = get_snapshot_budget(shard_bytes, self._buffer_fraction)
+        budget = get_snapshot_budget(
+            shard_bytes, store.limit_buffer_fraction(self._buffer_fraction)
+        )
         tracker.allocate_buffer(budget, previous.buffer if previous else None)
         self._latest_tracker = tracker
         population = None if previous else start_thread("commit-prepare", tracker.populate_pages)

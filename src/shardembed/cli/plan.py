@@ -58,6 +58,7 @@ def run_plan(
     from shardembed.planner.cost.access_profile import AccessProfile
     from shardembed.planner.explanation import explain_tables, list_alternatives
     from shardembed.planner.search import search_best_plan
+    from shardembed.planner.snapshot_buffer import limit_buffer, search_with_largest_buffer
     from shardembed.planner.statistics import collect_statistics, list_vector_rates
 
     if hosts > descriptions.MAX_HOST_COUNT:
@@ -81,8 +82,11 @@ def run_plan(
         times = measure_new_workers(job, worker_count, list_vector_rates(job, statistics))
         host = msgspec.structs.replace(host, kernel_times=times)
     cluster = descriptions.ClusterDescription((host,) * hosts, link)
+    result = search_with_largest_buffer(
+        job, lambda job: search_best_plan(AccessProfile(job, layouts, statistics, cluster))
+    )
+    job = limit_buffer(job, result.plan.max_buffer_fraction)
     profile = AccessProfile(job, layouts, statistics, cluster)
-    result = search_best_plan(profile)
     tables, alternatives = explain_tables(profile, result), list_alternatives(profile, result)
     if not prints_json:
         output_console.print(render_plan(result, tables, alternatives, lists_all))
@@ -92,6 +96,7 @@ def run_plan(
             **msgspec.structs.asdict(result.estimate),
             "samples_per_second": result.estimate.batch_size / result.estimate.step_seconds,
             "round_count": result.plan.round_count,
+            "max_buffer_fraction": result.plan.max_buffer_fraction,
             "is_packed": result.plan.is_packed,
             "control_route": result.plan.control_route,
             "guest_row_count": result.plan.relocation_pool_row_count,

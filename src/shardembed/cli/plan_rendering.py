@@ -59,6 +59,8 @@ def render_summary(result: PlanResult) -> Table:
         "Busiest host": f"replies {estimate.reply_imbalance:.3f}, gradients "
         f"{estimate.gradient_imbalance:.3f}, work {estimate.work_imbalance:.3f} times the mean",
     }
+    if fraction := plan.max_buffer_fraction:
+        rows["Memory"] += f", with commit.buffer_fraction lowered to {fraction:g}"
     table = build_table(f"Prediction for {plan.host_count} host(s)", ("", ""), rows.items(), (0, 1))
     table.show_header = False
     return table

@@ -74,6 +74,8 @@ class Plan(Struct, frozen=True, kw_only=True):
     # The spare slots of each host for each class of relocated rows. See storage/slots.py.
     # `name` is that of commit format 1.
     relocation_pool_row_count: int = field(default=0, name="guest_row_count")
+    # Set if the job does not fit with `commit.buffer_fraction`.
+    max_buffer_fraction: float | None = None
 
     @property
     def embedding_tables(self) -> tuple[TablePlan, ...]:

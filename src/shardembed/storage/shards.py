@@ -14,6 +14,7 @@ from shardembed.storage.pre_images import PreImageLog
 from shardembed.storage.slots import SlotLayout, has_relocation
 from shardembed.system.arena import Arena, ArenaOffset, Scope
 from shardembed.system.linux import get_core_count
+from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.system.threads import map_in_threads
 
 INITIALIZATION_CHUNK_BYTES = 2**25
@@ -73,6 +74,7 @@ class ShardStore:
 
     def __init__(self, arena: Arena, layouts: tuple[TableLayout, ...]) -> None:
         self.arena = arena
+        self.prefaulted = PrefaultedBlock(arena)  # For the shards of the first plan.
         self.layouts = layouts
         self.shards: list[LocalShard] = []
         self.slots: SlotLayout | None = None
@@ -84,6 +86,11 @@ class ShardStore:
     @property
     def held_shards(self) -> list[LocalShard]:
         return [*self.shards, *self.relocation_pools]
+
+    def limit_buffer_fraction(self, fraction: float) -> float:
+        """Return the lower of `fraction` and the limit of the assigned plan."""
+        limit = self._assignment[0].max_buffer_fraction if self._assignment else None
+        return min(fraction, limit or fraction)
 
     def has_placement(self, plan: Plan, host_index: int) -> bool:
         """Return whether this host is `host_index` of a plan with the same shards and slots."""
@@ -127,6 +134,7 @@ class ShardStore:
         arrays = [(local.weights, local.state) for local in self.held_shards]
         self.pre_images = PreImageLog(self._pre_image_scope, arrays, slots)
         self.slots, self._assignment = slots, (plan, host_index)
+        self.prefaulted.close()
 
     def initialize_range(self, local: LocalShard, start: int, stop: int) -> None:
         """Make the local rows in `[start, stop)` resident, with their seeded values."""
@@ -158,7 +166,7 @@ class ShardStore:
         layout = self.layouts[shard.table_index]
         state_width = layout.get_state_width(shard.column_count)
         weight_bytes = 4 * shard.row_count * shard.column_count
-        offset = self.arena.reserve(weight_bytes + 4 * shard.row_count * state_width)
+        offset = self.prefaulted.reserve_block(weight_bytes + 4 * shard.row_count * state_width)
         return LocalShard(
             shard,
             layout,

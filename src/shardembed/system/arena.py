@@ -109,6 +109,15 @@ class Arena:
             self._block_sizes[offset] = block_size
             return offset
 
+    def split_block(self, offset: ArenaOffset, byte_count: int) -> None:
+        """Make the bytes of a block from `byte_count` on a block of their own."""
+        with self._lock:
+            rest_size, self._block_sizes[offset] = (
+                self._block_sizes[offset] - byte_count,
+                byte_count,
+            )
+            self._block_sizes[ArenaOffset(offset + byte_count)] = rest_size
+
     def free(self, offset: ArenaOffset) -> None:
         """Make a block available for reuse. Its pages stay resident."""
         with self._lock:

@@ -15,7 +15,6 @@ from shardembed.checkpoint.errors import LocalSnapshotError
 from shardembed.checkpoint.local_snapshots import LocalSnapshot, SnapshotContext
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
 from shardembed.cluster.agent.live_rows import LiveRows
-from shardembed.cluster.agent.memory_warmer import create_memory_warmer
 from shardembed.cluster.agent.resource_meter import ResourceMeter
 from shardembed.cluster.agent.result_sender import ResultSender
 from shardembed.cluster.agent.warm_start_loader import load_warm_start
@@ -120,10 +119,6 @@ class CommandHandler:
             self._build_snapshot_context,
         )
 
-    def start_warming_memory(self, is_coordinator: bool) -> None:
-        arguments = (self._host, self.prepared, len(self.addresses), is_coordinator)
-        self.warmer = create_memory_warmer(*arguments)
-
     def request_stop(self) -> None:
         """Request a final commit after the current step."""
         self.hooks.requires_stop = True
@@ -160,9 +155,10 @@ class CommandHandler:
                 return self._measure_link(host_count, stream_seconds)
             case MeasureKernels(vector_rates):
                 pool = self.prepared.workers.pool
-                return measure_kernels(
-                    self._host.job, pool, vector_rates, self._cancellation.raise_if_canceled
-                )
+                with self.prepared.store.prefaulted.pause_population():
+                    return measure_kernels(
+                        self._host.job, pool, vector_rates, self._cancellation.raise_if_canceled
+                    )
             case Restore():
                 self._host.job = adopt_unrecorded_settings(
                     self._host.job, command.unrecorded_settings
@@ -231,7 +227,8 @@ class CommandHandler:
         if self.host_index >= host_count:
             return None
         mesh = self._connect_mesh("link", host_count, {"host"})
-        return measure_link(mesh, self.prepared.workers.pool, stream_seconds)
+        with self.prepared.store.prefaulted.pause_population():
+            return measure_link(mesh, self.prepared.workers.pool, stream_seconds)
 
     def _restore_shards(self, command: Restore) -> RestoreResult:
         host, prepared, plan = self._host, self.prepared, command.plan
@@ -240,7 +237,6 @@ class CommandHandler:
         start_time = time.monotonic()
         mesh = self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
         connect_time = time.monotonic()
-        self.warmer.release_chunks()
         self._plan, live_progress = plan, command.live_progress
         if command.deletes_snapshots:
             host.checkpointer.local_snapshots.delete_snapshots()

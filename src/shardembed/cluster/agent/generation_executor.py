@@ -102,6 +102,9 @@ class GenerationExecutor:
         self._coordinator_address = command.coordinator_address
         self.handler.generation = adopted
         self._results.redirect_results(adopted.generation_id, command.coordinator_address)
+        # No commit could finish since the loss, and the next periodic one may be minutes away.
+        if self.handler.host_index == 0 and not self._host.checkpointer.is_commit_running:
+            self.handler.hooks.requested_commit_count = self.handler.hooks.commit_count + 1
 
     def enqueue_command(self, command: Command) -> None:
         self._last_command = command
@@ -172,19 +175,12 @@ class GenerationExecutor:
         with self._host.shard_lock:
             self._run_commands()
 
-    def _take_command(self) -> Command | None:
-        while self._commands.empty() and self.handler.warmer.touch_chunk():
-            pass
-        return self._commands.get()
-
     def _run_commands(self) -> None:
-        is_coordinator = self._coordinator_address == self._host.member.address
-        self.handler.start_warming_memory(is_coordinator)
         try:
             with self._lock:
                 self._cancellation.raise_if_canceled()
                 self._owns_resources = True
-            while command := self._take_command():
+            while command := self._commands.get():
                 self._cancellation.raise_if_canceled()
                 self.command_name = name = type(command).__name__
                 reach_fault_point("cluster.command", command=name, host_index=self.host_index)
@@ -199,7 +195,6 @@ class GenerationExecutor:
         handler = self.handler
         with self._lock:  # Wait for an `abort` in another thread.
             trainer, mesh, handler.trainer, handler.mesh = handler.trainer, handler.mesh, None, None
-        handler.warmer.release_chunks()
         self._host.checkpointer.fence_generation()
         if trainer:
             self._is_replacing_workers = True

@@ -35,7 +35,8 @@ from shardembed.planner.cluster import (
 from shardembed.planner.correction import Correction, correct_cluster
 from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.review import ChangeHistory
-from shardembed.planner.search import PlanResult, create_plan
+from shardembed.planner.search import PlanResult
+from shardembed.planner.snapshot_buffer import create_fitting_plan, limit_buffer, set_buffer_limit
 from shardembed.planner.statistics import (
     Statistics,
     collect_statistics,
@@ -104,6 +105,7 @@ class MemberPlacement:
             "control_route": plan.control_route,
             "table_routes": sorted({table.route for table in plan.embedding_tables}),
             "round_count": plan.round_count,
+            "max_buffer_fraction": plan.max_buffer_fraction,
             "hot_row_count": sum(len(table.hot_rows) for table in plan.tables),
             "guest_row_count": plan.relocation_pool_row_count,
         }
@@ -256,7 +258,9 @@ class Planning:
                     cluster=proposal.conditions.apply_factors(placement.cluster),
                     hardware=placement.hardware._replace(correction=proposal.conditions.correction),
                     statistics=proposal.statistics,
-                    result=proposal.result,
+                    result=set_buffer_limit(
+                        proposal.result, placement.result.plan.max_buffer_fraction
+                    ),
                 )
                 self._cancel_search()
                 self._reviewer, self._larger_placements = None, {}
@@ -275,9 +279,8 @@ class Planning:
             }
         if self._reviewer is None:
             layouts = tuple(self._host.get_prepared_job().layouts)
-            profile = AccessProfile(
-                self._host.job, layouts, placement.statistics, placement.cluster
-            )
+            job = limit_buffer(self._host.job, placement.result.plan.max_buffer_fraction)
+            profile = AccessProfile(job, layouts, placement.statistics, placement.cluster)
             arguments = (profile, placement.result, placement.hardware.correction, self._history)
             self._reviewer = PlanReviewer(self._host, *arguments)
         self._reviewer.begin_generation()
@@ -320,7 +323,7 @@ class Planning:
         corrected = correct_cluster(cluster, hardware.correction)
         layouts = tuple(self._host.get_prepared_job().layouts)
         inputs = (self._host.job, layouts, statistics, corrected)
-        search = functools.partial(create_plan, *inputs, previous_plan, previous_indices)
+        search = functools.partial(create_fitting_plan, *inputs, previous_plan, previous_indices)
         self._cancel_search()
         keys = list_member_keys(members)
         # A repair takes less time than the imports of a process.
