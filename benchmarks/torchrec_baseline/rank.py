@@ -7,6 +7,7 @@ import os
 import sys
 import time
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import torch
@@ -22,7 +23,7 @@ from torchrec.distributed.fbgemm_qcomm_codec import (
     get_qcomm_codecs_registry,
 )
 from torchrec.distributed.train_pipeline import TrainPipelineSparseDist
-from torchrec.distributed.types import ShardingPlan, ShardingType
+from torchrec.distributed.types import ShardedTensor, ShardingPlan, ShardingType
 from torchrec.optim.keyed import CombinedOptimizer, KeyedOptimizerWrapper
 from torchrec.optim.rowwise_adagrad import RowWiseAdagrad
 
@@ -85,7 +86,11 @@ def shard_model(model: ClickModel, setup: dict) -> DistributedModelParallel:
             if not table["is_replicated"]:
                 plan[table["key"]].compute_kernel = "fused"
     sharders = [pooled_sharder, sequence_sharder]
-    return DistributedModelParallel(model, device=CPU, plan=ShardingPlan(plans), sharders=sharders)
+    # Only `state_dict` reads these tensors. Each costs an all-gather, or 0.7 s on 64 hosts.
+    with mock.patch.object(ShardedTensor, "_init_from_local_shards"):
+        return DistributedModelParallel(
+            model, device=CPU, plan=ShardingPlan(plans), sharders=sharders
+        )
 
 
 def create_optimizer(model: DistributedModelParallel, settings: dict) -> CombinedOptimizer:
