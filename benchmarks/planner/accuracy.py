@@ -30,6 +30,8 @@ from shardembed.planner.cost.estimate import compute_imbalance
 RELOCATABLE_WORKLOADS = ("marketplace", "uniform", "mixed", "low_skew", "narrow", "tapered")
 STANDARD_WORKLOADS = (*RELOCATABLE_WORKLOADS, "multihot", "long_bags")
 FORCED_ROUND_COUNTS = (1, 2, 4, 8)
+# The fastest of several noisy runs is biased, so a forced plan that wins by more is run again.
+MAX_UNCONFIRMED_RATIO, REPEAT_COUNT = 1.025, 3
 
 
 def force_plans(base: Case, *texts: str) -> list[Case]:
@@ -138,6 +140,20 @@ def collect_records(directory: Path, cases: list[Case], runs_cases: bool) -> dic
     return records
 
 
+def collect_choices(directory: Path, case: Case, runs_cases: bool) -> dict[Case, Record]:
+    """Return the automatic plan, its alternatives, and repeats of it and of a clear winner."""
+    if not (records := collect_records(directory, [case], runs_cases)):
+        return records
+    records |= collect_records(directory, list_alternatives(case, records[case]), runs_cases)
+    times = {each: record.median_step_seconds for each, record in records.items()}
+    best = min(times, key=times.__getitem__)
+    if times[case] > MAX_UNCONFIRMED_RATIO * times[best]:
+        indices = range(1, REPEAT_COUNT + 1)
+        repeats = [each._replace(repeat_index=index) for index in indices for each in (case, best)]
+        records |= collect_records(directory, repeats, runs_cases)
+    return records
+
+
 def format_comparison(measured: float, predicted: float, unit: float, digit_count: int) -> str:
     """The hosts' traffic on the loopback interface is not measured."""
     error = predicted / measured - 1 if measured > unit / 100 else None
@@ -154,7 +170,7 @@ def format_row(case: Case, record: Record) -> str:
         case.name,
         " ".join(filter(None, [*choices, "relocated" * bool(plan.relocation_pool_row_count)])),
         format_comparison(measured_bytes, estimate.exchange_bytes_per_sample, 1e3, 1),
-        format_comparison(float(np.median(record.step_seconds)), step_seconds, 1e-3, 1),
+        format_comparison(record.median_step_seconds, step_seconds, 1e-3, 1),
         format_comparison(max(record.peak_memory_bytes), estimate.max_host_memory_bytes, 2**30, 2),
         f"{compute_imbalance(np.array(record.sent_bytes)):.3f}",
         f"{record.count_imbalances['total_imbalance']:.3f}",
@@ -174,11 +190,10 @@ def main() -> None:
     cases = [case for case in SUITES[arguments.suite]() if re.search(arguments.match, case.name)]
     directory, runs_cases, records = arguments.directory.absolute(), not arguments.report_only, {}
     for case in cases:
-        records |= collect_records(directory, [case], runs_cases)
-        if arguments.suite == "choices" and case in records:
-            records |= collect_records(
-                directory, list_alternatives(case, records[case]), runs_cases
-            )
+        if arguments.suite == "choices":
+            records |= collect_choices(directory, case, runs_cases)
+        else:
+            records |= collect_records(directory, [case], runs_cases)
     columns = "Case", "Rounds", "kB per sample", "Median step, ms", "GiB", "Bytes", "Rows"
     print(f"| {' | '.join(columns)} |\n{'|---' * len(columns)}|")
     print("\n".join(format_row(case, record) for case, record in records.items()))

@@ -58,6 +58,7 @@ class Case(NamedTuple):
     row_count: int = 4_000_000
     model_name: str = ""
     batch_size: int = 4096
+    repeat_index: int = 0
 
     @property
     def group(self) -> str:
@@ -68,7 +69,8 @@ class Case(NamedTuple):
 
     @property
     def name(self) -> str:
-        return f"{self.group} {'+'.join(self.settings) or 'auto'}"
+        suffix = f" repeat {self.repeat_index}" if self.repeat_index else ""
+        return f"{self.group} {'+'.join(self.settings) or 'auto'}{suffix}"
 
 
 class Record(msgspec.Struct):
@@ -88,6 +90,10 @@ class Record(msgspec.Struct):
     peak_memory_bytes: list[int]
     count_imbalances: dict[str, float | bool]  # The fields of the event `load_measured`.
     launch_seconds: float
+
+    @property
+    def median_step_seconds(self) -> float:
+        return float(np.median(self.step_seconds))
 
     def predict(self, constants: ModelConstants | None = None) -> Estimate:
         """Return the prediction from what the job measured before its first step."""
