@@ -7,6 +7,7 @@ from shardembed.planner.exchange_settings import PlanResult, choose_exchange_set
 from shardembed.planner.feasibility import find_disk_error
 from shardembed.planner.placement import BALANCE_TOLERANCE, Placement
 from shardembed.planner.relocation import (
+    MIN_LINK_UTILIZATION,
     choose_pool_row_count,
     is_relocation_promising,
     mark_relocated_tables,
@@ -19,6 +20,9 @@ MIN_RELOCATION_LINK_SPEEDUP = 1.04
 MAX_RELOCATION_SLOWDOWN = 1.02
 # Where the cores are the limit, relocation only adds work. See journal/cost-model.md.
 MAX_RELOCATION_CPU_FRACTION = 0.95
+# Both limits grow by this part of the link utilization above MIN_LINK_UTILIZATION. On a full link the
+# gain is certain, and the calibration's noise would otherwise decide.
+BUSY_LINK_TOLERANCE = 0.25
 
 
 def build_relocated_plan(
@@ -58,9 +62,10 @@ def add_relocation(
     if not (relocated := build_relocated_plan(profile, stationary, tables, link_weight)):
         return stationary
     old, new = stationary.estimate, relocated.estimate
+    tolerance = BUSY_LINK_TOLERANCE * (old.link_seconds / old.step_seconds - MIN_LINK_UTILIZATION)
     is_preferred = profile.job.plan.relocation is True or (
         old.link_seconds > MIN_RELOCATION_LINK_SPEEDUP * new.link_seconds
-        and new.step_seconds < MAX_RELOCATION_SLOWDOWN * old.step_seconds
-        and new.compute_seconds < MAX_RELOCATION_CPU_FRACTION * old.step_seconds
+        and new.step_seconds < (MAX_RELOCATION_SLOWDOWN + tolerance) * old.step_seconds
+        and new.compute_seconds < (MAX_RELOCATION_CPU_FRACTION + tolerance) * old.step_seconds
     )
     return relocated if is_preferred else stationary
