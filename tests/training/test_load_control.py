@@ -54,6 +54,15 @@ def test_a_late_host_gives_up_micro_batches_until_it_recovers(sample_delay):
     assert not counts[160:].any()
 
 
+def test_a_slow_host_ends_up_early_and_the_others_share_its_micro_batches_evenly():
+    """The delays are those that were measured on 5 hosts with one link at 60%."""
+    plan_delays = np.array([-0.35, -0.25, -0.2, -0.05, 0.62])
+    planned_counts, counts = np.array([13, 13, 13, 13, 12]), np.zeros(5, np.int64)
+    counts = load_control.choose_extra_counts(plan_delays, planned_counts, counts)
+    assert counts[4] <= -5 and counts.max() == 2
+    assert not load_control.choose_extra_counts(np.zeros(5), planned_counts, counts).any()
+
+
 def test_noise_and_single_stalls_move_no_micro_batch():
     own_delays = np.random.default_rng(0).normal(0, 0.1, (500, 8))
     own_delays[::50, 2] = 100

@@ -20,8 +20,8 @@ MIN_RELOCATION_LINK_SPEEDUP = 1.04
 MAX_RELOCATION_SLOWDOWN = 1.02
 # Where the cores are the limit, relocation only adds work. See journal/cost-model.md.
 MAX_RELOCATION_CPU_FRACTION = 0.95
-# Both limits grow by this part of the link utilization above MIN_LINK_UTILIZATION. On a full link the
-# gain is certain, and the calibration's noise would otherwise decide.
+# Both limits grow by this part of the link utilization above MIN_LINK_UTILIZATION. On a full link
+# the gain is certain, and the calibration's noise would otherwise decide.
 BUSY_LINK_TOLERANCE = 0.25
 
 

@@ -1,4 +1,4 @@
-"""Decides how much work the hosts for which the others wait give up. See journal/lookahead.md.
+"""Decides how much work the hosts for which the others wait give up. See journal/load-balancing.md.
 
 A host's delay is how much later than the median host's its vectors arrive, as a fraction of the
 step time. All hosts compute the same results from the same delays.
@@ -24,6 +24,9 @@ SMOOTHING = 0.1
 SAMPLE_DELAY = 1.6
 # Hosts whose delays differ by less keep the micro-batches of the plan.
 MIN_DELAY_GAP = 0.3
+# A slow host's excess delays all hosts, whereas they divide its shortfall. So this part of each
+# micro-batch that it has given up, after the first, still counts. From 1 on, they would not return.
+SLOW_HOST_MARGIN = 0.5
 # A host gives up at most half of its planned micro-batches. Its buffers grow by at most a quarter.
 MAX_DECREASE_FRACTION, MAX_INCREASE_FRACTION = 0.5, 0.25
 
@@ -72,9 +75,13 @@ def choose_extra_counts(
     min_counts = -(MAX_DECREASE_FRACTION * planned_counts).astype(np.int64)
     max_counts = (MAX_INCREASE_FRACTION * planned_counts).astype(np.int64)
     while True:
-        delays = plan_delays + unit_delay * counts
+        margins = SLOW_HOST_MARGIN * np.maximum(-counts - 1, 0)
+        delays = plan_delays + unit_delay * (counts + margins)
         givers = np.where(counts > min_counts, delays + bonus * (counts > 0), -np.inf)
         takers = np.where(counts < max_counts, delays - bonus * (counts < 0), np.inf)
+        # The delays of healthy hosts hardly show their loads, so each further extra one costs more.
+        givers += unit_delay * np.maximum(counts - 1, 0)
+        takers += unit_delay * np.maximum(counts, 0)
         giver, taker = givers.argmax(), takers.argmin()
         if not givers[giver] - takers[taker] > min_gap:
             return counts
