@@ -26,21 +26,27 @@ class SnapshotCluster(RelocatingCluster):
         self.plan = plan
         super().begin_generation(numbers, plan, **options)
 
-    def begin_local_snapshot(self):
+    def list_contexts(self):
         self.models[self.generation, self.step] = self.model.copy()
         progress = TrainingProgress(step=self.step)
         return [
-            host.checkpointer.take_local_snapshot(
-                SnapshotContext(
-                    generation_nonce=str(self.generation),
-                    host_index=index,
-                    fingerprint="",
-                    plan=self.plan,
-                    progress=progress,
-                )
+            SnapshotContext(
+                generation_nonce=str(self.generation),
+                host_index=index,
+                fingerprint="",
+                plan=self.plan,
+                progress=progress,
             )
-            for index, host in enumerate(self.members)
+            for index in range(len(self.members))
         ]
+
+    def begin_local_snapshot(self):
+        pairs = zip(self.members, self.list_contexts(), strict=True)
+        return [host.checkpointer.take_local_snapshot(context) for host, context in pairs]
+
+    def write_unconfirmed_commit(self):
+        for host, context in zip(self.members, self.list_contexts(), strict=True):
+            host.checkpointer.take_snapshot(context.progress, context).result()
 
     def train_locally(self, snapshot_count=1, fraction=0.3):
         for _ in range(snapshot_count):
@@ -110,7 +116,8 @@ def test_random_snapshots_restarts_and_rollbacks(tmp_path, monkeypatch, seed):
                 cluster.begin_local_snapshot()
                 cluster.update_rows()
             if failure == "commit":
-                cluster.take_snapshot()
+                cluster.write_unconfirmed_commit()
+                stored_step = cluster.step
             if failure == "rollback":
                 cluster.begin_relocation(HOST_NUMBERS)
                 cluster.update_rows()

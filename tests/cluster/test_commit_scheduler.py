@@ -36,7 +36,7 @@ class SimulatedHost:
     ):
         self.time, self.snapshot_steps = 0.0, []
         self.needs_commit, self.is_commit_running = needs_commit, False
-        self.is_local_snapshot_running = False
+        self.is_local_snapshot_running, self.confirmed_head = False, None
         clock = SimpleNamespace(monotonic=lambda: self.time, time=lambda: self.time)
         monkeypatch.setattr(commit_scheduler, "time", clock)
         recorder = SimpleNamespace(progress=TrainingProgress(), record_step=lambda report: None)
@@ -64,7 +64,7 @@ class SimulatedHost:
     def get_dirty_bytes(self):
         return 0
 
-    def take_snapshot(self, progress):
+    def take_snapshot(self, progress, context):
         self.snapshot_steps.append(progress.step)
         self.needs_commit = False
         return Future()

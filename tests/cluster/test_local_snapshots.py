@@ -82,6 +82,15 @@ def test_restart_of_all_hosts_keeps_skipped_rows_and_evaluations_with_a_commit_u
     assert summary["skipped_rows"] == expected["skipped_rows"]
 
 
+def test_unconfirmed_commit_serves_as_a_snapshot(harness):
+    test_skipped_rows.write_job(harness, 3, commit=COMMIT | {"interval_steps": 8})
+    harness.faults.add_rule("step", "cluster.snapshot", "delay", step=32)
+    harness.faults.add_rule("crash", "commit.create", "kill", path="manifest", after_rule="step")
+    summary = harness.check_result(harness.start_train(HOST_COUNT))
+    assert list_start_steps(harness) == [0, 32]
+    assert summary["skipped_sample_count"] == 5
+
+
 @pytest.mark.parametrize("doubt", ["corrupt file", "other settings"])
 def test_doubtful_snapshot_falls_back_to_the_commit(harness, doubt):
     harness.write_job(STEP_COUNT, commit=COMMIT, plan=RELOCATION)

@@ -3,19 +3,19 @@
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future
 
+from msgspec.structs import replace
+
 from shardembed.checkpoint.compaction import (
     MAX_UNCHANGED_SEGMENT_COUNT,
     SegmentUsage,
     select_retired_segments,
 )
-from shardembed.checkpoint.files import compute_checksum
-from shardembed.checkpoint.format.chunks import ChunkEntry, encode_index
 from shardembed.checkpoint.format.names import FileName
 from shardembed.checkpoint.format.records import (
     HostCommit,
     HostView,
     Segment,
-    SlotMapInfo,
+    StoredFile,
     get_next_sequence,
 )
 from shardembed.checkpoint.local_snapshots import (
@@ -25,10 +25,9 @@ from shardembed.checkpoint.local_snapshots import (
     SnapshotFileWriter,
     get_model_id,
 )
-from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
-from shardembed.checkpoint.relocation.slot_map import SlotSnapshot, compute_layout_checksum
+from shardembed.checkpoint.segment_sweep import SegmentSweep
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
 from shardembed.faults import reach_fault_point
@@ -91,7 +90,10 @@ class HostCommitter:
         self._decouple_sweep()
         self.tracker.mark_rows(row_keys)
 
-    def take_snapshot(self, progress: TrainingProgress) -> Future[HostCommit]:
+    def take_snapshot(
+        self, progress: TrainingProgress, context: SnapshotContext | None = None
+    ) -> Future[HostCommit]:
+        """With `context`, the local copy is also a local snapshot while its stripes are sent."""
         self._wait_until_idle()
         self.is_commit_running = True
         self._maintainer.check_sizes()
@@ -99,26 +101,33 @@ class HostCommitter:
         local_names = live_bytes.keys() & {segment.name for segment in self._local_segments}
         changed_bytes = dirty_bytes + sum(live_bytes[name] for name in local_names)
         retired = local_names | select_retired_segments(self._get_usages(live_bytes), changed_bytes)
-        row_bytes = dirty_bytes + sum(live_bytes.pop(name) for name in retired)
-        slots, self._local_segments = self._begin_snapshot(retired, live_bytes), []
-        sequence = get_next_sequence(self.view.head)
-        name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
-        writer = self._writer = self._create_writer(name)
+        sweep, self._local_segments = self._begin_sweep(retired), []
+        writer = self._writer = self._create_writer(sweep.name)
+
+        def link_copy(file: StoredFile) -> None:
+            if context and (
+                linked := self._local_snapshots.link_segment(sweep.build_segment(file))
+            ):
+                self._store_local_snapshot(context, [linked])
 
         def write_commit() -> HostCommit:
+            segment = None
             try:
-                self._local_snapshots.reserve_commit_space(row_bytes)
-                segment = self._write_segment(writer, sequence, row_bytes, slots)
+                self._local_snapshots.reserve_commit_space(sweep.row_bytes)
+                if not sweep.is_empty:
+                    segment = sweep.build_segment(
+                        writer.write_file(sweep.write_contents, link_copy)
+                    )
             except BaseException as error:
                 self._cancellation.cancel(error)
                 raise
             self._written_commit = HostCommit(
                 generation=self._generation,
-                sequence=sequence,
+                sequence=sweep.name.sequence,
                 progress=progress,
                 digest=self.tracker.digest,
                 segment=segment,
-                live_bytes=live_bytes,
+                live_bytes=sweep.live_bytes,
                 corrupt_files=self._maintainer.collect_corruption(),
             )
             return self._written_commit
@@ -128,40 +137,19 @@ class HostCommitter:
     def take_local_snapshot(self, context: SnapshotContext) -> Future[LocalSnapshot | None]:
         """The result is None if the snapshot was not stored. Only corrupt rows are an error."""
         self._wait_until_idle()
-        store, head = self._local_snapshots, self.view.head
+        self.is_local_snapshot_running = True
         dirty_bytes, live_bytes = self.tracker.get_live_bytes()
         retired = select_retired_segments(self._get_local_usages(live_bytes), dirty_bytes)
-        row_bytes = dirty_bytes + sum(live_bytes.pop(name) for name in retired)
-        self.is_local_snapshot_running = True
+        row_bytes = dirty_bytes + sum(map(live_bytes.pop, retired))
+        is_possible = self.view.head and len(live_bytes) <= MAX_UNCHANGED_SEGMENT_COUNT
+        has_space = self._local_snapshots.has_space(row_bytes)
+        sweep = self._begin_sweep(retired) if is_possible and has_space else None
 
         def write_snapshot() -> LocalSnapshot | None:
-            assert head
-            sequence = get_next_sequence(head)
-            name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
-            writer = SnapshotFileWriter(store, name.extend_uniquely("full"), self._cancellation)
-            store.delete_older_snapshots()
-            segment = self._write_segment(writer, sequence, row_bytes, slots)
-            self.tracker.confirm_snapshot(segment.name if segment else None, live_bytes)
-            kept = [item for item in self._local_segments if item.name in live_bytes]
-            self._local_segments = [*kept, *filter(None, [segment])]
-            snapshot = LocalSnapshot(
-                base_id=get_model_id(head),
-                context=context,
-                generation=self._generation,
-                digest=self.tracker.digest,
-                segments=tuple(self._local_segments),
-            )
-            self._cancellation.raise_if_canceled()
-            if (segment and segment.file.pieces[0].is_missing) or not store.add_snapshot(snapshot):
-                store.delete_snapshots()  # The next snapshot then rewrites their rows.
-                return None
-            step = context.progress.step
-            reach_fault_point("local_snapshot.stored", step=step, host_index=self._host_index)
-            return snapshot
-
-        def run_task(task: Callable[[], LocalSnapshot | None]) -> LocalSnapshot | None:
             try:
-                return task()
+                if not (snapshot := self._write_local_snapshot(context, sweep) if sweep else None):
+                    self._local_snapshots.delete_snapshots()  # The next one rewrites their rows.
+                return snapshot
             except BaseException as error:
                 self._cancellation.cancel(error)
                 raise
@@ -169,12 +157,7 @@ class HostCommitter:
                 self.is_local_snapshot_running = False
                 self._cancellation.notify()
 
-        if not (
-            head and len(live_bytes) <= MAX_UNCHANGED_SEGMENT_COUNT and store.has_space(row_bytes)
-        ):
-            return start_thread("snapshot", run_task, store.delete_snapshots)
-        slots = self._begin_snapshot(retired, live_bytes)
-        return start_thread("snapshot", run_task, write_snapshot)
+        return start_thread("snapshot", write_snapshot)
 
     def confirm_commit(self, view: HostView) -> None:
         """Apply the view of the commit that this host has written. Ignore any other."""
@@ -192,16 +175,53 @@ class HostCommitter:
         self.is_commit_running = False
         self._cancellation.notify()
 
+    def _write_local_snapshot(
+        self, context: SnapshotContext, sweep: SegmentSweep
+    ) -> LocalSnapshot | None:
+        store, segment = self._local_snapshots, None
+        store.delete_older_snapshots()
+        if not sweep.is_empty:
+            writer = SnapshotFileWriter(
+                store, sweep.name.extend_uniquely("full"), self._cancellation
+            )
+            segment = sweep.build_segment(writer.write_file(sweep.write_contents))
+        self.tracker.confirm_snapshot(segment.name if segment else None, sweep.live_bytes)
+        kept = [item for item in self._local_segments if item.name in sweep.live_bytes]
+        self._local_segments = [*kept, *filter(None, [segment])]
+        if segment and segment.file.pieces[0].is_missing:
+            return None
+        return self._store_local_snapshot(context, self._local_segments)
+
+    def _store_local_snapshot(
+        self, context: SnapshotContext, segments: Sequence[Segment]
+    ) -> LocalSnapshot | None:
+        head = self.view.head
+        assert head
+        # `context` may have been built before `head` was confirmed.
+        samples = tuple(each for each in context.skipped_samples if each.step >= head.step)
+        snapshot = LocalSnapshot(
+            base_id=get_model_id(head),
+            context=replace(context, skipped_samples=samples),
+            generation=self._generation,
+            digest=self.tracker.digest,
+            segments=tuple(segments),
+        )
+        self._cancellation.raise_if_canceled()
+        if not self._local_snapshots.add_snapshot(snapshot):
+            return None
+        step = context.progress.step
+        reach_fault_point("local_snapshot.stored", step=step, host_index=self._host_index)
+        return snapshot
+
     def _wait_until_idle(self) -> None:
         self._cancellation.wait_until(
             lambda: not (self.is_commit_running or self.is_local_snapshot_running)
         )
 
-    def _begin_snapshot(
-        self, retired_names: Collection[str], kept_names: Collection[str]
-    ) -> SlotSnapshot | None:
-        self.tracker.begin_snapshot(retired_names)
-        return SlotSnapshot(self.tracker, list(kept_names)) if self.tracker.slot_contents else None
+    def _begin_sweep(self, retired_names: Collection[str]) -> SegmentSweep:
+        sequence = get_next_sequence(self.view.head)
+        name = FileName(self._job_tag, sequence, self._generation, f"h{self._host_index}")
+        return SegmentSweep(self.tracker, retired_names, name, self._host_index)
 
     def _get_local_usages(self, live_bytes: dict[str, int]) -> list[SegmentUsage]:
         sizes = self._local_snapshots.list_files()
@@ -228,42 +248,3 @@ class HostCommitter:
                 )
                 usages.append(SegmentUsage(segment.name, own_bytes, live_fraction, is_degraded))
         return usages
-
-    def _write_segment(
-        self,
-        writer: RedundantWriter | SnapshotFileWriter,
-        sequence: int,
-        row_bytes: int,
-        slots: SlotSnapshot | None,
-    ) -> Segment | None:
-        if row_bytes == 0 and slots is None:
-            self.tracker.end_snapshot()
-            return None
-        entries: list[ChunkEntry] = []
-        slot_map = None
-
-        def write_chunks(stream: BlockStream) -> None:
-            nonlocal slot_map
-            entries.extend(self.tracker.sweep_snapshot(stream))
-            self.tracker.end_snapshot()
-            if slots:
-                content, layout_checksum = slots.encode_map(), compute_layout_checksum(slots.layout)
-                slot_map = SlotMapInfo(
-                    stream.byte_count, compute_checksum(content), layout_checksum
-                )
-                stream.append(content)
-            stream.append(encode_index(entries))
-
-        file = writer.write_file(write_chunks)
-        index = encode_index(entries)
-        return Segment(
-            file=file,
-            sequence=sequence,
-            generation=self._generation,
-            host_index=self._host_index,
-            index_offset=file.byte_count - len(index),
-            index_checksum=compute_checksum(index),
-            row_bytes=row_bytes,
-            live_bytes=row_bytes,
-            slot_map=slot_map,
-        )

@@ -360,12 +360,14 @@ class HostCheckpointer:
         """See `training.hooks.StepHooks`. Raises the error of a commit that has failed."""
         self._get_committer().prepare_update(row_keys)
 
-    def take_snapshot(self, progress: TrainingProgress) -> Future[HostCommit]:
+    def take_snapshot(
+        self, progress: TrainingProgress, context: SnapshotContext | None = None
+    ) -> Future[HostCommit]:
         """Begin to write the current rows, after the previous commit has been confirmed.
 
         No row may be written during this call.
         """
-        return self._get_committer().take_snapshot(progress)
+        return self._get_committer().take_snapshot(progress, context)
 
     def take_local_snapshot(self, context: SnapshotContext) -> Future[LocalSnapshot | None]:
         """Like `take_snapshot`, but only to this host's disk."""

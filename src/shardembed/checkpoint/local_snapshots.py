@@ -16,7 +16,7 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import replace
 
-from shardembed.checkpoint.directory import CommitDirectory
+from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
 from shardembed.checkpoint.errors import CommitWriteError
 from shardembed.checkpoint.files import STORE_ERRORS, TRAILER, Bytes, publish_payload, verify_file
 from shardembed.checkpoint.format.records import (
@@ -147,6 +147,17 @@ class LocalSnapshotStore:
         with self._lock:
             self._snapshots = [*self._snapshots, snapshot]
         return True
+
+    def link_segment(self, segment: Segment) -> Segment | None:
+        """Share the full copy of an unconfirmed commit's segment, if it is on this disk."""
+        source = self.directory.path.with_name(COMMIT_DIRECTORY_NAME) / segment.name
+        try:
+            self.directory.path.mkdir(exist_ok=True)
+            (self.directory.path / segment.name).hardlink_to(source)
+        except OSError:
+            return None
+        pieces = (Piece(segment.name, SNAPSHOT_ADDRESS),)
+        return replace(segment, file=replace(segment.file, pieces=pieces))
 
     def delete_older_snapshots(self) -> None:
         """Call it when every host has finished its latest snapshot."""

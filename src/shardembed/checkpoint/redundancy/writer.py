@@ -155,9 +155,17 @@ class RedundantWriter:
     def _byte_count(self) -> int:
         return self._copy_writer.byte_count if self._copy_writer else 0
 
-    def write_file(self, produce: Producer) -> StoredFile:
+    def write_file(
+        self, produce: Producer, on_copy_written: Callable[[StoredFile], None] = lambda file: None
+    ) -> StoredFile:
         """Store what `produce` appends. Return when every piece is durable."""
-        self._checksum = start_thread("commit-write", lambda: self._write_copy(produce))
+
+        def write_copy() -> int:
+            checksum = self._write_copy(produce)
+            on_copy_written(StoredFile(self._byte_count, checksum, 0, (self._copy,)))
+            return checksum
+
+        self._checksum = start_thread("commit-write", write_copy)
         self._checksum.add_done_callback(lambda _: self._cancellation.notify())
         failed_addresses: set[str] = set()
         failure: DiskError | None = None

@@ -10,6 +10,7 @@ from shardembed.checkpoint.format.records import HostCommit
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.local_snapshots import LocalSnapshot, SnapshotContext
 from shardembed.cluster.agent.snapshot_timer import (
+    MIN_SNAPSHOT_INTERVAL_SECONDS,
     SMOOTHED_SNAPSHOT_COUNT,
     SnapshotCostMeter,
     choose_snapshot_interval,
@@ -123,7 +124,12 @@ class CommitScheduler:
     def take_snapshot(self, progress: TrainingProgress) -> None:
         is_urgent = self.requires_stop or self._checkpointer.needs_commit
         is_urgent = is_urgent or self.commit_count < self.requested_commit_count
-        self.start_commit(progress, is_periodic=progress.step < self._step_count and not is_urgent)
+        seconds = self._config.local_snapshot_seconds
+        seconds = MIN_SNAPSHOT_INTERVAL_SECONDS if seconds == "auto" else seconds
+        is_valuable = 0 < seconds <= time.monotonic() - self._snapshot_time
+        has_head = self._checkpointer.confirmed_head is not None
+        context = self._build_context(progress) if is_valuable and has_head else None
+        self.start_commit(progress, progress.step < self._step_count and not is_urgent, context)
 
     def take_local_snapshot(self, progress: TrainingProgress) -> None:
         reach_fault_point("local_snapshot.begin", step=progress.step, host_index=self._host_index)
@@ -144,10 +150,16 @@ class CommitScheduler:
         future = self._checkpointer.take_local_snapshot(self._build_context(progress))
         future.add_done_callback(log_snapshot)
 
-    def start_commit(self, progress: TrainingProgress, is_periodic: bool = False) -> None:
+    def start_commit(
+        self,
+        progress: TrainingProgress,
+        is_periodic: bool = False,
+        context: SnapshotContext | None = None,
+    ) -> None:
+        """With `context`, the commit's local files are a local snapshot until it is confirmed."""
         reach_fault_point("cluster.snapshot", step=progress.step, host_index=self._host_index)
         elapsed_seconds = time.monotonic() - self._snapshot_time
-        future: Future[HostCommit] = self._checkpointer.take_snapshot(progress)
+        future: Future[HostCommit] = self._checkpointer.take_snapshot(progress, context)
         traffic, start_time = self._traffic, time.monotonic()
         if self._is_periodic and self._host_index == 0:
             self._log_cost()

@@ -10,8 +10,8 @@ from shardembed.training.hooks import StepReport
 # Without faults, for local snapshots and pre-images together. The limit is 2%.
 TARGET_COST_FRACTION = 0.018
 MIN_COST_FRACTION = 0.003
-MIN_INTERVAL_SECONDS = 20.0
-MIN_INTERVAL_AFTER_FAULT_SECONDS = 5.0
+MIN_QUIET_INTERVAL_SECONDS = 20.0
+MIN_SNAPSHOT_INTERVAL_SECONDS = 5.0
 # Predicts the cost until one has been measured.
 SWEPT_BYTES_PER_SECOND = 1e9
 SMOOTHED_SNAPSHOT_COUNT = 3
@@ -44,8 +44,8 @@ def choose_snapshot_interval(
 ) -> float:
     """`pre_image_fraction` is the part of the training time that pre-images cost."""
     fraction = max(TARGET_COST_FRACTION - pre_image_fraction, MIN_COST_FRACTION)
-    seconds = max(cost_seconds / fraction, MIN_INTERVAL_SECONDS)
+    seconds = max(cost_seconds / fraction, MIN_QUIET_INTERVAL_SECONDS)
     if math.isinf(seconds_between_faults):
         return seconds
     optimal_seconds = math.sqrt(2 * cost_seconds * seconds_between_faults)  # Young's interval.
-    return min(seconds, max(optimal_seconds, MIN_INTERVAL_AFTER_FAULT_SECONDS))
+    return min(seconds, max(optimal_seconds, MIN_SNAPSHOT_INTERVAL_SECONDS))
