@@ -37,6 +37,31 @@ commit is noisy, since it is a small difference over many steps.
 deleted. In the run on 8 machines, the straggler test blamed one link during a commit at full speed. It
 now needs a larger difference while a commit runs ([stragglers.md](stragglers.md)).
 
+## Low priority
+
+On 16 separate hosts the exchange leaves most links idle for a quarter of a step
+([lookahead.md](lookahead.md#paired-comparisons) has the conditions). One run of 384 steps committed without
+a pause, about 700 MB per host each time, and changed the way it sent stripes every 5 steps. All calls had
+1 MiB. The cost includes the sweep, and the rate includes the times at which no stripe was ready.
+
+| Stripes are sent | Step, ms | MB/s per host | Added ms per MB |
+|---|---|---|---|
+| Not at all | 195 | 0 | |
+| At full speed (kept) | 262 | 77 | 3.3 ± 0.4 |
+| With `SO_PRIORITY` and the DSCP class CS1 | 265 | 79 | 3.4 ± 0.4 |
+| With send buffers of 128 kB, so that a queue on the path slows them | 218 | 45 | 2.3 ± 0.7 |
+| While the exchange has under 1 MB unacknowledged, or after 30 ms | 226 | 46 | 2.9 ± 0.6 |
+| Between the end of the host's model and the last summary | 210 | 34 | 2.0 ± 1.2 |
+
+Streams take 3.0 ms per MB on the median host. No option is clearly cheaper, and the three that may be
+send at half the rate. At best they save 1 s of a commit's 2.6 s and confirm it 7 to 13 s later, so **none
+was kept**. The step waits for the host whose link has no gap. A socket's priority acts only in a queue of
+the kernel or of a switch, and here the queue is in the tunnel. It was not measured on physical links.
+
+A first run changed the mode with each commit, at an interval of 48 steps. The last option did not finish
+within that. Training then waited for the commit, and the commit for a gap in a step, for 41 s. Any such
+gate must open while training waits.
+
 ## Fewer bytes
 
 A commit that training waits for runs at the speed of the link, so only fewer bytes would shorten it.

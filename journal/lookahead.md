@@ -30,9 +30,8 @@ Simulated vectors per sample on 64 hosts. A row is *cold* if the adjacent step d
 | Other replies and gradients | 144 | 109 |
 
 Nearly all cold rows have one user, so relocation already is the lookahead, at half the bytes. Late
-gradients would take another 7 of 202 vectors off the critical path. They need a message from the owner
-to the requester and a second gradient buffer, and were **not built**. Without relocation they would
-cover a quarter of the bytes, but early replies, which cover as much, gain little there (below).
+gradients take another 7 of 202 vectors off the critical path, and a quarter of the bytes without
+relocation. They [gain nothing](#paired-comparisons) in either case.
 
 ## Changes
 
@@ -43,7 +42,7 @@ cover a quarter of the bytes, but early replies, which cover as much, gain littl
 | Late updates of column shards, sent directly | 64 | 290 | 290 | With the next |
 | Their block sums striped over 8 paths | 64 | 290 | 270, 267 | Yes |
 | 2 rounds instead of 1 | 64 | 270 | 267 | The planner chooses |
-| Early replies as background frames, without relocation | 16 | 308, 234, 247, 234 | 290, 285, 229, 216 | Still off |
+| Early replies as background frames, without relocation | 16 | 308, 234, 247, 234 | 290, 285, 229, 216 | Only after the [paired comparisons](#paired-comparisons) |
 | A window for background frames | 16, 64 | See below | | Yes |
 
 **Reads of vacated slots.** A row's other users used to wait for its move, and then for the new holder's
@@ -74,7 +73,7 @@ connection therefore order nothing: in 0.3.0 the early moves left before the rep
 The engine now holds such frames in one queue per host, and limits their unacknowledged bytes.
 
 It does what it should. Without a limit, the early moves had arrived 113 ms before their step on 16 hosts,
-and with 1 MB they arrived 47 ms into it. **No run shows a gain in time.** Windows that alternated every 8
+and with 1 MB they arrived 47 ms into it. **None of these runs shows a gain in time.** Windows that alternated every 8
 steps within one run:
 
 | Job | Window: mean step, ms |
@@ -90,11 +89,81 @@ The reason is in the traces of the interfaces. The fast hosts have gaps, but the
 busy in every tenth of the step, so the order of its bytes does not matter. Smaller socket buffers
 (`TCP_NOTSENT_LOWAT` of 64 kB, with 200 and 400 kB) gave 223 and 196 ms against 195.
 
-The window of 4 MiB stays because every measured result on 64 hosts includes it. A run without it is
-missing there. If that comparison shows nothing either, delete it.
+## Paired comparisons
 
-Commit traffic still has its own connections. It was not moved into the engine, since the slowest host has
-no gap for it either.
+Separate runs cannot resolve a few percent. A prototype therefore switched each design on and off within
+one run, in blocks of 4 to 7 steps. Each design had its own random order, so one run measures several. The
+first step of a block is left out. A cell is the change of the mean step in ms, with its standard error.
+The code for a design's bookkeeping ran in both states, so a cell omits that cost.
+
+All runs were on the same 16 hosts of 4 cores, with 64 million rows and an input of 96 steps that repeats.
+Runs of equal length ended with equal digests. Streams sent 336 MB/s on the median host and 216 on the
+slowest, and 117 and 109 with links limited to 1 Gbit/s.
+
+| Design | Relocation; 189 ms, 480 steps | The same at 1 Gbit/s; 430 ms, 288 steps | No relocation; 272 ms, 288 steps | No relocation; 254 ms, 384 steps | Kept |
+|---|---|---|---|---|---|
+| Early replies | -2.0 ± 2.9 | -3.1 ± 7.5 | **-16 ± 7** | **-26 ± 7** | Without relocation |
+| The background window | -0.5 ± 2.9 | -4.7 ± 7.5 | -6.6 ± 7.8 | -9.6 ± 8.0 | Yes |
+| Late gradients and their updates | -5.2 ± 2.8 | +11 ± 7 | +4.4 ± 7.9 | | No |
+| Other cold rows updated after the next replies | 0.0 ± 2.9 | +12 ± 7 | -0.5 ± 7.9 | | No |
+| Early moves and replies only after the host's gradients | +0.7 ± 2.9 | -8.9 ± 7.4 | +14 ± 8 | | No |
+
+**Early replies** gain 6% and 9% without relocation. Splitting the lists takes 4 ms of CPU time per host and
+step, of 230. A job that its cores limit would lose that, but `marketplace` then needs several Gbit/s per
+worker. They are now automatic from 8 hosts. Fewer hosts showed no gain ([task-graph.md](task-graph.md)),
+and the `grid` route was not measured. Relocation still wins by far: 190 ms against 240.
+
+**The window** gains 2.9% ± 1.4% in the blocks with early replies, and 0.5% ± 0.9% in the others, over
+these four runs and the two below. It stays for early replies. It was not compared on 64 hosts.
+
+**Late gradients.** After indexing step t + 1, an owner sent each requester one byte per gradient of step t:
+whether all its rows are cold. The requester split its list, and sent those gradients as background frames
+until the replies of t + 1 had arrived. No second gradient buffer was needed, since a frame is a copy. That
+covered 11% of the gradients with relocation and 43% without. The early moves of t + 2 then had to wait for
+the late updates. The prototype's bookkeeping, in NumPy, took 23 ms of CPU time per step.
+
+Two more runs with relocation, of 864 and 576 steps of about 200 ms:
+
+| Change | ms |
+|---|---|
+| A window of 4 MiB; of 1 MiB | -2.7 ± 4.0 and -3.3 ± 3.2; -5.0 ± 3.8 |
+| Early moves sent after the host's last reply; its gradients; the first round of others' gradients; all summaries | -0.1 ± 4.8; -3.5 ± 4.3; -1.3 ± 5.3; +15 ± 5 |
+| Send buffers of 256 kB; of 3 MB, instead of 768 kB | +5.1 ± 3.8; -3.9 ± 3.8 and +1.7 ± 3.2 |
+| A retransmission timeout of at least 20 ms instead of 200 | +2.0 ± 2.7 |
+| No spinning before a worker sleeps | +1.8 ± 2.7 |
+
+Wrong guess: that tail losses stall steps. A host has 2.5 loss probes per step, nearly all spurious, and one
+timeout in 70 to 1,000 steps.
+
+## The critical path on 16 hosts
+
+Milliseconds after the median host had the previous step's summaries, in a plan with column shards. The
+first, median and last host are chosen anew in each step. Clocks agree within about 20 ms.
+
+| Event | First | Median | Last |
+|---|---|---|---|
+| The previous updates end, and replies are sent | -11 | 21 | 70 |
+| The previous step's dense parameters are installed | 27 | 52 | 71 |
+| The last reply arrives | 87 | 115 | 158 |
+| The model ends | 97 | 128 | 173 |
+| The dense gradients are summed, and sent with the summary | 105 | 137 | 184 |
+| The last embedding gradient arrives | 168 | 193 | 241 |
+| The last summary and the last dense gradient arrive | 172 | 197 | 242 |
+
+**The largest item is the wait for one host**, whose model ends 45 ms after the median's. It is the same host
+as in the step before in only 16% of the steps, so no feedback can relieve it. On one host the hypervisor
+withheld 11% of the CPU time, and the tunnel needs a whole core.
+
+Most links are idle in the last quarter of a step, so the early moves seemed to be misplaced: they compete
+with the replies. Sending them in that gap did bring the median host's replies 15 ms forward, but the last
+host's only 8. That host has no gap, and its moves then delay its next replies. Every change of order
+failed for this reason. What remains is fewer bytes, or steadier machines.
+
+**Sending each dense range as soon as it is summed** was not built. The sums take 8 ms, while the embedding
+gradients occupy the link, and the dense gradients arrive within 4 ms of the last of those. The new
+parameters arrive 50 ms before the model needs them.
+
+[commit-pacing.md](commit-pacing.md#low-priority) has commit traffic at low priority.
 
 ## Large batches
 
