@@ -6,7 +6,7 @@ import numpy as np
 
 from shardembed.checkpoint.files import BLOCK_BYTES
 from shardembed.checkpoint.format.chunk_kernels import ShardTarget, place_rows
-from shardembed.checkpoint.format.chunks import decode_chunk
+from shardembed.checkpoint.format.chunks import decode_chunk, list_needed_positions
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.stripes import encode_groups
 from shardembed.checkpoint.relocation.slot_assignment import SLOT, fill_slots
@@ -39,8 +39,10 @@ def load_checkpoint_kernels() -> None:
     output = stream.get_free_space()
     for entry in tracker.sweep_snapshot(stream):
         target = ShardTarget(weights, state, tracker.versions[0], rows == 0, 1, 1, 0, 0, True)
-        chunk = decode_chunk(layout, entry, output[: entry.byte_count].data, "")
-        place_rows(chunk, target, 0, False)
+        content = output[: entry.byte_count].data
+        positions = list_needed_positions(entry, content, "", target, False, False)
+        chunk = decode_chunk(layout, entry, content, "", positions)
+        place_rows(chunk, target, 0)
         copy_rows_to_slots(chunk, tracker.arrays.shards, rows, rows.astype(np.int32))
     round_chunk(layout, RowChunk(0, 0, rows, weights, state), "")
     no_versions, no_holders = np.zeros(0, np.uint16), np.zeros(0, np.int16)

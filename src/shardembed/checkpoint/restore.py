@@ -16,11 +16,12 @@ from shardembed.checkpoint.chunk_reads import (
     interleave_reads,
     read_chunks,
 )
-from shardembed.checkpoint.format.chunk_kernels import ChunkRows, ShardTarget, place_rows
+from shardembed.checkpoint.format.chunk_kernels import ShardTarget, place_rows
 from shardembed.checkpoint.format.chunks import (
     ChunkEntry,
     decode_chunk,
     decode_index,
+    list_needed_positions,
 )
 from shardembed.checkpoint.format.records import Segment
 from shardembed.checkpoint.redundancy.stripes import FileReader
@@ -95,6 +96,10 @@ def may_overlap(first: Shard, second: Shard) -> bool:
     )
 
 
+def has_all_columns(region: Shard, shard: Shard) -> bool:
+    return region.column_start <= shard.column_start and shard.column_stop <= region.column_stop
+
+
 def read_index(
     reader: FileReader,
     segment: Segment,
@@ -110,7 +115,10 @@ def read_index(
 
 
 class RowLoader:
-    """Fills the shards and the bookkeeping of a new `tracker` from `segments`, oldest first.
+    """Fills the shards and the bookkeeping of a new `tracker` from `segments`.
+
+    Each row is decoded once, from the newest segment that has it. Only a shard whose rows are stored
+    in narrower column shards is loaded oldest first, and overwritten.
 
     A shard that is not in `retained_state` gets its seeded values from `initialize_range`, while
     the first chunks are read. Of the others, only stale rows are loaded: those changed since the
@@ -146,6 +154,7 @@ class RowLoader:
         self._uninitialized_counts = [
             0 if local in previous_shards else local.shard.row_count for local in tracker.shards
         ]
+        self._overwritten: set[int] = set()
         self._pending_chunk_counts: Counter[int] = Counter()
         self._lock = threading.Lock()
         self._shard_indices: defaultdict[int, list[int]] = defaultdict(list)
@@ -180,10 +189,15 @@ class RowLoader:
         split = {i for i in self._retained if shards[i].shard.table_index in split_tables}
         self._process_ranges(self._reset_range, split)
         self._retained -= split
-        groups = [  # The chunks of one commit are disjoint.
-            interleave_reads(coalesce_tasks(self._iterate_tasks(*pair)) for pair in group)
-            for _, group in itertools.groupby(pairs, key=lambda pair: pair[0].sequence)
-        ]
+        self._overwritten = {
+            index
+            for region in {entry.region for entry in itertools.chain(*indices)}
+            for index in self._shard_indices.get(region.table_index, ())
+            if may_overlap(region, shards[index].shard)
+            and not has_all_columns(region, shards[index].shard)
+        }
+        groups = self._group_reads(pairs[::-1], self._is_stale.keys() - self._overwritten)
+        groups += self._group_reads(pairs, self._overwritten) if self._overwritten else []
         for task in itertools.chain.from_iterable(itertools.chain(*groups)):
             self._pending_chunk_counts.update(task.shard_indices)
         completion = self._start_phase(self._finish_range, self._is_stale, self._is_loaded)
@@ -194,6 +208,17 @@ class RowLoader:
             self._cancellation.cancel(error)  # `completion` is waiting for these chunks.
             raise
         self._cancellation.get_result(completion)
+
+    def _group_reads(
+        self, pairs: Sequence[tuple[Segment, list[ChunkEntry]]], shard_indices: Collection[int]
+    ) -> list[list[list[ChunkTask]]]:
+        """Return the reads of each commit, whose chunks are disjoint."""
+        return [
+            interleave_reads(
+                coalesce_tasks(self._iterate_tasks(*pair, shard_indices)) for pair in group
+            )
+            for _, group in itertools.groupby(pairs, key=lambda pair: pair[0].sequence)
+        ]
 
     def _start_phase(
         self,
@@ -262,13 +287,16 @@ class RowLoader:
     def _is_after_retained_state(self, segment: Segment) -> bool:
         return self._retained_state is None or segment.sequence > self._retained_state.sequence
 
-    def _iterate_tasks(self, segment: Segment, entries: list[ChunkEntry]) -> Iterator[ChunkTask]:
+    def _iterate_tasks(
+        self, segment: Segment, entries: list[ChunkEntry], candidates: Collection[int]
+    ) -> Iterator[ChunkTask]:
         for entry in entries:
             region = entry.region
             shard_indices = [
                 index
                 for index in self._shard_indices.get(entry.region.table_index, ())
-                if may_overlap(region, self._tracker.shards[index].shard)
+                if index in candidates
+                and may_overlap(region, self._tracker.shards[index].shard)
                 and (self._is_after_retained_state(segment) or self._has_stale_rows(index, region))
             ]
             if shard_indices:
@@ -287,20 +315,21 @@ class RowLoader:
 
     def _load_chunk(self, task: ChunkTask, content: memoryview) -> None:
         segment, entry, shard_indices = task
-        chunk = decode_chunk(self._layouts[entry.region.table_index], entry, content, segment.name)
         counts = self._uninitialized_counts
         self._cancellation.wait_until(lambda: not any(counts[index] for index in shard_indices))
         with self._cancellation.access_rows():
             for index in shard_indices:
-                self._copy_chunk(index, segment, entry.region, chunk)
+                self._copy_chunk(index, segment, entry, content)
         with self._lock:
             self._pending_chunk_counts.subtract(shard_indices)
         if any(map(self._is_loaded, shard_indices)):
             self._cancellation.notify()
         self._report_activity()
 
-    def _copy_chunk(self, index: int, segment: Segment, region: Shard, chunk: ChunkRows) -> None:
-        local = self._tracker.shards[index]
+    def _copy_chunk(
+        self, index: int, segment: Segment, entry: ChunkEntry, content: memoryview
+    ) -> None:
+        local, region = self._tracker.shards[index], entry.region
         shard, row_count = local.shard, local.layout.row_count
         multiplier = pow(region.row_multiplier, -1, row_count) * shard.row_multiplier % row_count
         target = ShardTarget(
@@ -316,9 +345,13 @@ class RowLoader:
         )
         # One version cannot name the several segments of a row that was stored in column shards.
         version = self._tracker.dirty_version
-        if region.column_start <= shard.column_start and shard.column_stop <= region.column_stop:
+        if has_all_columns(region, shard):
             version = self._tracker.segment_versions[segment.name]
-        place_rows(chunk, target, version, not self._is_after_retained_state(segment))
+        selection = (not self._is_after_retained_state(segment), index not in self._overwritten)
+        positions = list_needed_positions(entry, content, segment.name, target, *selection)
+        if len(positions):
+            rows = decode_chunk(local.layout, entry, content, segment.name, positions)
+            place_rows(rows, target, version)
 
     def _finish_range(self, index: int, rows: slice) -> None:
         if index in self._retained:

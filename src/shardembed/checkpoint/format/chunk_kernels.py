@@ -83,6 +83,28 @@ def encode_weights(
     return codec.get_encoded_size(header, width)
 
 
+@inline_kernel
+def read_position(
+    encoded: NDArray[np.uint8], is_bitmap: bool, span: int, row: int, previous: int
+) -> int:
+    """Return the relative position of `row`. It is not below `span` if the bitmap lacks it."""
+    if not is_bitmap:
+        return simd.load_scalar(simd.get_address(encoded) + 4 * row, np.uint32) & 0xFFFFFFFF
+    position = previous + 1
+    while position < span and not encoded[position >> 3] >> (position & 7) & 1:
+        position += 1
+    return position
+
+
+@inline_kernel
+def unpack_weights(
+    lanes: simd.Vector, source: int, header: int, target: int, width: int, scratch: int
+) -> None:
+    if not codec.decode_float32(lanes, source, header, target, width):
+        codec.add_vector(lanes, scratch, source, header, width, True)
+        codec.write_float32(lanes, scratch, target, width)
+
+
 @kernel
 def decode_rows(
     encoded: NDArray[np.uint8],
@@ -107,12 +129,7 @@ def decode_rows(
     position, count, offset = -1, 0, header_offset + 2 * row_count * is_packed
     for row in range(row_count):
         previous, header, size = position, np.int64(0), 4 * width
-        if state_offset < 4 * row_count:
-            position += 1
-            while position < span and not encoded[position >> 3] >> (position & 7) & 1:
-                position += 1
-        else:
-            position = simd.load_scalar(address + 4 * row, np.uint32) & 0xFFFFFFFF
+        position = read_position(encoded, state_offset < 4 * row_count, span, row, previous)
         if is_packed:
             header = np.int64(simd.load_scalar(address + header_offset + 2 * row, np.uint16))
             size = codec.get_encoded_size(header, width)
@@ -130,8 +147,7 @@ def decode_rows(
         copy_words(target, address + state_offset + 4 * row * state_width, state_width)
         target, count = simd.get_address(weights) + 4 * count * width, count + 1
         if is_packed:
-            codec.add_vector(simd.get_narrow_lanes(), scratch_address, source, header, width, True)
-            codec.write_float32(simd.get_narrow_lanes(), scratch_address, target, width)
+            unpack_weights(simd.get_narrow_lanes(), source, header, target, width, scratch_address)
         else:
             copy_words(target, source, width)
     return offset == len(encoded) and count == len(positions)
@@ -154,8 +170,41 @@ class ShardTarget(NamedTuple):
 
 
 @kernel
-def place_rows(rows: ChunkRows, target: ShardTarget, version: int, only_stale: bool) -> None:
-    """Copy the values that lie in the shard, give their rows `version`, and mark them stale."""
+def select_positions(
+    encoded: NDArray[np.uint8],
+    position_start: int,
+    span: int,
+    target: ShardTarget,
+    only_stale: bool,
+    keeps_loaded_rows: bool,
+    positions: NDArray[np.int64],
+) -> int:
+    """List the positions of a chunk whose rows the shard needs. Return their count, or -1.
+
+    `positions` has one element per row of the chunk. A stale row with a version has been loaded.
+    """
+    position_bytes, position, count = get_position_bytes(span, len(positions)), -1, 0
+    if position_bytes > len(encoded):
+        return -1
+    for index in range(len(positions)):
+        previous = position
+        position = read_position(
+            encoded, position_bytes < 4 * len(positions), span, index, previous
+        )
+        if not previous < position < span:
+            return -1
+        row = multiply_modulo(position_start + position, target.multiplier, target.modulus)
+        row -= target.position_start
+        if 0 <= row < len(target.versions):
+            is_loaded = keeps_loaded_rows and target.versions[row] != 0
+            positions[count] = position_start + position
+            count += not is_loaded if target.is_stale[row] else not only_stale
+    return count
+
+
+@kernel
+def place_rows(rows: ChunkRows, target: ShardTarget, version: int) -> None:
+    """Copy the columns that the shard has, give the rows `version`, and mark them stale."""
     positions, weights, state = rows
     target_weights, target_state, versions, is_stale = target[:4]
     source_width, target_width = weights.shape[1], target_weights.shape[1]
@@ -166,12 +215,9 @@ def place_rows(rows: ChunkRows, target: ShardTarget, version: int, only_stale: b
     for index in range(len(positions)):
         ahead = positions[min(index + PREFETCH_DISTANCE, len(positions) - 1)]
         row = multiply_modulo(ahead, target.multiplier, target.modulus) - target.position_start
-        if 0 <= row < len(versions) and (is_stale[row] or not only_stale):
-            codec.prefetch_range(weight_address + 4 * row * target_width, min(4 * count, 1024))
+        codec.prefetch_range(weight_address + 4 * row * target_width, min(4 * count, 1024))
         row = multiply_modulo(positions[index], target.multiplier, target.modulus)
         row -= target.position_start
-        if not 0 <= row < len(versions) or (only_stale and not is_stale[row]):
-            continue
         source = simd.get_address(weights) + 4 * (index * source_width + source_column)
         copy_words(weight_address + 4 * row * target_width, source, count)
         if target.is_state_row_wise:

@@ -10,7 +10,12 @@ from numpy.typing import NDArray
 
 from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import compute_checksum
-from shardembed.checkpoint.format.chunk_kernels import ChunkRows, decode_rows
+from shardembed.checkpoint.format.chunk_kernels import (
+    ChunkRows,
+    ShardTarget,
+    decode_rows,
+    select_positions,
+)
 from shardembed.config.tables import TableLayout
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.storage.plan import Shard
@@ -73,6 +78,23 @@ def decode_chunk(
     if not decode_rows(encoded, *shape, scratch, rows):
         raise CorruptFileError(f"the chunk at byte {entry.offset} of {file_name} is invalid")
     return rows
+
+
+def list_needed_positions(
+    entry: ChunkEntry,
+    content: memoryview,
+    file_name: str,
+    target: ShardTarget,
+    only_stale: bool,
+    keeps_loaded_rows: bool,
+) -> NDArray[np.int64]:
+    encoded = np.require(np.frombuffer(content, np.uint8), requirements=["W"])
+    region, positions = entry.region, np.empty(entry.row_count, np.int64)
+    arguments = (target, only_stale, keeps_loaded_rows, positions)
+    count = select_positions(encoded, region.position_start, region.row_count, *arguments)
+    if count < 0:
+        raise CorruptFileError(f"the chunk at byte {entry.offset} of {file_name} is invalid")
+    return positions[:count]
 
 
 def encode_index(entries: Sequence[ChunkEntry]) -> bytes:
