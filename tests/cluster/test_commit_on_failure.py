@@ -28,8 +28,9 @@ def block_worker_before_updates(harness, step=FAULT_STEP):
     return [f"host-{host}" for host in range(HOST_COUNT)]
 
 
-def block_worker_in_updates(harness):
-    harness.faults.add_rule("worker", "worker.task", "block", task="update_rows", skip_count=9)
+def block_worker_in_updates(harness, point="worker.task"):
+    """No replacement can resume a task at the default point."""
+    harness.faults.add_rule("worker", point, "block", task="update_rows", skip_count=9)
     return []
 
 
@@ -79,6 +80,26 @@ def test_fault_in_the_updates_is_undone_or_rolled_back(harness, plan, pre_images
     harness.check_result(kill_blocked_worker(harness, block_worker_in_updates(harness)))
     assert (list_start_steps(harness)[1] > 0) == pre_images
     assert count_resumed_hosts(harness) == HOST_COUNT * pre_images
+
+
+@pytest.mark.parametrize("plan", [RELOCATION, REPLICAS], ids=["relocation", "replicas"])
+def test_replacement_of_a_killed_worker_finishes_the_updates(harness, plan):
+    write_job(harness, plan, pre_images=False)
+    rule_names = block_worker_in_updates(harness, "worker.task_claimed")
+    command = kill_blocked_worker(harness, rule_names, "--host-timeout", 40)
+    assert harness.check_result(command)["recovery_count"] == 1
+    assert list_start_steps(harness)[1] > 0
+    assert count_resumed_hosts(harness) == HOST_COUNT
+
+
+@pytest.mark.parametrize("point", ["worker.replaced", "worker.task"])
+def test_host_or_replacement_is_killed_while_the_step_is_finished(harness, point):
+    write_job(harness, pre_images=False)
+    context = {"task": "run_engine"} if point == "worker.task" else {}
+    harness.faults.add_rule("second", point, "kill", after_rule="worker", **context)
+    rule_names = block_worker_in_updates(harness, "worker.task_claimed")
+    harness.check_result(kill_blocked_worker(harness, rule_names))
+    assert harness.faults.has_fired("second")
 
 
 @pytest.mark.parametrize(

@@ -8,10 +8,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from shardembed.config.job import MAX_EMBEDDING_DIM
 from shardembed.config.tables import build_table_layouts
+from shardembed.engine.kernels.state import TASK_PROGRESS_BYTES
 from shardembed.exchange import replica_kernels, sums
 from shardembed.exchange.replicas import are_replicas_intact, list_all_copies
 from shardembed.exchange.routing import Routing
+from shardembed.jit.simd import CACHE_LINE_BYTES
 from shardembed.numerics import optimizers
 from shardembed.numerics.codec import FLOAT32_HEADER, allocate_scratch
 from shardembed.storage.pre_images import NO_SLOTS
@@ -69,10 +72,14 @@ def prepare_updates(routing, scope):
     work = sums.SumList(np.arange(len(keys) + 1, dtype=np.int32), sources, np.empty(0, "i2"), keys)
     scratch, rest = allocate_scratch(128), (np.ones(2), np.empty(0, "f4"), store.pre_images.offset)
 
-    def update_rows(row_count=ROW_COUNT * 3):
-        for start in range(0, max(row_count, 1), 1000):
-            task = (work, keys[:0], start, min(start + 1000, row_count))
-            sums.update_rows(scope.arena.address, scratch.ctypes.data, *task, rules, *rest)
+    progress = scope.create_zeros(np.int64, len(keys) // 1000, 1024)
+
+    def update_rows(row_count=ROW_COUNT * 3, is_resumed=False):
+        progress[:, 0] *= is_resumed
+        for index, start in enumerate(range(0, max(row_count, 1), 1000)):
+            task = (work, keys[:0], start, min(start + 1000, row_count), rules, *rest)
+            addresses = (scope.arena.address, scratch.ctypes.data)
+            sums.update_rows(*addresses, *task, progress[index].ctypes.data)
 
     update_rows(0)  # Compiles the kernel before any fork.
     return update_rows
@@ -97,6 +104,34 @@ def test_interrupted_updates_are_undone(optimizer):
             log.begin_step(step)
             update_rows()
             assert not log.can_undo_step(step)
+
+
+@pytest.mark.parametrize("optimizer", ["sgd", "rowwise_adagrad", "adam"])
+@pytest.mark.parametrize("has_pre_images", [False, True])
+def test_interrupted_updates_are_resumed(optimizer, has_pre_images):
+    with create_routing(optimizer) as (routing, scope):
+        store, log, rng = routing.store, routing.store.pre_images, np.random.default_rng(0)
+        update_rows, row_counts = prepare_updates(routing, scope), np.full(len(store.shards), 1)
+        for step in range(KILL_COUNT // 2):
+            previous, index, row = copy_rows(store), rng.integers(3), rng.integers(ROW_COUNT)
+            log.prepare_step(True, row_counts, NO_SLOTS)
+            log.begin_step(step)
+            update_rows()
+            expected = copy_rows(store)
+            log.undo_step(step)
+            log.prepare_step(has_pre_images, row_counts, NO_SLOTS)
+            log.begin_step(step)
+            weights, weight = store.shards[index].weights[row], previous[index][row, 0]
+            kill_during(update_rows, lambda: weights[0] != weight)  # noqa: B023
+            update_rows(is_resumed=True)
+            assert all(map(np.array_equal, copy_rows(store), expected))
+            if log.can_undo_step(step):
+                log.undo_step(step)
+                assert has_pre_images and all(map(np.array_equal, copy_rows(store), previous))
+
+
+def test_progress_has_space_for_the_largest_row():
+    assert CACHE_LINE_BYTES + 3 * 4 * MAX_EMBEDDING_DIM <= TASK_PROGRESS_BYTES
 
 
 def test_rows_that_have_just_moved_are_not_saved():

@@ -143,7 +143,7 @@ def run_action(action, released_path, context):
 def handle_fault(point, **context):
     directory = Path(os.environ[DIRECTORY_VARIABLE])
     if point == "worker.engine":  # Without such a rule, the worker loop is in its production mode.
-        is_needed = any(rule["point"] == "worker.task" for rule in load_rules().values())
+        is_needed = any(rule["point"].startswith("worker.task") for rule in load_rules().values())
         context["returns_every_task"][0] = is_needed
     for name, rule in load_rules().items():
         if rule["point"] != point:

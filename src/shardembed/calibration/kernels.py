@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.config.tables import DENSE_ROW_WIDTH, TableLayout, build_embedding_layout
+from shardembed.engine.kernels.state import TASK_PROGRESS_BYTES
 from shardembed.exchange import sums
 from shardembed.jit.atomics import LOCK_BYTES
 from shardembed.numerics import gradient_exponents, optimizers
@@ -71,6 +72,7 @@ def build_row_benchmark(
     rules["step_epsilon"] = 1
     references = np.zeros(VECTOR_COUNT, np.int64)
     no_square_sums, log_header = np.empty(0, np.float32), np.zeros(1, PRE_IMAGE_LOG)
+    progress = np.zeros(TASK_PROGRESS_BYTES // 8, np.int64)
     received = build_sums(~np.arange(VECTOR_COUNT), 1, width)
 
     def time_kernel(kernel: Callable[..., object], work: sums.SumList, *rest: Any) -> float:
@@ -91,14 +93,15 @@ def build_row_benchmark(
         return seconds
 
     def time_kernels() -> list[float]:
-        disabled_log = arena.get_offset(log_header)
+        progress[0] = 0
+        pre_images = (arena.get_offset(log_header), progress.ctypes.data)  # The log is disabled.
         updates = received._replace(targets=rng.integers(row_count, size=VECTOR_COUNT + 1))
         return [
             time_kernel(sums.write_sums, draw_rows(BAG_LENGTH), arena.address + next(buffers), 0),
             encode_rows(next(buffers), is_packed=False),
             encode_rows(next(buffers), is_packed=True),
             time_kernel(sums.write_sums, received, arena.address + next(buffers), 0),
-            time_kernel(sums.update_rows, updates, rules, np.ones(2), no_square_sums, disabled_log),
+            time_kernel(sums.update_rows, updates, rules, np.ones(2), no_square_sums, *pre_images),
         ]
 
     return time_kernels

@@ -117,8 +117,8 @@ def read_index(
 class RowLoader:
     """Fills the shards and the bookkeeping of a new `tracker` from `segments`.
 
-    Each row is decoded once, from the newest segment that has it. Only a shard whose rows are stored
-    in narrower column shards is loaded oldest first, and overwritten.
+    Each row is decoded once, from the newest segment that has it. Only a shard whose rows are
+    stored in narrower column shards is loaded oldest first, and overwritten.
 
     A shard that is not in `retained_state` gets its seeded values from `initialize_range`, while
     the first chunks are read. Of the others, only stale rows are loaded: those changed since the

@@ -6,7 +6,8 @@ import queue
 import select
 import threading
 import time
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,10 +18,12 @@ from shardembed.engine.kernels.state import AGENT_MESSAGE, SLOT_COUNT
 from shardembed.engine.layout import EngineLayout
 from shardembed.engine.monitor import EngineMonitor
 from shardembed.engine.worker import WorkerSetup, run_engine
-from shardembed.errors import AbortedError
+from shardembed.errors import AbortedError, WorkerError
 from shardembed.system.arena import Scope
 from shardembed.system.linux import get_core_count
+from shardembed.system.threads import start_thread
 from shardembed.transport.mesh import Mesh
+from shardembed.workers.calls import WorkerExitError
 from shardembed.workers.pool import WorkerPool
 from shardembed.workers.serialization import deserialize_value, serialize_value
 
@@ -37,11 +40,22 @@ class Request(NamedTuple):
     scope: Scope  # For the arrays of its result. It outlasts the iteration.
 
 
+class Drain(NamedTuple):
+    """What an engine does before it fails because a worker was killed.
+
+    It replaces the worker, and passes on no further request of `gate`. It fails when `wait`, which
+    receives the number of earlier such requests, has returned.
+    """
+
+    gate: Node
+    wait: Callable[[int], None]
+
+
 class Engine:
     """Runs `graphs` on the idle workers of `pool`. Its methods are thread-safe."""
 
     def __init__(self, graphs: Sequence[Graph], pool: WorkerPool, mesh: Mesh, scope: Scope) -> None:
-        self._arena, self._scope = pool.arena, scope
+        self._pool, self._arena, self._scope = pool, pool.arena, scope
         self._layout = layout = EngineLayout(
             graphs, mesh, pool.worker_count, pool.arena_address, scope
         )
@@ -60,6 +74,10 @@ class Engine:
             if isinstance(node.action, str)
         }
         self._failure: Exception | None = None
+        self.drain: Drain | None = None
+        self._closed_gate: Node | None = None
+        self._replaced_count = 0
+        self._request_counts: Counter[Node] = Counter()
         mesh.aborted.add_done_callback(
             lambda _: self.set_failure(AbortedError("the mesh was closed"))
         )
@@ -146,12 +164,14 @@ class Engine:
         return [epoll.fileno(), *shared]
 
     def _dispatch_requests(self) -> None:
-        descriptors = (self._request_pipe, self._close_event)
         try:
-            while self._call.wait_for_descriptors(descriptors) == [self._request_pipe]:
+            while self._wait_for_requests():
                 content = os.read(self._request_pipe, 64 * AGENT_MESSAGE.itemsize)
                 for message in np.frombuffer(content, AGENT_MESSAGE):
                     node, iteration = self._layout.nodes[message["node"]], int(message["iteration"])
+                    if node is self._closed_gate:
+                        continue
+                    self._request_counts[node] += 1
                     scopes = self._request_scopes[node]
                     scopes[iteration % len(scopes)].free()
                     scope = scopes[iteration % len(scopes)] = self._scope.create_child()
@@ -159,3 +179,28 @@ class Engine:
                     self._queues[str(node.action)].put(request)
         except Exception as error:
             self.set_failure(error)
+
+    def _wait_for_requests(self) -> bool:
+        """Return False if the engine has ended."""
+        while True:
+            try:
+                ready = self._call.wait_for_descriptors((self._request_pipe, self._close_event))
+                return ready == [self._request_pipe]
+            except WorkerExitError as error:
+                if not self._begin_drain(error):
+                    raise
+
+    def _begin_drain(self, error: WorkerExitError) -> bool:
+        drain, call = self.drain, None
+        if not drain or self._failure or self._replaced_count == self._pool.worker_count:
+            return False
+        with contextlib.suppress(WorkerError):
+            call = self._pool.replace_worker(error.pid)
+        if call is None:
+            return False
+        self._call, self._replaced_count = call, self._replaced_count + 1
+        if self._closed_gate is None:
+            self._closed_gate = drain.gate
+            task = start_thread("drain", drain.wait, self._request_counts[drain.gate])
+            task.add_done_callback(lambda _: self.set_failure(error))
+        return True

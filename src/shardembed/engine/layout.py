@@ -156,6 +156,9 @@ class EngineLayout:
         worker["events"] = self._allocate_rows(EPOLL_EVENT, 1, EVENT_COUNT)
         worker["io_vectors"] = self._allocate_rows(IO_VECTOR, 1, IO_VECTOR_COUNT)
         worker["staging"] = self._allocate_rows(np.uint8, 1, STAGING_BYTES)
+        worker["socket_call"] = self._allocate_rows(state.SOCKET_CALL, 1)
+        progress = self._scope.create_array(np.uint8, state.TASK_PROGRESS_BYTES)
+        worker["task_progress"] = self.locate_array(progress)
         for name in ("unflushed_hosts", "is_unflushed"):
             worker[name] = self._allocate_rows(np.int64, 1, host_count)
         return worker

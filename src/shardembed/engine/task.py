@@ -100,6 +100,12 @@ class Task:
     def read_field(self, address: Address, dtype: np.dtype, name: str) -> int:
         return self._words[(address - self.arena.address + get_field_offset(dtype, name)) >> 3]
 
+    def set_resumable(self, is_resumable: bool) -> Address:
+        """Like `state.set_task_resumable`. Return the address of the task's progress."""
+        field = self._worker + get_field_offset(WORKER, "is_task_resumable")
+        self._words[(field - self.arena.address) >> 3] = is_resumable
+        return self.read_address(self._worker, WORKER, "task_progress")
+
     def store_result(self, value: object) -> None:
         content = self.scope.copy_bytes(serialize_value(self.arena, value))
         self._add_to_instance(self._instance, "result", self.arena.get_offset(content))

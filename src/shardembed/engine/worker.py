@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from shardembed.engine.graph import Node, TaskKernel
 from shardembed.engine.kernels import heap, messages, worker_loop
 from shardembed.engine.kernels.connections import ERROR_DESCRIPTIONS
+from shardembed.engine.kernels.resumption import resume_worker
 from shardembed.engine.kernels.scheduler import release_first_instances
 from shardembed.engine.kernels.state import CONNECTION, TASK_FINISHED
 from shardembed.engine.kernels.tasks import request_agent, retire_iteration
@@ -45,7 +46,7 @@ DESCRIPTOR_FIELDS = ("epoll", "wake_event", "request_pipe", "reply_pipe")
 
 
 def load_engine_kernels() -> None:
-    loops = (worker_loop.run_tasks, worker_loop.run_standby_poller)
+    loops = (worker_loop.run_tasks, worker_loop.run_standby_poller, resume_worker)
     for function in (*loops, release_first_instances, request_agent, retire_iteration):
         load_kernel(function, 0)
     integers = np.empty(0, np.int64)
@@ -90,6 +91,8 @@ def build_connection_error(task: Task, connection: Address, addresses: list[str]
 
 
 def run_claimed_task(task: Task, node: Node, worker_address: int) -> int:
+    reach_fault_point("worker.task_claimed", task=node.name)
+    task.set_resumable(False)
     reach_fault_point("worker.task", task=node.name, worker_index=task.context.worker_index)
     if not callable(node.action):
         return get_run_kernel(node)(worker_address)
@@ -99,7 +102,10 @@ def run_claimed_task(task: Task, node: Node, worker_address: int) -> int:
 
 
 def run_engine(context: Any, descriptors: list[int], setup: WorkerSetup) -> None:
-    """Run tasks until the agent stops the engine. `context` is passed on to Python tasks."""
+    """Run tasks until the agent stops the engine. `context` is passed on to Python tasks.
+
+    If an earlier process has used this worker's record, continue its work.
+    """
     sockets = np.full(len(setup.addresses), -1)
     sockets[setup.peers] = descriptors[len(DESCRIPTOR_FIELDS) :]
 
@@ -108,6 +114,8 @@ def run_engine(context: Any, descriptors: list[int], setup: WorkerSetup) -> None
             record[name] = descriptor
         record["descriptors"], record["scratch"] = sockets.ctypes.data, context.scratch
         record["start_time"] = time.monotonic_ns()
+        if is_replacement:
+            resume_worker(record.ctypes.data)
         return Address(record.ctypes.data)
 
     def run_standby_poller() -> None:
@@ -118,13 +126,17 @@ def run_engine(context: Any, descriptors: list[int], setup: WorkerSetup) -> None
     # Compiled tasks reach the point "worker.task" only while a handler sets this flag.
     reach_fault_point("worker.engine", returns_every_task=setup.engine["returns_every_task"])
     worker = setup.workers[context.worker_index]
+    is_replacement = bool(worker["scratch"][0])
     address, task_result = bind_record(worker), worker["task_result"]
     task = Task(context, address, Address(setup.instances.ctypes.data))
     standby_poller = threading.Thread(target=run_standby_poller, daemon=True)
     if context.worker_index == 0:
-        release_first_instances(address)
+        if not is_replacement:
+            release_first_instances(address)
         if setup.peers:
             standby_poller.start()
+    if worker["instance"][0]:
+        task_result[0] = run_claimed_task(task, setup.nodes[task.load_claim()], address)
     while (reason := worker_loop.run_tasks(address)) != worker_loop.ENGINE_ENDED:
         node = setup.nodes[task.load_claim()]
         if reason == worker_loop.PYTHON_TASK:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
-from shardembed.engine.kernels.state import INSTANCE, TASK_FINISHED, WORKER
+from shardembed.engine.kernels.state import INSTANCE, TASK_FINISHED, WORKER, set_task_resumable
 from shardembed.engine.kernels.tasks import get_engine, locate_settings
 from shardembed.exchange.sums import (
     add_sources,
@@ -63,6 +63,7 @@ def update_row_group(worker_address: int) -> int:
     rules = view_array(instance, settings.rules, UPDATE_RULE)
     scales = view_array(instance, settings.scales, np.float64)
     no_square_sums = view_array(instance, 0, np.float32)[:0]
+    set_task_resumable(worker, True)
     failed_shard = update_rows(
         base,
         scratch,
@@ -74,6 +75,7 @@ def update_row_group(worker_address: int) -> int:
         scales,
         no_square_sums,
         settings.pre_images,
+        worker.task_progress,
     )
     return ~failed_shard if failed_shard >= 0 else TASK_FINISHED
 

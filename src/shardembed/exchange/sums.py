@@ -39,7 +39,7 @@ from shardembed.numerics.optimizers import (
     update_row,
 )
 from shardembed.numerics.row_rounding import encode_rounded, load_rounded, round_floats
-from shardembed.storage.pre_image_kernels import open_block, save_row
+from shardembed.storage.pre_image_kernels import begin_row, open_block, resume_rows, save_row
 
 HEADER_BITS = 16
 HEADER_MASK = 2**HEADER_BITS - 1
@@ -357,17 +357,20 @@ def update_rows(
     scales: NDArray[np.float64],
     square_sums: NDArray[np.float32],
     pre_images: int,
+    progress: int,
 ) -> int:
     """Apply the summed gradients. Return a shard whose result is out of range, or -1.
 
     `scales` are the reciprocals of the sample count and, for buffers, of the micro-batch count.
     `square_sums` is empty, or has one whole-row value for each sum from `start`.
-    `pre_images` is the offset of the host's `PreImageLog`.
+    `pre_images` is the offset of the host's `PreImageLog`. A call with the same `progress`, the
+    address of a task's progress, continues one that was interrupted or has ended.
     """
     starts, keys = sums.starts, sums.targets
-    sources, failed_shard = open_sources(base, sums, references, stop), -1
-    block, saved_bytes = open_block(base, pre_images, keys, start, stop), np.int64(0)
-    for index in range(start, stop):
+    sources = open_sources(base, sums, references, stop)
+    resumed = resume_rows(base, progress, keys, start, rules)
+    block, saved_bytes = open_block(base, pre_images, keys, resumed, stop), np.int64(0)
+    for index in range(resumed, stop):
         if index % PAGE_WALK_COUNT == 0:
             for ahead in range(index + PAGE_WALK_COUNT, min(index + 2 * PAGE_WALK_COUNT, stop)):
                 prefetch_row(base, rules[keys[ahead] >> ROW_KEY_BITS], keys[ahead] & ROW_MASK, 1)
@@ -379,18 +382,20 @@ def update_rows(
         next_rule = rules[next_key >> ROW_KEY_BITS]
         rest = (scratch, rule, row, scale, square_sum, next_rule, next_key & ROW_MASK)
         if block:
-            saved_bytes = save_row(base, pre_images, block, index - start, saved_bytes)
+            saved_bytes = save_row(base, pre_images, block, index - resumed, saved_bytes)
         if rule.column_count == WIDE_LANE_COUNT:
+            begin_row(base, progress, index - start, rule, row, WIDE_LANE_COUNT)
             is_in_range = update_sum(
                 simd.get_wide_lanes(), sources, first, last, WIDE_LANE_COUNT, *rest
             )
         else:
+            begin_row(base, progress, index - start, rule, row, rule.column_count)
             is_in_range = update_sum(
                 simd.get_narrow_lanes(), sources, first, last, rule.column_count, *rest
             )
         if not is_in_range:
-            failed_shard = keys[index] >> ROW_KEY_BITS
-    return failed_shard
+            return keys[index] >> ROW_KEY_BITS
+    return -1
 
 
 @kernel

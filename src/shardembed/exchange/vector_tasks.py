@@ -8,7 +8,13 @@ import numpy as np
 
 from shardembed.engine.kernels.connections import send_frame
 from shardembed.engine.kernels.frames import locate_payload
-from shardembed.engine.kernels.state import FRAME, INSTANCE, TASK_FINISHED, WORKER
+from shardembed.engine.kernels.state import (
+    FRAME,
+    INSTANCE,
+    TASK_FINISHED,
+    WORKER,
+    set_task_resumable,
+)
 from shardembed.engine.kernels.tasks import (
     create_frame,
     get_engine,
@@ -24,6 +30,8 @@ from shardembed.exchange.task_arguments import (
     view_array,
     view_sums,
 )
+from shardembed.jit import simd
+from shardembed.jit.addresses import load_word
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record, view_record
 from shardembed.numerics.rows import mix_bits
@@ -80,8 +88,10 @@ def send_vectors(worker_address: int) -> int:
     set_count, peer_count = count_peer_sets(instance, settings, lists), settings.peer_count
     encoding = Encoding(settings.is_packed != 0, settings.min_bit_count, settings.row_bit_count)
     frame_index, set_index = divmod(worker.task, set_count)
-    first_peer = set_index * peer_count // set_count
+    first_peer = max(set_index * peer_count // set_count, load_word(worker.task_progress))
     for index in range(first_peer, (set_index + 1) * peer_count // set_count):
+        simd.store(worker.task_progress, np.int64(index))
+        set_task_resumable(worker, True)
         peer = view_array(instance, settings.peers, np.int64)[index]
         first, last = get_group_range(instance, lists.group_starts, settings.first_group + peer, 1)
         frame_count = count_frames(settings, sums, first, last)
@@ -101,6 +111,7 @@ def send_vectors(worker_address: int) -> int:
             locate_payload(frame),
             encoding,
         )
+        set_task_resumable(worker, False)
         send_frame(worker, frame, get_node_index(instance) + 1, peer)
     return TASK_FINISHED
 

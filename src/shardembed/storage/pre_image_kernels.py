@@ -2,7 +2,11 @@
 
 An update task adds one block to the log. The block counts a row only after it has been copied, and
 the row is written only after that. All offsets are relative to the arena.
+
+Without the log, a task still keeps the one row that it is writing, so that it can be resumed.
 """
+
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,6 +37,7 @@ PRE_IMAGE_LOG = define_record(
     "block_capacity",
     "block_count",
     "free_offset",
+    "stop_offset",
 )
 # `filled_flags` has one byte per row, or is 0 if the shard is not relocated.
 LOGGED_SHARD = define_record("weights", "weight_width", "state", "state_width", "filled_flags")
@@ -67,6 +72,9 @@ def open_block(base: int, log_offset: int, keys: NDArray[np.int64], start: int, 
     block = view_element(base + log.blocks, block_index, BLOCK)
     free_offset = locate_field(log, "free_offset")
     block.keys = add_atomically(free_offset, get_padded_bytes(8 * (stop - start)))
+    if block.keys + 8 * (stop - start) > log.stop_offset:  # A resumed task has a second block.
+        log.is_enabled = 0
+        return 0
     address, byte_count = base + block.keys - 8 * start, 0
     for index in range(start, stop):
         shard, is_filled = get_shard(base, log, keys[index]), np.int64(0)
@@ -77,6 +85,9 @@ def open_block(base: int, log_offset: int, keys: NDArray[np.int64], start: int, 
         weight_bytes = get_padded_bytes(4 * shard.weight_width)
         byte_count += (1 - is_filled) * (weight_bytes + get_padded_bytes(4 * shard.state_width))
     block.values = add_atomically(free_offset, byte_count)
+    if block.values + byte_count > log.stop_offset:
+        log.is_enabled = 0
+        return 0
     return locate_record(block)
 
 
@@ -124,3 +135,44 @@ def restore_block(base: int, log_offset: int, block_index: int) -> None:
             width, state_width = shard.weight_width, shard.state_width
             source += restore_words(base + shard.weights + 4 * row * width, source, width)
             source += restore_words(base + shard.state + 4 * row * state_width, source, state_width)
+
+
+@inline_kernel
+def keep_words(target: int, source: int, count: int) -> int:
+    for index in range(0, count, LANE_COUNT):
+        simd.store(
+            target + 4 * index, simd.load_prefix(source + 4 * index, np.uint32, count - index)
+        )
+    return get_padded_bytes(4 * count)
+
+
+@inline_kernel
+def begin_row(base: int, progress: int, index: int, rule: Any, row: int, width: int) -> None:
+    """Record at the address `progress` that the task is writing its row `index`.
+
+    The first word is twice the number of finished rows, plus 1 if the next cache lines have the
+    previous value of the row after them. They stay in the core's cache.
+    """
+    store_in_order(progress, 2 * index)
+    target, state_width = progress + CACHE_LINE_BYTES, rule.state_width
+    target += keep_words(target, base + rule.weights + 4 * row * width, width)
+    keep_words(target, base + rule.state + 4 * row * state_width, state_width)
+    store_in_order(progress, 2 * index + 1)
+
+
+@inline_kernel
+def resume_rows(
+    base: int, progress: int, keys: NDArray[np.int64], start: int, rules: NDArray[Any]
+) -> int:
+    """Undo a row that a killed worker was writing. Return the index of the first one to update."""
+    index, is_writing = divmod(load_word(progress), 2)
+    if is_writing:
+        rule, row = rules[keys[start + index] >> ROW_KEY_BITS], keys[start + index] & ROW_MASK
+        source, width, state_width = (
+            progress + CACHE_LINE_BYTES,
+            rule.column_count,
+            rule.state_width,
+        )
+        source += restore_words(base + rule.weights + 4 * row * width, source, width)
+        restore_words(base + rule.state + 4 * row * state_width, source, state_width)
+    return start + index

@@ -52,14 +52,14 @@ class PreImageLog:
         block_capacity = min(int(row_counts.sum()), MAX_BLOCK_COUNT)
         self._blocks = scope.create_zeros(BLOCK, block_capacity)
         # The rows are resident only as far as steps have used them.
-        self._start = arena.reserve(
-            int(self._row_bytes @ row_counts) + block_capacity * CACHE_LINE_BYTES
-        )
+        byte_count = int(self._row_bytes @ row_counts) + block_capacity * CACHE_LINE_BYTES
+        self._start = arena.reserve(byte_count)
         scope.add_blocks([self._start])
         self._is_next_step_enabled = scope.create_zeros(np.int64, 1)
         self._header = header = scope.create_zeros(PRE_IMAGE_LOG, 1)
         header["shards"], header["blocks"] = arena.get_offset(table), arena.get_offset(self._blocks)
         header["block_capacity"], header["step"] = block_capacity, NO_STEP
+        header["stop_offset"] = self._start + byte_count
         self.offset: ArenaOffset = arena.get_offset(header)
 
     def prepare_step(

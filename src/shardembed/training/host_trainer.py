@@ -15,7 +15,7 @@ from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing
 from shardembed.data.sample_loader import SampleLoader, count_decoding_threads
 from shardembed.data.schedule import StepSchedule
-from shardembed.engine.engine import Engine
+from shardembed.engine.engine import Drain, Engine
 from shardembed.engine.gather import GatherGraph
 from shardembed.engine.monitor import EngineCounters
 from shardembed.errors import AbortedError
@@ -106,10 +106,13 @@ class HostTrainer:
         progress: TrainingProgress,
         skipped_samples: SkippedSampleQueue | None = None,
         evaluate_model: Callable[[TrainingProgress], object] = lambda _: None,
+        wait_for_steps: Callable[[int], None] | None = None,
     ) -> TrainingProgress:
         """Run steps until the last one or an agreed stop, and take a snapshot after it.
 
         `evaluate_model` is called at `evaluation.interval_steps`, and may call `evaluate`.
+        If a worker is killed, this host begins no further step, and fails after `wait_for_steps`.
+        That receives the number of steps that all hosts can still finish.
         """
         job, host = self._job, (self._mesh.host_index, self._mesh.host_count)
         steps = range(progress.step, StepSchedule(job, listing, "train").step_count)
@@ -151,9 +154,13 @@ class HostTrainer:
                 progress,
                 history,
             )
+            if wait_for_steps:
+                gate = self._steps.marked  # No host updates a row before all have passed it.
+                engine.drain = Drain(gate, lambda count: wait_for_steps(steps.start + count))
             try:
                 return self._loop.run_steps(steps.stop)
             finally:
+                engine.drain = None
                 self._loop, self._waiting_for = None, "the running commit"
                 engine.monitor.write_trace()
 

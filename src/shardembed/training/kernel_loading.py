@@ -102,7 +102,7 @@ def load_worker_kernels() -> None:
     no_work = (0, 0, NO_SUMS, NO_INTEGERS, 0, 0)
     sums.get_task_range(NO_SUMS.starts, 0, 0, 0, 1)
     sums.write_sums(*no_work, 0, 0)
-    load_kernel(sums.update_rows, *no_work, NO_RULES, np.ones(2), NO_FLOATS, 0)
+    load_kernel(sums.update_rows, *no_work, NO_RULES, np.ones(2), NO_FLOATS, 0, 0)
     sums.write_block_squares(*no_work, 1.0, NO_FLOATS, NO_INTEGERS)
     sum_owned_squares(*no_work, NO_RULES, NO_INTEGERS)
     optimizers.set_step_sizes(NO_RULES, 0, 1.0)

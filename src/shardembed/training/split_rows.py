@@ -194,6 +194,7 @@ class BlockSumNodes:
     def _update_rows(self, task: Task) -> None:
         (sums, first_row), state = self._select_rows(task), self._state
         square_sums = task.get_result(self._totals)[first_row:]
-        failed_shard = update_rows(*sums, state.rules, state.scales, square_sums, self._pre_images)
+        pre_images = (self._pre_images, task.set_resumable(True))
+        failed_shard = update_rows(*sums, state.rules, state.scales, square_sums, *pre_images)
         if failed_shard >= 0:
             raise self._build_error(task.iteration, failed_shard)

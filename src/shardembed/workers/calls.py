@@ -22,6 +22,12 @@ MAX_RESULT_BYTES = 2**16
 MAX_ERROR_CHARACTERS = 8000
 
 
+class WorkerExitError(WorkerError):
+    def __init__(self, message: str, pid: int) -> None:
+        super().__init__(message)
+        self.pid = pid
+
+
 class WorkerCall:
     """The agent's side. `process_descriptors` has a pidfd for each worker's process ID."""
 
@@ -40,16 +46,6 @@ class WorkerCall:
     def is_finished(self) -> bool:
         return not self._unfinished
 
-    def send_call(self, start: int, stop: int, descriptors: Sequence[int]) -> None:
-        try:
-            for connection in self._unfinished.values():
-                connection.send(CALL_HEADER.pack(start, stop, len(descriptors)))
-                for index in range(0, len(descriptors), MAX_DESCRIPTORS_PER_MESSAGE):
-                    batch = descriptors[index : index + MAX_DESCRIPTORS_PER_MESSAGE]
-                    socket.send_fds(connection, [b"\0"], batch)
-        except OSError as error:
-            raise WorkerError(f"a worker process exited or does not respond: {error}") from error
-
     def wait_for_descriptors(
         self, descriptors: Collection[int], timeout_seconds: float | None = None
     ) -> list[int]:
@@ -64,7 +60,8 @@ class WorkerCall:
             ready = [event[0] for event in poller.poll(timeout_seconds and 1000 * timeout_seconds)]
             for descriptor in ready:
                 if descriptor in self._pids:
-                    raise WorkerError(self._describe_exit(self._pids[descriptor]))
+                    pid = self._pids[descriptor]
+                    raise WorkerExitError(self._describe_exit(pid), pid)
                 if descriptor in self._unfinished:
                     poller.unregister(descriptor)
                     self._receive_result(descriptor)
@@ -81,6 +78,16 @@ class WorkerCall:
             raise result
         self.results.append(result)
         del self._unfinished[descriptor]
+
+
+def send_call(connection: socket.socket, start: int, stop: int, descriptors: Sequence[int]) -> None:
+    try:
+        connection.send(CALL_HEADER.pack(start, stop, len(descriptors)))
+        for index in range(0, len(descriptors), MAX_DESCRIPTORS_PER_MESSAGE):
+            batch = descriptors[index : index + MAX_DESCRIPTORS_PER_MESSAGE]
+            socket.send_fds(connection, [b"\0"], batch)
+    except OSError as error:
+        raise WorkerError(f"a worker process exited or does not respond: {error}") from error
 
 
 def convert_error(error: Exception) -> Exception:

@@ -27,7 +27,7 @@ from shardembed.models.environment import get_worker_environment
 from shardembed.models.layout import ModelDescription
 from shardembed.system.arena import Arena, Scope
 from shardembed.system.linux import open_pidfd, send_pidfd_signal
-from shardembed.workers.calls import WorkerCall
+from shardembed.workers.calls import WorkerCall, send_call
 from shardembed.workers.serialization import serialize_value
 from shardembed.workers.template_requests import ForkRequest, ReapRequest, describe_exit_status
 
@@ -45,13 +45,14 @@ class WorkerPool:
         self._is_closed = False
         self._description: ModelDescription | None
         self._model_error: Exception | None = None
-        # A pidfd becomes readable when its process exits, and never refers to a reused PID.
+        # By index. A pidfd becomes readable when its process exits, and ignores a reused PID.
         self.worker_descriptors: dict[int, int] = {}
         # Of the reaped workers in `worker_descriptors`. None if the template did not report it.
         self._exit_statuses: dict[int, int | None] = {}
         self._has_crashed = False
         self._worker_sockets: list[socket.socket] = []
         self._call: WorkerCall | None = None
+        self._call_request: tuple[int, int, list[int]]
         self._call_scope = Scope(arena)
         self.arena_address = 0  # In the workers.
         # The template is killed when the thread that started it exits, so no caller's thread may.
@@ -64,7 +65,8 @@ class WorkerPool:
             if self._description is None:
                 self._description, self._initial_values, self.arena_address = self._receive_reply()
             if not self.worker_descriptors:
-                self._fork_workers()
+                for index in range(self.worker_count):
+                    self._fork_worker(index)
             return self._description
 
     def get_initial_dense_values(self) -> NDArray[np.float32]:
@@ -92,7 +94,34 @@ class WorkerPool:
                 self._worker_sockets, self.worker_descriptors, self._describe_exit
             )
             start = self.arena.get_offset(call)
-            self._call.send_call(start, start + len(call), descriptors)
+            self._call_request = (start, start + len(call), descriptors)
+            for connection in self._worker_sockets:
+                send_call(connection, *self._call_request)
+            return self._call
+
+    def replace_worker(self, pid: int) -> WorkerCall | None:
+        """If SIGKILL has ended the worker `pid`, let a new one run the current call with its index.
+
+        Return the object that stands for that call from now on.
+        """
+        with self._lock:
+            if pid not in self.worker_descriptors or self._reap_worker(pid) != -signal.SIGKILL:
+                return None
+            pids = self.get_worker_pids()
+            index = pids.index(pid)
+            os.close(self.worker_descriptors.pop(pid))
+            del self._exit_statuses[pid]
+            try:
+                self._fork_worker(index)
+            except WorkerError:
+                self._kill_workers()
+                raise
+            pids[index] = self.get_worker_pids()[-1]
+            self.worker_descriptors = {each: self.worker_descriptors[each] for each in pids}
+            self._call = WorkerCall(
+                self._worker_sockets, self.worker_descriptors, self._describe_exit
+            )
+            send_call(self._worker_sockets[index], *self._call_request)
             return self._call
 
     def end_call(self) -> None:
@@ -177,17 +206,18 @@ class WorkerPool:
             raise reply
         return reply
 
-    def _fork_workers(self) -> None:
+    def _fork_worker(self, index: int) -> None:
         try:
-            for index in range(self.worker_count):
-                own_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
-                self._worker_sockets.append(own_end)
-                with worker_end:
-                    self._connection.send(ForkRequest(index))
-                    reduction.send_handle(self._connection, worker_end.fileno(), self._template.pid)
-                pid = self._receive_reply(FORK_TIMEOUT_SECONDS)
-                self.worker_descriptors[pid] = open_pidfd(pid)
-                self._on_worker_started(pid)
+            own_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            for replaced in self._worker_sockets[index : index + 1]:
+                replaced.close()
+            self._worker_sockets[index : index + 1] = [own_end]
+            with worker_end:
+                self._connection.send(ForkRequest(index))
+                reduction.send_handle(self._connection, worker_end.fileno(), self._template.pid)
+            pid = self._receive_reply(FORK_TIMEOUT_SECONDS)
+            self.worker_descriptors[pid] = open_pidfd(pid)
+            self._on_worker_started(pid)
         except OSError as error:
             raise WorkerError(f"cannot start {self.worker_count} workers: {error}") from error
 

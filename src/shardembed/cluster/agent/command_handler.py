@@ -15,6 +15,7 @@ from shardembed.checkpoint.errors import LocalSnapshotError
 from shardembed.checkpoint.local_snapshots import LocalSnapshot, SnapshotContext
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
 from shardembed.cluster.agent.live_rows import LiveRows
+from shardembed.cluster.agent.open_step import wait_for_steps
 from shardembed.cluster.agent.resource_meter import ResourceMeter
 from shardembed.cluster.agent.result_sender import ResultSender
 from shardembed.cluster.agent.warm_start_loader import load_warm_start
@@ -369,6 +370,7 @@ class CommandHandler:
                 command.progress,
                 self._skipped_samples,
                 self._evaluate_model,
+                functools.partial(wait_for_steps, host, trainer, self.addresses),
             )
         finally:
             if counters := trainer.get_counters():

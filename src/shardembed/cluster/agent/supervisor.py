@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
+from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
 from shardembed.cluster.agent.watchdog import Watchdog
 from shardembed.cluster.common.host import Host, PreparedJob
 from shardembed.cluster.common.job_metadata import (
@@ -91,6 +92,7 @@ class Supervisor:
         control_rpc.register_method("heartbeat", list[AgedHeartbeat], self._handle_heartbeats)
         control_rpc.register_method("result", tuple[ResultHeader, bytes], self._handle_result)
         control_rpc.register_method("status", type(None), lambda _: self._serve_status())
+        control_rpc.register_method(STEP_COUNT_METHOD, type(None), lambda _: self._count_steps())
 
     def run(self) -> Outcome:
         start_thread("join", self._join_job).add_done_callback(self._check_task)
@@ -138,6 +140,11 @@ class Supervisor:
             self._heartbeat_client.heartbeat_response is not None
             and heartbeat_age_seconds < self._host.timeouts.host_seconds
         )
+
+    def _count_steps(self) -> int:
+        executor = self._heartbeat_client.executor
+        live_rows = executor.handler.live_rows if executor else None
+        return live_rows.history.get_finished_step_count() if live_rows else 0
 
     def _serve_status(self) -> JobStatus:
         """Until a new coordinator has read the store, the caller's own read of it is newer."""

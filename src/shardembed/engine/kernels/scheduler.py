@@ -1,5 +1,7 @@
 """Counts the dependencies and messages of each instance, and hands out the tasks of ready ones."""
 
+import numpy as np
+
 from shardembed.engine.kernels.heap import adopt_block
 from shardembed.engine.kernels.queues import get_first_item, insert_item, remove_first_item
 from shardembed.engine.kernels.state import (
@@ -13,7 +15,9 @@ from shardembed.engine.kernels.state import (
     WORKER,
     get_instance,
     get_node,
+    set_task_resumable,
 )
+from shardembed.jit import simd
 from shardembed.jit.atomics import acquire_lock, release_lock
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, call_function, locate_field, locate_record, view_record
@@ -133,6 +137,8 @@ def claim_task(worker: Record, will_sleep: bool) -> bool:
             remove_first_item(engine.ready_instances)
     else:
         engine.sleeping_count += will_sleep
+    simd.store(worker.task_progress, np.int64(0))
+    set_task_resumable(worker, worker.instance != 0)
     release_lock(engine.scheduler_lock)
     wake_worker(worker)
     return worker.instance != 0

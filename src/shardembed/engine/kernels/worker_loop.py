@@ -9,6 +9,7 @@ from shardembed.engine.kernels.state import (
     SLOT,
     TASK_FINISHED,
     WORKER,
+    set_task_resumable,
 )
 from shardembed.engine.kernels.timing import end_span
 from shardembed.jit.compilation import inline_kernel, kernel
@@ -61,6 +62,7 @@ def run_tasks(worker_address: int) -> int:
     """Finish the claimed task, if there is one, and run tasks until one needs the interpreter."""
     worker = view_record(worker_address, WORKER)
     while True:
+        set_task_resumable(worker, False)
         if worker.instance and worker.task_result <= 0:
             return FAILED_TASK
         if worker.instance and worker.task_result == TASK_FINISHED:
@@ -73,6 +75,7 @@ def run_tasks(worker_address: int) -> int:
         function = get_claimed_node(worker).run_function
         if not function or view_record(worker.engine, ENGINE).returns_every_task:
             return PYTHON_TASK
+        set_task_resumable(worker, False)
         worker.task_result = call_function(function, worker_address)
 
 
