@@ -1,4 +1,4 @@
-"""Relays of the grid copy replicas and add dense gradients."""
+"""Relays of the grid pool, deduplicate, add dense gradients and copy replicas."""
 
 import gc
 
@@ -6,16 +6,107 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from shardembed.config.tables import MAX_POOLED_BAG_LENGTH
 from shardembed.engine.graph import Graph, Messages
 from shardembed.engine.kernels.connections import COLUMN_DESTINATION
 from shardembed.engine.kernels.messages import NO_MESSAGE
 from shardembed.engine.task import Ranges
 from shardembed.errors import PeerError
+from shardembed.exchange import relay_routing
 from tests.support.clusters import wait_until
 from tests.support.engines import MessageGraph, start_engines
-from tests.support.hosts import ThreadCluster, build_plan, train_reference
-from tests.support.jobs import create_job
+from tests.support.hosts import ThreadCluster, build_plan, draw_plan, train_reference
+from tests.support.jobs import create_job, draw_samples
 from tests.support.raw_peer import connect_raw_peer, encode_frame
+
+TABLES = [
+    {"name": "item", "num_embeddings": 900, "embedding_dim": 70, "feature_names": ["a", "b"]},
+    {"name": "mean", "num_embeddings": 40, "embedding_dim": 128, "pooling": "mean"},
+    {"name": "frozen", "num_embeddings": 30, "embedding_dim": 33, "frozen": True},
+    {"name": "user", "num_embeddings": 300, "embedding_dim": 1},
+    {
+        "name": "weighted",
+        "num_embeddings": 20,
+        "embedding_dim": 16,
+        "features": {"weighted": {"weight_column": "weights"}},
+    },
+]
+
+
+def move_to_grid(plan):
+    tables = tuple(replace(table, route="grid") for table in plan.tables)
+    return replace(plan, tables=tables, control_route="grid")
+
+
+def place_in_grid_row(plan, hosts):
+    """Give the row blocks of each table to `hosts` in turn, so that one relay has whole bags."""
+    tables = (
+        replace(table, hosts=tuple(np.resize(hosts, len(table.hosts)).tolist()))
+        for table in plan.embedding_tables
+    )
+    return replace(plan, tables=(*tables, plan.dense_table))
+
+
+@pytest.mark.parametrize(
+    ("exchange_bits", "early_replies", "max_gradient_norm"), [(None, False, 0.05), (9, True, None)]
+)
+def test_relayed_plans_equal_the_reference(
+    tmp_path, monkeypatch, exchange_bits, early_replies, max_gradient_norm
+):
+    training = {"batch_size": 40, "micro_batch_size": 3, "exchange_bits": exchange_bits}
+    options = {
+        "tables": TABLES,
+        "plan": {"early_replies": early_replies},
+        "training": training | {"max_gradient_norm": max_gradient_norm},
+    }
+    job, rng = create_job(tmp_path / "schema", **options), np.random.default_rng(0)
+    columns = draw_samples(job, 130, rng, max_bag_length=9).to_pydict()
+    for index, length in ((3, MAX_POOLED_BAG_LENGTH), (50, MAX_POOLED_BAG_LENGTH + 1)):
+        columns["a"][index] = rng.integers(900, size=length).tolist()
+    job = create_job(tmp_path, train_data=[columns], **options)
+    gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
+    with ThreadCluster(job, [2, 1, 1, 1, 1, 1, 1]) as cluster:
+        expected, layouts = train_reference(job), cluster.layouts
+        pooled = build_plan(layouts, 7, 4, 2, {"scheme": "pooled"}, round_count=2)
+        hot = build_plan(layouts, 7, 3, 1, {"scheme": "pooled", "hot_rows": (0, 1)})
+        plans = [
+            replace(pooled, micro_batch_counts=(3, 0, 2, 3, 4, 0, 0)),
+            place_in_grid_row(pooled, (3, 4, 5)),
+            place_in_grid_row(replace(pooled, is_packed=False), (6, 0, 1)),  # With the last row.
+            place_in_grid_row(hot, (0, 1, 2)),
+            *(draw_plan(rng, layouts, host_count) for host_count in (2, 5, 6)),
+        ]
+        for plan in map(move_to_grid, plans):
+            assert cluster.train(plan) == expected, plan
+        monkeypatch.setattr(relay_routing, "MAX_GROUP_ROW_COUNT", 500)
+        assert cluster.train(move_to_grid(plans[1])) == expected
+
+
+@pytest.mark.parametrize(("scheme", "row_count"), [("pooled", 100_000), ("dedup", 300)])
+def test_relays_send_fewer_vectors_than_they_receive(tmp_path, scheme, row_count):
+    """Forwarding would send 12 vectors for each 8 of the host route.
+
+    Each host needs all three shards for a bag, or nearly all rows. Of 8 remote owners or
+    requesters, 6 are then behind 2 relays, which send a third of the vectors on.
+    """
+    job = create_job(
+        tmp_path,
+        tables=[{"name": "item", "num_embeddings": row_count, "embedding_dim": 512}],
+        sample_counts=[9 * 64],
+        eval_sample_count=9,
+        max_bag_length=60,
+        model={"hidden_sizes": [1], "group_count": 1},
+        training={"batch_size": 9 * 64, "micro_batch_size": 64},
+    )
+    gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
+    with ThreadCluster(job, [1] * 9) as cluster:
+        plan = place_in_grid_row(
+            build_plan(cluster.layouts, 9, 3, 1, {"scheme": scheme}), (3, 4, 5)
+        )
+        expected = cluster.train(plan)
+        host_route_bytes = cluster.sent_bytes
+        assert cluster.train(move_to_grid(plan)) == expected
+    assert cluster.sent_bytes < 1.15 * host_route_bytes
 
 
 def test_dense_values_cross_as_many_links_as_on_the_host_route(tmp_path):

@@ -28,6 +28,7 @@ PARSER_NAMES = [
     "queries",
     "locations",
     "requests",
+    "relayed_requests",
     "vectors",
     "replicas",
     "differences",

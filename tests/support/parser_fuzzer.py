@@ -22,6 +22,7 @@ from shardembed.engine.task import Ranges
 from shardembed.errors import PeerError
 from shardembed.exchange.block_sums import BlockSumLayout
 from shardembed.exchange.owner import build_owner_index, check_message
+from shardembed.exchange.relay import build_relay_index
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.moves import list_queries, read_locations
 from shardembed.exchange.replica_differences import (
@@ -36,7 +37,7 @@ from shardembed.exchange.replica_kernels import (
     write_replica_message,
 )
 from shardembed.exchange.replicas import list_all_copies
-from shardembed.exchange.requester import RequestBuilder
+from shardembed.exchange.requester import NO_QUERIES, RequestBuilder
 from shardembed.exchange.routing import Routing
 from shardembed.exchange.sums import HEADER_BITS, HEADER_MASK, ROW_MASK, locate_vectors
 from shardembed.models.metrics import MetricAccumulator
@@ -180,6 +181,28 @@ class ParserFixture:
             check_row_keys(owner.row_keys, self.receiver.owned_shards["row_count"])
 
         return self.arena.memory[start:stop], parse_requests
+
+    def create_relayed_requests_case(self):
+        plan = build_plan(self.receiver.store.layouts, 4, 4, 2, {"scheme": "pooled"})
+        tables = tuple(replace(table, route="grid") for table in plan.tables)
+        plan, layouts = replace(plan, tables=tables), self.receiver.store.layouts
+        relay, sender = (self.create_routing(layouts, plan, host) for host in (0, 2))
+        builder = RequestBuilder(sender, 8, GrowingBuffer(self.scope), 1, 0, 1)
+        index = builder.build_index(self.batch, True, NO_QUERIES, self.scope)
+        owners = [self.create_routing(layouts, plan, host) for host in (0, 1)]
+
+        def parse_relayed_requests(message, scope):
+            offsets, lengths = np.array(self.store_messages(bytes(12), message))[:, [0, 1, 0, 0]]
+            ranges = build_relay_index(relay.relay, 1, offsets, lengths, scope).message_ranges
+            for owner, (start, stop) in zip(owners, ranges, strict=False):
+                messages = np.full((owner.channel_count, 2), (offsets[0], 12))
+                messages[4] = start, stop - start
+                try:
+                    build_owner_index(owner, *messages.T.copy(), np.empty(0, np.int64), scope)
+                except PeerError as error:
+                    raise AssertionError("the relay sent an invalid message") from error
+
+        return self.arena.memory[slice(*index.message_ranges[4])], parse_relayed_requests
 
     def create_vectors_case(self):
         headers = np.array([0, 1, 24 | 500 << 6, 52 | 480 << 6], np.uint16)

@@ -107,7 +107,12 @@ def draw_grid_plans(rng, layouts, seed):
         hosts=tuple(rng.permutation(6).tolist()),
     )
     tables = (*plans[1].embedding_tables, dense_table)
-    return [plans[0], replace(plans[1], tables=tables, micro_batch_counts=(3, 0, 2, 3, 4, 0, 0))]
+    pooled = hosts.build_plan(layouts, 5, 3, 2, {"scheme": "pooled", "route": "grid"})
+    return [
+        plans[0],
+        replace(plans[1], tables=tables, micro_batch_counts=(3, 0, 2, 3, 4, 0, 0)),
+        replace(pooled, control_route="grid", round_count=3),
+    ]
 
 
 def use_large_cluster_settings(monkeypatch):

@@ -15,16 +15,17 @@ class HostGrid:
         """Return the destinations of the second hop from `host_index`, itself included."""
         return range(host_index % self.width, self.host_count, self.width)
 
+    def get_relay(self, source: int, destination: int) -> int:
+        """Return the host of the destination's column that `source` reaches with its first hop."""
+        (row, source_column), column = divmod(source, self.width), destination % self.width
+        if row * self.width + column >= self.host_count:
+            # The hosts of an incomplete row use different full rows for its missing columns.
+            row = source_column % self._full_row_count
+        return row * self.width + column
+
     def get_relays(self, source: int) -> list[int]:
         """Return the destination of the first hop from `source` for each column."""
-        row, source_column = divmod(source, self.width)
-        # The hosts of an incomplete row use different full rows for its missing columns.
-        substitute_row = source_column % self._full_row_count
-        return [
-            (row if row * self.width + column < self.host_count else substitute_row) * self.width
-            + column
-            for column in range(self.width)
-        ]
+        return [self.get_relay(source, column) for column in range(self.width)]
 
     def get_sources(self, relay: int) -> list[int]:
         """Return the hosts whose first hop goes to `relay`, itself included."""

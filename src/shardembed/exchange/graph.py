@@ -16,6 +16,7 @@ from shardembed.exchange.owner import check_messages
 from shardembed.exchange.replicas import CopyList
 from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.routing import Routing
+from shardembed.exchange.sums import Encoding
 from shardembed.exchange.task_arguments import COPY_LIST, VECTOR_LISTS
 from shardembed.numerics.codec import ABSENT_HEADER, MIN_BIT_COUNT
 from shardembed.system.arena import Scope
@@ -43,18 +44,27 @@ class Transfer(NamedTuple):
 
 
 class Peers(NamedTuple):
-    """The hosts with which this one exchanges messages, if not all do. Each is one hop away."""
+    """The hosts with which this one exchanges messages. Each is this host, or one hop away."""
 
     destinations: Sequence[int]
     sources: Sequence[int]
 
-    def exclude_host(self, host_index: int) -> "Peers":
-        """Order the other hosts from the successor of `host_index`, like those of an all-to-all."""
-        destinations, sources = (
-            sorted(set(hosts) - {host_index}, key=lambda host: (host < host_index, host))
-            for hosts in self
-        )
-        return Peers(destinations, sources)
+
+class RelayLists(NamedTuple):
+    """The lists with which a relay receives vectors and sends their sums."""
+
+    received: Argument
+    receivable: Node  # It sets the argument before it, like `sendable`.
+    sent: Argument
+    sendable: Node
+
+
+class HopEnd(NamedTuple):
+    """The vectors that a hop sends or receives."""
+
+    argument: Argument
+    first_group: int  # That of host 0.
+    dependencies: Dependencies
 
 
 def build_message_error(contents: str, iteration: int, host: int) -> Exception:
@@ -102,11 +112,16 @@ class ExchangeGraph(Graph):
         super().__init__(open_iteration_count)
         self.routing, self.worker_count, self.scope = routing, worker_count, scope
         self._peers = {route: self._order_peers(mesh, route) for route in routing.route_names}
+        # The vectors of these arguments are summed by the relays of the grid, not forwarded.
+        self.relay_lists: dict[Argument, RelayLists] = {}
+        # By name, the nodes at which this host receives the rounds that it relays.
+        self.first_hops: dict[str, list[Node]] = {}
+        self.second_hops: set[Node] = set()
 
-    def expect_all_hosts(self, priority: int, is_deferred: bool = False) -> Messages:
+    def expect_all_hosts(self, priority: int) -> Messages:
         """Describe one message from each host, this one too, on the control route."""
         host_count, route = self.routing.host_count, self.routing.plan.control_route
-        return Messages(host_count, route, priority, is_deferred, is_all_to_all=True)
+        return Messages(host_count, route, priority, is_all_to_all=True)
 
     def add_all_to_all(
         self,
@@ -118,7 +133,6 @@ class ExchangeGraph(Graph):
         indexed: Node,
         sendable: Dependencies,
         is_reply: bool = False,
-        peers: Peers | None = None,
         is_dense: bool = False,
     ) -> Transfer:
         """Exchange the vectors of one round and route. `indexed` sets their lists.
@@ -129,40 +143,34 @@ class ExchangeGraph(Graph):
         if routing.host_count == 1:
             return Transfer(self.add_node(f"send_{name}", [indexed, *sendable]), indexed)
         min_bit_count = routing.features.row_bit_count or MIN_BIT_COUNT
-        destinations = self._peers[route]
-        if peers:
-            destinations = self.scope.copy_array(np.array(peers.destinations, np.int64))
-        settings = create_record(
-            self.scope,
-            vector_tasks.ALL_TO_ALL,
-            argument=argument,
-            first_group=round_index * routing.channel_count + route_index * routing.host_count,
-            peers=destinations,
-            peer_count=len(destinations),
-            frame_bytes=FRAME_BYTES,
-            # The baseline route emulates one message per pair of workers.
-            min_frame_count=self.worker_count**2 if route == "direct" else 1,
-            is_packed=routing.plan.is_packed,
-            min_bit_count=MIN_DENSE_BIT_COUNT if is_dense else min_bit_count,
-            row_bit_count=routing.features.row_bit_count * is_reply,
+        encoding = Encoding(
+            routing.plan.is_packed,
+            MIN_DENSE_BIT_COUNT if is_dense else min_bit_count,
+            routing.features.row_bit_count * is_reply,
         )
-        rest = (settings, functools.partial(build_message_error, "vectors"))
-        send = TaskKernel(
-            vector_tasks.send_vectors, vector_tasks.count_send_tasks, *rest, batches_frames=True
-        )
-        receive = TaskKernel(vector_tasks.receive_vectors, vector_tasks.count_single_task, *rest)
-        messages = Messages(
-            len(peers.sources) if peers else routing.host_count - 1,
-            route,
-            priorities.frame,
-            is_all_to_all=not peers,
-            is_background=priorities.is_background,
-            sources=peers.sources if peers else (),
-        )
-        return Transfer(
-            self.add_node(f"send_{name}", [indexed, *sendable], send, priority=priorities.task),
-            self.add_node(f"receive_{name}", [indexed], receive, messages=messages),
-        )
+        add_hop = functools.partial(self._add_hop, route, encoding, priorities)
+        first_group = round_index * routing.channel_count + route_index * routing.host_count
+        sender = HopEnd(argument, first_group, [indexed, *sendable])
+        receiver = HopEnd(argument, first_group, [indexed])
+        relay, lists = routing.relay, self.relay_lists.get(argument)
+        if not (route == "grid" and relay and lists):
+            return add_hop(name, sender, receiver)
+        if is_reply:
+            first_peers = Peers(relay.owner_relays, relay.served_owners)
+            second_peers = Peers(relay.column_hosts, relay.column_hosts)
+        else:
+            first_peers = Peers(relay.column_hosts, relay.column_hosts)
+            second_peers = Peers(relay.served_owners, relay.owner_relays)
+        relay_group = round_index * routing.host_count
+        relay_end = HopEnd(lists.received, relay_group, [indexed, lists.receivable])
+        first = add_hop(name, sender, relay_end, first_peers)
+        # A sum can have addends of earlier rounds.
+        earlier = self.first_hops[name] if 0 < round_index < routing.round_count else []
+        hops = self.first_hops[name] = [*earlier, first.received]
+        relay_end = HopEnd(lists.sent, relay_group, [lists.sendable, *hops])
+        second = add_hop(f"relayed_{name}", relay_end, receiver, second_peers)
+        self.second_hops.add(second.received)
+        return Transfer(first.sent, self.add_node(f"{name}_relayed", [first.received, *second]))
 
     def add_round(
         self,
@@ -261,6 +269,64 @@ class ExchangeGraph(Graph):
             install,
             priority=priorities.task,
             messages=messages,
+        )
+
+    def _add_hop(
+        self,
+        route: Route,
+        encoding: Encoding,
+        priorities: Priorities,
+        name: str,
+        sender: HopEnd,
+        receiver: HopEnd,
+        peers: Peers | None = None,
+    ) -> Transfer:
+        """Send one message to each of `peers`, or to all other hosts along `route`."""
+        host_index, host_count = self.routing.host_index, self.routing.host_count
+        destinations = self._peers[route]
+        if peers:
+            hosts = sorted(peers.destinations, key=lambda host: (host <= host_index, host))
+            destinations = self.scope.copy_array(np.array(hosts, np.int64))
+        send_settings, receive_settings = (
+            create_record(
+                self.scope,
+                vector_tasks.ALL_TO_ALL,
+                argument=end.argument,
+                first_group=end.first_group,
+                peers=destinations,
+                peer_count=len(destinations),
+                frame_bytes=FRAME_BYTES,
+                # The baseline route emulates one message per pair of workers.
+                min_frame_count=self.worker_count**2 if route == "direct" else 1,
+                **encoding._asdict(),
+            )
+            for end in (sender, receiver)
+        )
+        build_error = functools.partial(build_message_error, "vectors")
+        send = TaskKernel(
+            vector_tasks.send_vectors,
+            vector_tasks.count_send_tasks,
+            send_settings,
+            build_error,
+            batches_frames=True,
+        )
+        receive = TaskKernel(
+            vector_tasks.receive_vectors,
+            vector_tasks.count_single_task,
+            receive_settings,
+            build_error,
+        )
+        messages = Messages(
+            len(peers.sources) if peers else host_count - 1,
+            "host" if peers else route,
+            priorities.frame,
+            is_all_to_all=not peers,
+            is_background=priorities.is_background,
+            sources=peers.sources if peers else (),
+        )
+        return Transfer(
+            self.add_node(f"send_{name}", sender.dependencies, send, priority=priorities.task),
+            self.add_node(f"receive_{name}", receiver.dependencies, receive, messages=messages),
         )
 
     def _order_peers(self, mesh: Mesh, route: Route) -> NDArray[np.int64]:

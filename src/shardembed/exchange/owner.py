@@ -44,6 +44,20 @@ def check_messages(is_invalid: NDArray[np.bool_], contents: str) -> None:
     check_message(int(is_invalid.argmax()) if is_invalid.any() else -1, len(is_invalid), contents)
 
 
+def count_served_rows(
+    base: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64], host_count: int
+) -> tuple[int, int]:
+    """Return the counts of requests and rows in the request message of every channel."""
+    invalid_channel, request_count, row_count = owner_kernels.count_requests(base, offsets, lengths)
+    check_message(invalid_channel, host_count, "requests")
+    if row_count > owner_kernels.MAX_SERVED_ROW_COUNT:
+        raise InvalidJobError(
+            f"One step reads {row_count} rows on one host, and the limit is "
+            f"{owner_kernels.MAX_SERVED_ROW_COUNT}. Add hosts, or lower training.batch_size."
+        )
+    return request_count, row_count
+
+
 def build_owner_index(
     routing: Routing,
     offsets: NDArray[np.int64],
@@ -53,13 +67,7 @@ def build_owner_index(
 ) -> OwnerIndex:
     """Index the request message of every channel. The result's arrays belong to `scope`."""
     base, shards, round_count = scope.arena.address, routing.owned_shards, routing.round_count
-    invalid_channel, request_count, row_count = owner_kernels.count_requests(base, offsets, lengths)
-    check_message(invalid_channel, routing.host_count, "requests")
-    if row_count > owner_kernels.MAX_SERVED_ROW_COUNT:
-        raise InvalidJobError(
-            f"One step reads {row_count} rows on one host, and the limit is "
-            f"{owner_kernels.MAX_SERVED_ROW_COUNT}. Add hosts, or lower training.batch_size."
-        )
+    request_count, row_count = count_served_rows(base, offsets, lengths, routing.host_count)
     replies = create_outgoing(scope, round_count * routing.channel_count, request_count, row_count)
     gradients = create_incoming(scope, (round_count + 1) * routing.channel_count, request_count)
     updates = create_outgoing(scope, round_count + 2, row_count, row_count)

@@ -1,7 +1,7 @@
 """Groups a host's requests by destination and round, and writes the messages that list them.
 
 A message holds, as uint32: the counts of runs, requests and rows; for each run of consecutive
-requests to one shard, the shard's local index and the request count; and the local rows of each
+requests to one shard, the shard's message index and the request count; and the local rows of each
 request, the last with LAST_ROW_FLAG. One byte per request follows, with its reply round in the low
 four bits and its gradient round in the high four. Both sides order replies and gradients by round,
 then channel, then message order, so vectors cross without any identifier.
@@ -102,7 +102,7 @@ def write_request_messages(
         if last_shards[channel] != request.shard:
             last_shards[channel], sizes[channel, 1] = request.shard, 0
             addresses[channel, 0] += 8
-            simd.store(addresses[channel, 0], np.uint32(shards[request.shard].local_index))
+            simd.store(addresses[channel, 0], np.uint32(shards[request.shard].message_index))
         sizes[channel, 1] += 1
         simd.store(addresses[channel, 0] + 4, np.uint32(sizes[channel, 1]))
         addresses[channel, 1] += 4 * request.row_count

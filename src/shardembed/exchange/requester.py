@@ -1,7 +1,7 @@
 """The requesting side of a step: what this host's samples need, and where their gradients go."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -77,6 +77,34 @@ def create_hash_slots(scope: Scope, key_count: int) -> NDArray[np.int64]:
     return slots
 
 
+def create_request_list(scope: Scope, capacity: int) -> RequestList:
+    return RequestList(
+        scope.create_array(REQUEST, capacity),
+        scope.create_array(np.int32, 2 * capacity),
+        scope.create_array(np.int32, capacity),
+        scope.create_array(np.int64, capacity),
+        np.zeros(3, np.int64),
+    )
+
+
+def write_messages(
+    shards: NDArray[Any],
+    request_list: RequestList,
+    channel_count: int,
+    scratch: NDArray[np.int64],
+    scope: Scope,
+) -> NDArray[np.int64]:
+    """Return the arena range of each channel's request message."""
+    request_count, row_count, _ = request_list.counts.tolist()
+    byte_count = MESSAGE_HEADER_BYTES * channel_count + 4 * row_count
+    messages = scope.create_array(np.uint8, byte_count + MAX_REQUEST_BYTES * request_count)
+    ranges, buffer = np.empty((channel_count, 2), np.int64), scope.arena.get_offset(messages)
+    request_messages.write_request_messages(
+        scope.arena.address, shards, request_list, buffer, ranges, scratch
+    )
+    return ranges
+
+
 def get_starts(counts: NDArray[np.int64]) -> NDArray[np.int64]:
     return np.cumsum(counts) - counts
 
@@ -99,18 +127,10 @@ class RequestBuilder:
             micro_batches, input_slices, source_ranges, request_list = self._list_requests(
                 batch, is_training, queries, scope, temporary
             )
-            request_count, row_count, use_count = request_list.counts.tolist()
+            request_count, _, use_count = request_list.counts.tolist()
             scratch = temporary.create_array(np.int64, request_count)
             channel_count, round_count = routing.channel_count, routing.round_count
-            message_bytes = MESSAGE_HEADER_BYTES * channel_count + 4 * row_count
-            messages = scope.create_array(
-                np.uint8, message_bytes + MAX_REQUEST_BYTES * request_count
-            )
-            message_ranges = np.empty((channel_count, 2), np.int64)
-            buffer = scope.arena.get_offset(messages)
-            request_messages.write_request_messages(
-                scope.arena.address, shards, request_list, buffer, message_ranges, scratch
-            )
+            message_ranges = write_messages(shards, request_list, channel_count, scratch, scope)
             replies = create_incoming(scope, round_count * channel_count, request_count)
             request_messages.arrange_replies(
                 shards,
@@ -171,16 +191,10 @@ class RequestBuilder:
         )
         input_slices = create_sum_list(scope, int(input_slice_counts.sum()) + count, source_count)
         source_ranges = np.tile(get_starts(source_counts), (2, 1))
-        has_dense_gradients = is_training and (count > 0 or routing.has_dense_relays)
+        has_dense_gradients = is_training and count > 0
         capacity = source_count + has_dense_gradients * self.trained_dense_row_count
         capacity += int(np.count_nonzero(queries.vacated_keys != requester_kernels.NO_KEY))
-        request_list = RequestList(
-            temporary.create_array(REQUEST, capacity),
-            temporary.create_array(np.int32, 2 * capacity),
-            temporary.create_array(np.int32, capacity),
-            temporary.create_array(np.int64, capacity),
-            np.zeros(3, np.int64),
-        )
+        request_list = create_request_list(temporary, capacity)
         rounds = np.arange(count) * routing.round_count // max(count, 1)
         layout = MicroBatchLayout(
             size=self.micro_batch_size,
@@ -206,7 +220,6 @@ class RequestBuilder:
                 routing.routes,
                 self.trained_dense_row_count,
                 self.dense_sums,
-                routing.sends_dense_block,
                 routing.round_count,
                 request_list,
             )

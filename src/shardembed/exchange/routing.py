@@ -5,9 +5,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Job, Route
 from shardembed.exchange.owner_kernels import OWNED_SHARD
+from shardembed.exchange.relay_routing import RelayRouting
 from shardembed.exchange.replica_kernels import RUNNING_CHECKSUM
 from shardembed.exchange.routing_kernels import SHARD_DESCRIPTOR, TABLE_DESCRIPTOR, Routes
 from shardembed.jit.records import build_record
@@ -30,6 +30,9 @@ def describe_shard(shard: Shard, channel: int, local_index: int, weights: int) -
         SHARD_DESCRIPTOR,
         channel=channel,
         local_index=local_index,
+        message_index=local_index,
+        group_shard=0,
+        group_row=0,
         column_start=shard.column_start,
         column_count=shard.column_count,
         weights=weights,
@@ -38,7 +41,11 @@ def describe_shard(shard: Shard, channel: int, local_index: int, weights: int) -
 
 
 class Routing:
-    """A channel is one route to one host. The dense table's replica begins the replica block."""
+    """A channel is one route to one host. The dense table's replica begins the replica block.
+
+    The channels of the grid lead to relays, which include this host. One more channel, the last,
+    then has the requests for this host's own shards on that route.
+    """
 
     def __init__(
         self,
@@ -54,14 +61,9 @@ class Routing:
         self.round_count = min(plan.round_count, MAX_ROUND_COUNT)
         self.route_names = list_routes(plan)
         self.relocation_route_index = self.route_names.index(plan.relocation_route)
-        self.channel_count = len(self.route_names) * plan.host_count
+        has_relays = "grid" in self.route_names and plan.host_count > 1
+        self.channel_count = len(self.route_names) * plan.host_count + has_relays
         self.is_local_channel = np.arange(self.channel_count) % plan.host_count == host_index
-        self.has_dense_relays = plan.control_route == "grid" and plan.host_count > 1
-        # Per row block, whether this host sends dense gradients to the owner, or is the owner.
-        self.sends_dense_block = np.ones(len(plan.dense_table.hosts), bool)
-        if self.has_dense_relays:
-            column = HostGrid(plan.host_count).get_column_hosts(host_index)
-            self.sends_dense_block = np.isin(plan.dense_table.hosts, column)
         self.features = build_feature_arrays(job)
         replica_sizes = [
             layout.width * (layout.row_count if table.is_replicated else len(table.hot_rows))
@@ -75,7 +77,13 @@ class Routing:
         for pool in store.relocation_pools:
             store.populate_shard(pool)
         tables, positions = self._build_table_routes(replica_sizes)
-        self.routes = Routes(tables, self._build_shard_routes(), positions)
+        shards, descriptors = self._build_shard_routes()
+        self.routes, self.relay = Routes(tables, descriptors, positions), None
+        if has_relays:
+            first = self.route_names.index("grid") * plan.host_count
+            last = self.channel_count - 1
+            self.relay = RelayRouting(plan, host_index, shards, descriptors, first, last)
+            self.is_local_channel[[first + host_index, last]] = False, True
         self.owned_shards = np.array(
             [self._describe_owned_shard(local) for local in self.held_shards], OWNED_SHARD
         )
@@ -120,8 +128,8 @@ class Routing:
             record["is_frozen"] = layout.is_frozen
         return records, np.array(positions, np.int64)
 
-    def _build_shard_routes(self) -> NDArray[Any]:
-        records, shard_counts = [], [0] * self.host_count
+    def _build_shard_routes(self) -> tuple[list[Shard], NDArray[Any]]:
+        shards, records, shard_counts = [], [], [0] * self.host_count
         for host, shard in self.plan.iterate_shards():
             route = self.plan.tables[shard.table_index].route
             is_dense = shard.table_index == self.plan.dense_table_index
@@ -130,6 +138,7 @@ class Routing:
             shard_counts[host] += 1
             if host == self.host_index:
                 weights = self.store.arena.get_offset(self.store.shards[local_index].weights)
+            shards.append(shard)
             records.append(describe_shard(shard, channel, local_index, weights))
         pools = [item for item in self.slots.ranges if item.is_pool] if self.slots else []
         for pool in pools:
@@ -137,12 +146,14 @@ class Routing:
             if pool.host_index == self.host_index:
                 weights = self.store.arena.get_offset(self.held_shards[pool.local_index].weights)
             channel = self.relocation_route_index * self.host_count + pool.host_index
+            shards.append(pool.shard)
             records.append(describe_shard(pool.shard, channel, pool.local_index, weights))
         descriptors = np.array(records, SHARD_DESCRIPTOR)
+        descriptors["group_shard"] = np.arange(len(descriptors))
         if self.slots:
             arrays = self.slots.arrays
             descriptors["first_slot"][arrays.range_shards] = arrays.range_starts[:-1]
-        return descriptors
+        return shards, descriptors
 
     def _describe_owned_shard(self, local: LocalShard) -> tuple[float, ...]:
         shard, table = local.shard, self.plan.tables[local.shard.table_index]

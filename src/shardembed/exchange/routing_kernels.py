@@ -42,11 +42,15 @@ SHARD_DESCRIPTOR = np.dtype(
     [
         (name, np.int64)
         for name in (
-            "channel",  # The index of the route times the host count, plus the owning host.
+            "channel",  # The index of the route times the host count, plus the owner or relay.
             "local_index",  # Among the shards of the owning host.
+            "message_index",  # It names the shard in a request: its local index, or "group_shard".
+            # The first shard of its group, and its first row there. See relay_routing.py.
+            "group_shard",
+            "group_row",
             "column_start",
             "column_count",
-            "weights",  # The arena offset if this host is the owner, or -1.
+            "weights",  # The arena offset if this host reads the rows in place, or -1.
             "first_slot",  # Of a relocated shard or a pool. See storage/slots.py.
         )
     ]

@@ -1,14 +1,11 @@
-"""The task kernels that write a host's rows: updates, moved rows, and a relay's dense sums."""
+"""The task kernels that write a host's rows: updates and moved rows."""
 
 import numpy as np
 
-from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.engine.kernels.state import INSTANCE, TASK_FINISHED, WORKER, set_task_resumable
 from shardembed.engine.kernels.tasks import get_engine, locate_settings
 from shardembed.exchange.sums import (
-    add_sources,
     get_task_range,
-    open_sources,
     update_rows,
     write_sums,
 )
@@ -20,7 +17,6 @@ from shardembed.exchange.task_arguments import (
     view_array,
     view_sums,
 )
-from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record, view_record
 from shardembed.numerics.optimizers import UPDATE_RULE
@@ -87,16 +83,4 @@ def install_row_group(worker_address: int) -> int:
     base, scratch, sums, references, start, stop = select_task_sums(worker)
     row_bit_count = int(np.int64(0))  # Moves are exact. A literal 0 would compile the kernel again.
     write_sums(base, scratch, sums, references, start, stop, base, row_bit_count)
-    return TASK_FINISHED
-
-
-@kernel
-def reduce_dense_group(worker_address: int) -> int:
-    """Write each sum as float64 to the arena offset that is the target of the next sum."""
-    base, _, sums, references, start, stop = select_task_sums(view_record(worker_address, WORKER))
-    sources, width = open_sources(base, sums, references, stop), np.int64(DENSE_ROW_WIDTH)
-    for index in range(start, stop):
-        first, last = np.int64(sums.starts[index]), np.int64(sums.starts[index + 1])
-        target = base + sums.targets[index + 1]
-        add_sources(simd.get_narrow_lanes(), sources, first, last, width, target)
     return TASK_FINISHED

@@ -13,6 +13,7 @@ from shardembed.config.tables import COLUMN_BLOCK_WIDTH, ROW_KEY_BITS
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
 from shardembed.jit.simd import WIDE_LANE_COUNT
+from shardembed.jit.system_calls import call_mempcpy
 from shardembed.jit.unsigned_views import view_unsigned
 from shardembed.numerics.codec import (
     ABSENT_HEADER,
@@ -217,8 +218,14 @@ def encode_sum(
 ) -> int:
     is_packed, min_bit_count, row_bit_count = encoding
     prefetch_range(target + TARGET_PREFETCH_BYTES, 4 * width)
-    source = scratch
-    if stop - start == 1 and get_source(sources, start)[1] == FLOAT32_HEADER:
+    source, header = scratch, get_source(sources, start)[1]
+    if stop - start == 1 and simd.load_scalar(sources.sources + 8 * start, np.int64) < 0:
+        # A relay copies a received vector, unless that is a partial sum that it must round.
+        size = get_encoded_size(header, width)
+        if size <= 8 * width and (has_block_exponents(header) or not is_finished):
+            call_mempcpy(target, read_source(sources, start, width)[0], size)
+            return header
+    if stop - start == 1 and header == FLOAT32_HEADER:
         source = read_source(sources, start, width)[0]
     else:
         add_sources(lanes, sources, start, stop, width, scratch)

@@ -6,7 +6,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shardembed.config.job import Route
-from shardembed.planner.cost.access_profile import AccessProfile, get_plan_setting
+from shardembed.planner.cost.access_profile import (
+    MIN_GRID_HOST_COUNT,
+    AccessProfile,
+    get_plan_setting,
+)
 from shardembed.planner.cost.estimate import CostModel, Estimate
 from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
 from shardembed.planner.options import divide_range
@@ -15,8 +19,6 @@ from shardembed.storage.plan import MAX_ROUND_COUNT, Plan, TablePlan
 ROUND_COUNTS = (1, 2, 3, 4, 6, 8)
 # A further round must save this share of a step: its smaller tasks and frames are less efficient.
 MIN_ROUND_GAIN = 0.004
-# With fewer hosts a grid saves less than half of the messages.
-MIN_GRID_HOST_COUNT = 9
 # The grid must be predicted to gain this much as the control route of tables on other routes. The
 # model omits the wait of each second hop behind their vectors. See journal/grid-relays.md.
 MIN_GRID_CONTROL_GAIN = 0.1

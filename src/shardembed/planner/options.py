@@ -8,11 +8,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Sharding
 from shardembed.config.tables import COLUMN_BLOCK_WIDTH
 from shardembed.errors import InvalidJobError
 from shardembed.numerics.rows import choose_row_multiplier
 from shardembed.planner.cost.access_profile import (
+    LOOKUPS,
     AccessProfile,
     BoolArray,
     FloatArray,
@@ -28,7 +30,8 @@ UNASSIGNED = -1
 ALL_ROWS = -1
 MAX_SHARD_ROW_COUNT = 2**31 - 1
 COLUMN_BLOCK_COUNTS = (1, 2, 3, 4, 8, 16)
-HOT_ROW_COUNTS = (0, 1, 8, 64, ALL_ROWS)
+HOT_ROW_COUNTS: tuple[int, ...] = (0, 1, 8, 64, ALL_ROWS)
+GRID_ROW_BLOCK_COUNTS = (5, 7, 10, 14, 20, 28)
 # The share of the memory that is left by the shards that replicas may use unless they are forced.
 REPLICA_MEMORY_FRACTION = 0.25
 # Replicas add a search to each lookup and a check to each commit, so they must save this fraction.
@@ -39,6 +42,8 @@ PREFERENCE_WEIGHT = 1e-3
 LARGE_SHARD_FRACTION = 0.25
 # The work of a table's column shards together, relative to that of the whole table, at most.
 SPLIT_OVERHEAD_FACTOR = 1.8
+MAX_FILL_FRACTION = 0.9
+MIN_BAG_LENGTH = 1.5
 SHARD_COUNT_WEIGHT = 1e-6
 LIMIT_WEIGHT = 1e3
 MIN_STEP_SECONDS = 1e-3
@@ -54,6 +59,9 @@ class Strategy(NamedTuple):
     allows_column_splits: bool = True
     # Unless they are frozen or forced.
     allows_replicas: bool = False
+    # If set, the limit for pooled bags, whose cuts add partial sums. Such a shard may also take
+    # most of a host's memory, since the grid's placement begins with them.
+    max_pooled_fraction: float | None = None
 
 
 class Options(NamedTuple):
@@ -113,13 +121,19 @@ def match_plan_settings(profile: AccessProfile, tables: Sequence[TablePlan]) -> 
     return bool(matches.all())
 
 
-def enumerate_options(profile: AccessProfile, retained: Sequence[TablePlan] = ()) -> Options:
+def enumerate_options(
+    profile: AccessProfile, retained: Sequence[TablePlan] = (), is_for_grid: bool = False
+) -> Options:
     """List the options that the job allows. With `retained`, each table keeps that cut."""
     host_count = profile.host_count
     check_row_limits(profile)
     row_choices = {min(base << shift, host_count) for base in (1, 3) for shift in range(20)}
     column_choices = [count for count in COLUMN_BLOCK_COUNTS if count <= max(host_count, 1)]
-    choices = itertools.product((0, 1), sorted(row_choices), column_choices, HOT_ROW_COUNTS)
+    hot_choices = HOT_ROW_COUNTS
+    if is_for_grid:  # Relays deduplicate hot rows, and each row block adds partial sums.
+        hot_choices = (0, ALL_ROWS)
+        row_choices |= {min(count, host_count) for count in GRID_ROW_BLOCK_COUNTS}
+    choices = itertools.product((0, 1), sorted(row_choices), column_choices, hot_choices)
     pooled, rows, columns, hot = np.array(list(choices)).T
     row_counts = profile.row_counts[:, None]
     is_valid = (rows * columns <= max(host_count, 4)) & (rows <= row_counts)
@@ -180,36 +194,42 @@ def compute_link_weight(profile: AccessProfile, loads: ShardLoads) -> float:
     return float(np.clip(weight, MIN_RESOURCE_WEIGHT, 1 - MIN_RESOURCE_WEIGHT))
 
 
+def compute_option_loads(profile: AccessProfile, options: Options) -> ShardLoads:
+    """Return the load of the widest shard of each option."""
+    tables = options.table_indices
+    hot_sums = np.pad(profile.hot_access_counts.cumsum(axis=0), ((1, 0), (0, 0)))
+    starts = profile.hot_row_starts[tables]
+    totals = profile.access_counts[tables]
+    replicated = hot_sums[starts + np.maximum(options.hot_row_counts, 0)] - hot_sums[starts]
+    replicated = np.where((options.hot_row_counts == ALL_ROWS)[:, None], totals, replicated)
+    block_counts = np.ceil(profile.widths[tables] / COLUMN_BLOCK_WIDTH)
+    widest = np.ceil(block_counts / options.column_block_counts) * COLUMN_BLOCK_WIDTH
+    shapes = ShardShapes(
+        table_indices=tables,
+        is_pooled=options.is_pooled,
+        row_counts=np.ceil(profile.row_counts[tables] / options.row_block_counts),
+        column_counts=np.minimum(widest, profile.widths[tables]),
+        column_block_counts=options.column_block_counts,
+        sharded_counts=np.maximum(totals - replicated, 0) / options.row_block_counts[:, None],
+        replicated_counts=replicated / options.row_block_counts[:, None],
+        relocated_fractions=np.zeros(len(tables)),
+    )
+    return compute_shard_loads(profile, shapes, profile.job.plan.packing is not False)
+
+
 @dataclass(frozen=True, eq=False)
 class OptionCosts:
     """Prices options by their share of the step time, assuming a balanced placement."""
 
     profile: AccessProfile
     options: Options
+    is_for_grid: bool = False  # Whether the tables are expected to take the grid route.
 
     @cached_property
     def loads(self) -> ShardLoads:
-        """The load of the widest shard of each option."""
-        profile, options = self.profile, self.options
-        tables = options.table_indices
-        hot_sums = np.pad(profile.hot_access_counts.cumsum(axis=0), ((1, 0), (0, 0)))
-        starts = profile.hot_row_starts[tables]
-        totals = profile.access_counts[tables]
-        replicated = hot_sums[starts + np.maximum(options.hot_row_counts, 0)] - hot_sums[starts]
-        replicated = np.where((options.hot_row_counts == ALL_ROWS)[:, None], totals, replicated)
-        block_counts = np.ceil(profile.widths[tables] / COLUMN_BLOCK_WIDTH)
-        widest = np.ceil(block_counts / options.column_block_counts) * COLUMN_BLOCK_WIDTH
-        shapes = ShardShapes(
-            table_indices=tables,
-            is_pooled=options.is_pooled,
-            row_counts=np.ceil(profile.row_counts[tables] / options.row_block_counts),
-            column_counts=np.minimum(widest, profile.widths[tables]),
-            column_block_counts=options.column_block_counts,
-            sharded_counts=np.maximum(totals - replicated, 0) / options.row_block_counts[:, None],
-            replicated_counts=replicated / options.row_block_counts[:, None],
-            relocated_fractions=np.zeros(len(tables)),
-        )
-        return compute_shard_loads(profile, shapes, profile.job.plan.packing is not False)
+        """The load of the widest shard of each option, as its owner sees it."""
+        profile = self.profile.relay_profile if self.is_for_grid else self.profile
+        return compute_option_loads(profile, self.options)
 
     @cached_property
     def shard_counts(self) -> IntArray:
@@ -217,7 +237,19 @@ class OptionCosts:
 
     @cached_property
     def link_bytes(self) -> FloatArray:
+        """The bytes on the owner's link for each shard."""
         return compute_link_bytes(self.profile, self.loads)
+
+    @cached_property
+    def relay_bytes(self) -> FloatArray:
+        """Each shard's part of the bytes between relays and requesters, and of forwarded ones."""
+        options, width = self.options, HostGrid(self.profile.host_count).width
+        if not self.is_for_grid:
+            return np.zeros(len(options.table_indices))
+        group_counts = -(-options.row_block_counts // width)
+        loads = compute_option_loads(self.profile, options._replace(row_block_counts=group_counts))
+        requested_bytes = loads.reply_bytes + loads.gradient_bytes + loads.id_bytes
+        return (requested_bytes + loads.block_sum_bytes) * group_counts / options.row_block_counts
 
     @cached_property
     def replica_bytes(self) -> FloatArray:
@@ -235,7 +267,7 @@ class OptionCosts:
     @cached_property
     def baseline(self) -> IntArray:
         """The options with the fewest bytes among those with the smallest replicas."""
-        total_bytes = (self.link_bytes + 1) * self.shard_counts
+        total_bytes = (self.link_bytes + self.relay_bytes + 1) * self.shard_counts
         return self.select_cheapest(total_bytes + self.replica_bytes * total_bytes.max())
 
     @cached_property
@@ -256,21 +288,29 @@ class OptionCosts:
         owner_costs = work_price * loads.owner_seconds
         other_seconds = loads.requester_seconds + self.link_bytes * profile.byte_cpu_seconds
         shard_costs = link_costs + owner_costs + work_price * other_seconds
+        shard_costs += self.link_weight * self.relay_bytes / profile.link_rates.mean()
         costs = shard_costs * self.shard_counts / profile.host_count
         costs *= np.where(options.hot_row_counts == 0, 1, 1 + MIN_REPLICA_GAIN)
         step_cost = costs[self.baseline].sum() + MIN_STEP_SECONDS
         costs += SHARD_COUNT_WEIGHT * step_cost * self.shard_counts
         stored_bytes = self.baseline_loads.stored_bytes.sum()
         memory_costs = step_cost * loads.stored_bytes / (stored_bytes / profile.host_count)
+        has_bags = profile.access_counts[:, LOOKUPS] > MIN_BAG_LENGTH * profile.vector_counts
+        is_large = options.is_pooled & has_bags[options.table_indices]
+        is_large &= strategy.max_pooled_fraction is not None
+        max_fractions = np.where(
+            is_large, strategy.max_pooled_fraction or 0, strategy.max_shard_fraction
+        )
         for values, weight in ((link_costs, 1), (owner_costs, 1), (memory_costs, MEMORY_WEIGHT)):
             host_mean = (values * self.shard_counts)[self.baseline].sum() / profile.host_count
-            costs += weight * np.maximum(values - strategy.max_shard_fraction * host_mean, 0)
+            costs += weight * np.maximum(values - max_fractions * host_mean, 0)
             excess = np.maximum(values - PREFERRED_SHARD_FRACTION * host_mean, 0)
             costs += PREFERENCE_WEIGHT / profile.host_count * excess
 
         capacities = np.maximum(compute_shard_capacities(profile, self.baseline_loads, 0), 1)
         free_fraction = max(1 - stored_bytes / capacities.sum(), 0.05)
-        max_shard_bytes = np.median(capacities) * min(0.95, 2 * free_fraction)
+        fill_fractions = np.where(is_large, MAX_FILL_FRACTION, min(0.95, 2 * free_fraction))
+        max_shard_bytes = np.median(capacities) * fill_fractions
         replica_budget = REPLICA_MEMORY_FRACTION * free_fraction * capacities.min()
         # Replicas of a frozen table need no updates, so the frozen tables share the whole budget.
         is_frozen = profile.is_frozen[options.table_indices]
@@ -325,6 +365,7 @@ class OptionCosts:
                     # Also with one row block, since commit files are indexed by position.
                     row_multiplier=choose_row_multiplier(layout.row_count),
                     scheme="pooled" if is_pooled else "dedup",
+                    route="grid" if self.is_for_grid else "host",
                     is_replicated=hot_row_count == ALL_ROWS,
                     hot_rows=tuple(sorted(hot_rows)),
                 )

@@ -9,10 +9,18 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.planner.cost import memory
-from shardembed.planner.cost.access_profile import AccessProfile, BoolArray, IntArray
-from shardembed.planner.cost.loads import build_shard_shapes, compute_shard_loads, get_shard_hosts
+from shardembed.planner.cost.access_profile import AccessProfile, BoolArray, FloatArray, IntArray
+from shardembed.planner.cost.loads import (
+    ShardLoads,
+    build_shard_shapes,
+    compute_shard_loads,
+    get_shard_hosts,
+)
+from shardembed.planner.cost.relays import compute_owner_loads, compute_relayed_bytes
 from shardembed.planner.cost.step_time import compute_dense_seconds
+from shardembed.planner.grid_placement import find_host_run, is_pooled_by_relays, iterate_shard_runs
 from shardembed.planner.options import (
     MAX_SHARD_ROW_COUNT,
     MEMORY_WEIGHT,
@@ -39,6 +47,8 @@ MAX_CANDIDATE_COUNT = 256
 RECEIVED_BYTES_WEIGHT = 0.1
 # A shorter transfer is not worth a split or an imbalance.
 MIN_TRANSFER_SECONDS = 0.25
+# The resource of the replies that the relays of a grid row send on.
+RELAYED = 6
 
 
 class Placement:
@@ -56,7 +66,16 @@ class Placement:
         is_recovery: bool = False,
     ) -> None:
         shapes = build_shard_shapes(profile, tables, relocation_pool_row_count)
-        loads = compute_shard_loads(profile, shapes, profile.job.plan.packing is not False)
+        is_packed = profile.job.plan.packing is not False
+        loads = owner_loads = compute_shard_loads(profile, shapes, is_packed)
+        is_on_grid = np.array([table.route == "grid" for table in tables])[shapes.table_indices]
+        # Such a shard stays in its row of the grid.
+        self.is_grouped = np.array(list(map(is_pooled_by_relays, tables)))[shapes.table_indices]
+        relayed_bytes = np.zeros(len(is_on_grid))
+        if is_on_grid.any():
+            merged = compute_owner_loads(profile, tables, relocation_pool_row_count, is_packed)
+            owner_loads = ShardLoads._make(np.where(is_on_grid, merged, loads))
+            relayed_bytes = compute_relayed_bytes(profile, shapes, self.is_grouped) * is_on_grid
         link_weight = link_weight or compute_link_weight(profile, loads)
         shard_hosts = get_shard_hosts(tables)
         self.tables, self.shapes, self.loads = tables, shapes, loads
@@ -65,6 +84,7 @@ class Placement:
         # Cutting such a shard by rows adds no traffic, wherever the parts go.
         self.is_divisible = ~shapes.is_pooled & (shapes.column_block_counts == 1)
         self.is_divisible &= profile.table_settings["sharding"][self.table_indices, 0] == "auto"
+        self.grid_width = HostGrid(profile.host_count).width
         self.shard_bytes = loads.stored_bytes + memory.compute_owner_buffer_bytes(profile, loads)
         self.free_bytes = memory.compute_shard_capacities(
             profile, loads, memory.compute_copy_bytes(profile, tables, relocation_pool_row_count)
@@ -74,12 +94,13 @@ class Placement:
         trained_rows = shapes.row_counts * profile.trained_fractions[self.table_indices]
         sizes = np.stack(
             [
-                loads.reply_bytes + loads.replica_update_bytes * profile.host_count,
-                loads.gradient_bytes + loads.id_bytes,
-                loads.owner_seconds,
+                owner_loads.reply_bytes + loads.replica_update_bytes * profile.host_count,
+                owner_loads.gradient_bytes + owner_loads.id_bytes,
+                owner_loads.owner_seconds,
                 self.shard_bytes,
                 loads.relocated_bytes,
                 shapes.relocated_fractions * trained_rows,
+                relayed_bytes,
                 loads.value_bytes * (shard_hosts == UNASSIGNED) * is_recovery,
             ],
             axis=1,
@@ -97,11 +118,22 @@ class Placement:
         capacities[:, :2] = profile.link_shares[:, None]
         capacities[:, 2] = profile.worker_counts * profile.cpu_speeds
         capacities[:, 3] = np.maximum(self.free_bytes, 1)
-        secondary_weights = (MEMORY_WEIGHT, *[RELOCATION_WEIGHT] * 2, RECEIVED_BYTES_WEIGHT)
+        secondary_weights = (
+            MEMORY_WEIGHT,
+            *[RELOCATION_WEIGHT] * 2,
+            link_weight,
+            RECEIVED_BYTES_WEIGHT,
+        )
         self.resource_weights = np.array(
             [link_weight, link_weight, 1 - link_weight, *secondary_weights]
         )
         self.weights = self.resource_weights * capacities.mean(axis=0) / capacities
+
+        # All hosts of a grid row share the bytes that they relay, so one shard adds less to each.
+        self.curvatures = self.weights.copy()
+        self.curvatures[:, RELAYED] /= self.grid_width
+        self._host_sizes = self.sizes * (np.arange(sizes.shape[1]) != RELAYED)
+        self._row_sizes = self.sizes[:, RELAYED].tolist()
 
         self.hosts = np.full(len(sizes), UNASSIGNED)
         self.table_shard_counts = np.zeros((profile.table_count, profile.host_count), np.int32)
@@ -116,10 +148,36 @@ class Placement:
     def move_shard(self, shard: int, destination: int) -> None:
         for host, sign in ((self.hosts[shard], -1), (destination, 1)):
             if host != UNASSIGNED:
-                self.totals[host] += sign * self.sizes[shard]
+                self.totals[host] += sign * self._host_sizes[shard]
+                if size := self._row_sizes[shard]:
+                    row = self.totals[host - host % self.grid_width :][: self.grid_width, RELAYED]
+                    row += sign * size / len(row)
                 self.free_bytes[host] -= sign * self.shard_bytes[shard]
                 self.table_shard_counts[self.table_indices[shard], host] += sign
         self.hosts[shard] = destination
+
+    def compute_host_costs(self, shard: int) -> FloatArray:
+        size = self.sizes[shard]
+        costs = (self.weights * self.totals) @ (2 * size) + self.curvatures @ size**2
+        return costs + COLOCATION_PENALTY * self.table_shard_counts[self.table_indices[shard]]
+
+    def assign_shard_groups(self) -> None:
+        """Put the shards of each unassigned table that relays pool on runs of hosts that fit."""
+        width, runs, first_shard = self.grid_width, list[IntArray](), 0
+        for table in self.tables:
+            stop = first_shard + len(table.hosts)
+            if is_pooled_by_relays(table) and (self.hosts[first_shard:stop] == UNASSIGNED).all():
+                runs += iterate_shard_runs(table, first_shard, width)
+            first_shard = stop
+        row_starts = np.arange(0, len(self.totals), width)
+        for shards in sorted(runs, key=len, reverse=True):
+            costs = self.compute_host_costs(shards[0])
+            row_costs = np.add.reduceat(costs % COLOCATION_PENALTY, row_starts)
+            row_costs /= np.diff(row_starts, append=len(costs))
+            fits = self.free_bytes >= self.shard_bytes[shards].max()
+            hosts = find_host_run(costs, fits, row_costs, width, len(shards))
+            for shard, host in zip(shards.tolist(), hosts or (), strict=False):
+                self.move_shard(shard, host)
 
     def assign_shards(self, by_memory: bool) -> None:
         """Put each unassigned shard that fits, largest first, where it adds the least cost."""
@@ -127,12 +185,9 @@ class Placement:
         load_fractions = (self.sizes * np.sqrt(self.resource_weights)).max(axis=1)
         priorities = memory_fractions if by_memory else np.maximum(load_fractions, memory_fractions)
         order = np.argsort(-priorities, kind="stable")
+        self.assign_shard_groups()
         for shard in order[self.hosts[order] == UNASSIGNED].tolist():
-            size = self.sizes[shard]
-            costs = (self.weights * (2 * self.totals + size)) @ size
-            costs += COLOCATION_PENALTY * self.table_shard_counts[self.table_indices[shard]]
-            if by_memory:
-                costs = -self.free_bytes
+            costs = -self.free_bytes if by_memory else self.compute_host_costs(shard)
             fits = self.free_bytes >= self.shard_bytes[shard]
             host = int(np.where(fits, costs, np.inf).argmin())
             if fits[host]:
@@ -197,7 +252,7 @@ class Placement:
         # Sending d = outgoing - incoming to a host adds slope * d + curvature * d**2.
         marginals = self.weights * self.totals
         slopes = 2 * (marginals[hosts] - marginals[source])
-        curvatures = self.weights[hosts] + self.weights[source]
+        curvatures = self.curvatures[hosts] + self.curvatures[source]
         changes = (
             outgoing_sizes @ (slopes - 2 * curvatures * incoming_sizes).T
             + outgoing_sizes**2 @ curvatures.T
@@ -205,6 +260,11 @@ class Placement:
         )
         net_bytes = outgoing_bytes - incoming_bytes
         is_allowed = (net_bytes <= self.free_bytes[hosts]) & (-net_bytes <= self.free_bytes[source])
+        is_other_row = hosts // self.grid_width != source // self.grid_width
+        is_allowed &= ~(self.is_grouped[outgoing, None] & is_other_row)
+        is_allowed[:, : len(incoming)] &= ~(
+            self.is_grouped[incoming] & is_other_row[: len(incoming)]
+        )
         # The shards of any other table stay on as many hosts as possible.
         counts = self.table_shard_counts
         outgoing_tables, incoming_tables = (

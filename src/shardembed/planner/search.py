@@ -18,6 +18,7 @@ from shardembed.planner.feasibility import (
     create_placement_error,
     find_disk_error,
 )
+from shardembed.planner.grid_placement import list_grid_choices
 from shardembed.planner.migration import repair_plan, retain_plan
 from shardembed.planner.options import OptionCosts, Strategy, enumerate_options
 from shardembed.planner.placement import (
@@ -41,6 +42,11 @@ STRATEGIES = (
     Strategy(max_shard_fraction=0.8, allows_replicas=True),
     Strategy(max_shard_fraction=0.8, allows_column_splits=False),
     Strategy(max_shard_fraction=2.0, allows_column_splits=False),
+)
+GRID_STRATEGIES = (
+    Strategy(max_shard_fraction=0.35, max_pooled_fraction=1.2),
+    Strategy(max_shard_fraction=0.5, max_pooled_fraction=1.0),
+    Strategy(max_shard_fraction=0.8),
 )
 # The first swaps gain the most, and only the best candidate gets more.
 CANDIDATE_SWAP_COUNT = 20
@@ -118,7 +124,7 @@ def level_traffic(costs: OptionCosts, result: PlanResult) -> PlanResult:
 
 
 def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]:
-    for strategy in STRATEGIES:
+    for strategy in GRID_STRATEGIES if costs.is_for_grid else STRATEGIES:
         choices = costs.choose_options(strategy)
         yield choices
         for min_fraction in MIN_LEFTOVER_FRACTIONS if is_thorough else ():
@@ -129,17 +135,20 @@ def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]
 
 def search_best_plan(profile: AccessProfile, is_quick: bool = False) -> PlanResult:
     """Return the best plan of all strategies, or with `is_quick` the first one that fits."""
-    costs = OptionCosts(profile, enumerate_options(profile))
-    check_total_memory(costs)
     is_thorough = not is_quick and 1 < profile.host_count <= MAX_REFINED_HOST_COUNT
-    outcomes: dict[bytes, PlanResult | InfeasiblePlanError] = {}
-    for choices in iterate_choices(costs, is_thorough):
-        if choices.tobytes() not in outcomes:
-            outcome = outcomes[choices.tobytes()] = place_choices(costs, choices)
-            if is_quick and isinstance(outcome, PlanResult):
-                return add_relocation(profile, outcome, costs.link_weight)
-    if results := [outcome for outcome in outcomes.values() if isinstance(outcome, PlanResult)]:
-        best = min(results, key=compute_score)
+    outcomes: dict[tuple[OptionCosts, bytes], PlanResult | InfeasiblePlanError] = {}
+    for is_for_grid in list_grid_choices(profile):
+        costs = OptionCosts(profile, enumerate_options(profile, (), is_for_grid), is_for_grid)
+        check_total_memory(costs)
+        for choices in iterate_choices(costs, is_thorough):
+            if (key := (costs, choices.tobytes())) not in outcomes:
+                outcome = outcomes[key] = place_choices(costs, choices)
+                if is_quick and isinstance(outcome, PlanResult):
+                    return add_relocation(profile, outcome, costs.link_weight)
+    if results := [
+        (key[0], each) for key, each in outcomes.items() if isinstance(each, PlanResult)
+    ]:
+        costs, best = min(results, key=lambda result: compute_score(result[1]))
         best = level_traffic(costs, best) if profile.host_count > 1 else best
         return add_relocation(profile, best, costs.link_weight)
     errors = [error for error in outcomes.values() if isinstance(error, InfeasiblePlanError)]
@@ -149,7 +158,8 @@ def search_best_plan(profile: AccessProfile, is_quick: bool = False) -> PlanResu
 def revise_schemes(profile: AccessProfile, plan: Plan) -> list[TablePlan]:
     """Choose each table's scheme and replicas again, which moves no shard."""
     tables = plan.embedding_tables
-    costs = OptionCosts(profile, enumerate_options(profile, tables))
+    is_for_grid = all(table.route == "grid" for table in tables)
+    costs = OptionCosts(profile, enumerate_options(profile, tables, is_for_grid), is_for_grid)
     return [
         replace(
             old,

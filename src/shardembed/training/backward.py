@@ -15,8 +15,7 @@ from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.errors import NumericError
-from shardembed.exchange.dense_relays import DenseRelays
-from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer, gather_words
+from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.gradient_exponents import adapt_exponents
 from shardembed.training import priorities
@@ -25,10 +24,11 @@ from shardembed.training.deferred_products import DeferredProducts
 from shardembed.training.forward import ModelNodes
 from shardembed.training.hooks import CommitFlags
 from shardembed.training.indexing import IndexNodes
-from shardembed.training.load_balancing import DELAY_WORD_COUNT, LoadBalancer
+from shardembed.training.load_balancing import LoadBalancer
 from shardembed.training.micro_batches import GradientSums, compute_gradients
 from shardembed.training.samples import StepInput
-from shardembed.training.summary import FLAG_COUNT, StepSummary, encode_summary, merge_summaries
+from shardembed.training.summary import FLAG_COUNT, StepSummary
+from shardembed.training.summary_nodes import SummaryNodes
 
 
 class GradientState(NamedTuple):
@@ -43,7 +43,6 @@ class GradientState(NamedTuple):
     sums: GradientSums
     compiled_model: CompiledModelNodes | None
     deferred_products: DeferredProducts | None
-    dense_relays: DenseRelays | None
     balancer: LoadBalancer | None
     redo_flag: int
     pause_flag: int
@@ -72,18 +71,17 @@ class AttemptNodes:
         for round_index, finished in enumerate(model_rounds):
             lists = ("gradients", index.gradients, round_index, priorities.GRADIENTS)
             self.rounds.append(graph.add_round(*lists, started, [finished], self.rounds))
-        summarized = graph.add_node("send_summary", [summed, state.marked], self._send_summary)
-        # The summary shares a system call with the first frame of the dense gradients.
-        messages = graph.expect_all_hosts(priorities.SUMMARY.frame, is_deferred=True)
-        self.decided = graph.add_node(
-            "decide_step", [summarized], self._decide_step, messages=messages
+        self.summaries = SummaryNodes(
+            graph,
+            [summed, state.marked],
+            1 + FLAG_COUNT + len(state.exponents),
+            self._take_summary,
+            self._decide_step,
+            state.balancer,
         )
-        priority = priorities.DENSE_GRADIENTS
-        if relays := state.dense_relays:
-            self.dense = relays.add_hops(graph, index.gradients, priority, started, summarized)
-        else:
-            dense = ("dense_gradients", index.gradients, len(inputs), 0, priority)
-            self.dense = graph.add_all_to_all(*dense, started, [summarized], is_dense=True)
+        summarized, self.decided = self.summaries.sent, self.summaries.decided
+        dense = ("dense_gradients", index.gradients, len(inputs), 0, priorities.DENSE_GRADIENTS)
+        self.dense = graph.add_all_to_all(*dense, started, [summarized], is_dense=True)
 
     def add_clearing(self, graph: ExchangeGraph, dependencies: Dependencies) -> Node:
         return graph.add_node(
@@ -136,7 +134,7 @@ class AttemptNodes:
         )
         sums.dense_sums[start:stop].view(np.uint8).fill(0)
 
-    def _send_summary(self, task: Task) -> None:
+    def _take_summary(self, task: Task) -> StepSummary:
         sums = self._state.sums
         summary = StepSummary(
             loss_sum=sums.loss_sums.sum(),
@@ -145,26 +143,12 @@ class AttemptNodes:
         )
         sums.magnitudes.fill(0)
         sums.loss_sums.fill(0)
-        words = encode_summary(summary)
-        if balancer := self._state.balancer:
-            delays = balancer.get_summary_words()
-            messages = task.scope.create_array(
-                np.float64, len(delays), len(words) + DELAY_WORD_COUNT
-            )
-            messages[:, : len(words)], messages[:, len(words) :] = words, delays
-            task.scatter_array(
-                self.decided, messages, messages.shape[1] * np.arange(len(delays) + 1)
-            )
-        else:
-            task.broadcast_array(self.decided, words)
+        return summary
 
     def _decide_step(self, task: Task) -> StepOutcome:
         state = self._state
         step_input: StepInput = task.get_result(state.indexing.input)
-        count = 1 + FLAG_COUNT + len(state.exponents)
-        delay_count = DELAY_WORD_COUNT if state.balancer else 0
-        words = gather_words(task, self.decided, count + delay_count, "summaries")
-        summary = merge_summaries(words.view(np.float64)[:, :count])
+        summary = self.summaries.get_summary(task)
         micro_batch_count = -(-step_input.sample_count // state.micro_batch_size)
         must_redo, exponents = adapt_exponents(
             state.exponents.tolist(),

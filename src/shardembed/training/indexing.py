@@ -6,7 +6,7 @@ from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.data.sample_messages import SampleCodec
 from shardembed.engine.graph import Messages, Node
-from shardembed.engine.task import Ranges, Task
+from shardembed.engine.task import Task
 from shardembed.exchange.graph import ExchangeGraph, set_copy_list, set_vector_lists
 from shardembed.exchange.owner import OwnerIndex, build_owner_index
 from shardembed.exchange.relocation.location_table import RowLocationTable
@@ -16,6 +16,7 @@ from shardembed.storage.row_keys import RowKeys
 from shardembed.training import priorities
 from shardembed.training.load_balancing import LoadBalancer
 from shardembed.training.relocation import RelocationNodes
+from shardembed.training.request_nodes import RequestNodes
 from shardembed.training.sample_passing import SamplePassing, copy_to_arena, list_contents
 from shardembed.training.samples import StepInput
 
@@ -75,18 +76,10 @@ class IndexNodes:
             self._index_requests,
             priority=priorities.REQUESTS.task,
         )
-        self._requests = [
-            graph.add_node(
-                "receive_requests",
-                messages=Messages(
-                    routing.host_count, route, priorities.REQUESTS.frame, is_all_to_all=True
-                ),
-            )
-            for route in routing.route_names
-        ]
+        self.requests = RequestNodes(graph, self.replies, self.gradients)
         self.indexed = graph.add_node(
             "index_owned_rows",
-            [self.requester, *self._requests],
+            [self.requester, *self.requests.received],
             self._index_owned_rows,
             priority=priorities.OWNER_INDEX,
         )
@@ -120,9 +113,7 @@ class IndexNodes:
         queries = self.relocation.get_queries(task) if self.relocation else NO_QUERIES
         batch = task.get_result(self.batch)
         requester = self._builder.build_index(batch, self._is_training, queries, task.scope)
-        route_ranges = requester.message_ranges.reshape(len(self._requests), -1, 2)
-        for node, (starts, stops) in zip(self._requests, route_ranges.swapaxes(1, 2), strict=True):
-            task.send_messages(node, Ranges(starts.copy(), stops - starts))
+        self.requests.send_requests(task, requester.message_ranges)
         task_counts = np.diff(requester.round_starts).tolist()
         for round_index, node in self.model_nodes:
             task.add_tasks(node, task_counts[round_index])
@@ -130,7 +121,7 @@ class IndexNodes:
 
     def _index_owned_rows(self, task: Task) -> OwnerIndex:
         routing, requester = self._routing, task.get_result(self.requester)
-        offsets, lengths = np.hstack([task.get_messages(node) for node in self._requests])
+        offsets, lengths = self.requests.get_requests(task, requester.message_ranges)
         owner = build_owner_index(routing, offsets, lengths, requester.local_gradients, task.scope)
         set_vector_lists(task, self.replies, owner.replies, requester.replies)
         if self._is_training:

@@ -14,6 +14,8 @@ from shardembed.exchange import replica_tasks, row_tasks, sums, vector_tasks
 from shardembed.exchange.dense_norm import sum_owned_squares
 from shardembed.exchange.late_updates import divide_updates, select_split_updates
 from shardembed.exchange.owner import build_owner_index, take_early_replies
+from shardembed.exchange.relay import build_relay_index
+from shardembed.exchange.relay_routing import RelayRouting
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.relocation.moves import list_queries, read_locations
 from shardembed.exchange.replicas import are_replicas_intact, compute_checksums, list_all_copies
@@ -37,7 +39,6 @@ TASK_KERNELS = (
     *(vector_tasks.send_vectors, vector_tasks.count_send_tasks),
     *(vector_tasks.receive_vectors, vector_tasks.count_single_task),
     *(row_tasks.update_row_group, row_tasks.install_row_group, row_tasks.count_row_tasks),
-    row_tasks.reduce_dense_group,
     *(replica_tasks.publish_replicas, replica_tasks.count_publish_tasks),
     *(replica_tasks.install_replicas, replica_tasks.count_install_tasks),
 )
@@ -92,6 +93,9 @@ def load_index_kernels() -> None:
     take_early_replies(routing, owner, owner.row_keys, scope)
     divide_updates(select_split_updates(owner), select_split_updates(owner), scope)
     list_all_copies(routing, scope)
+    shards = [shard for _, shard in routing.plan.iterate_shards()]
+    relay = RelayRouting(routing.plan, 0, shards, routing.routes.shards[: len(shards)], 0, 2)
+    build_relay_index(relay, 1, starts[[1, 1]], (stops - starts)[[1, 1]], scope)
 
 
 def load_worker_kernels() -> None:

@@ -4,9 +4,12 @@ Links and processors differ, and change faster than a plan can. Two kinds of wor
 plan: relocated rows with several users, whose holder sends all replies and receives all gradients,
 and micro-batches. Neither changes the model.
 
-A host's summary tells each host which delay it saw from that host in the previous step, and tells
-all of them the mean of what they have told it.
+A host's summary tells its receivers which delay it saw from them in the previous step, and tells
+all hosts the mean of what they have told it.
 """
+
+from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,10 +25,17 @@ from shardembed.training.samples import StepInput
 
 # Of two hosts, each sees only one delay.
 MIN_HOST_COUNT = 3
-DELAY_WORD_COUNT = 2
-RECEIVER_DELAY, SENDER_DELAY = range(DELAY_WORD_COUNT)
 # The mean delays in the summaries of a step are those of this many steps earlier.
 REPORT_STEP_COUNT = 2
+
+
+class Delays(NamedTuple):
+    seen: NDArray[np.float64]  # Between this host and each other one. NaN if it is not measured.
+    own: NDArray[np.float64]  # The mean of what a host was told, for one host or for several.
+
+
+def subtract_median(values: NDArray[np.int64]) -> NDArray[np.int64]:
+    return values - np.sort(values)[len(values) // 2] if len(values) else values
 
 
 class LoadBalancer:
@@ -51,23 +61,30 @@ class LoadBalancer:
         self._extra_counts = scope.create_zeros(np.int64, SLOT_COUNT, host_count)
 
     def add_node(
-        self, graph: ExchangeGraph, step_input: Node, decided: Node, phases: list[Node]
+        self,
+        graph: ExchangeGraph,
+        step_input: Node,
+        decided: Node,
+        read_delays: Callable[[Task], Delays],
+        phases: list[Node],
     ) -> Node:
-        """`decided` receives the summaries. Delays are those of the messages of `phases`."""
-        self._input, self._decided = step_input, decided
-        self._receivers = [phase.list_receivers() for phase in phases]
+        """`read_delays` needs `decided`. Delays are measured on the messages of `phases`."""
+        self._input, self._read_delays = step_input, read_delays
+        # A relay sends when its last source has, so only the first hop has the delay of its sender.
+        self._receivers = [
+            [node for node in phase.list_receivers() if node not in graph.second_hops]
+            for phase in phases
+        ]
         node = graph.add_node(
             "balance_loads", [decided, *phases], self._balance_loads, priority=priorities.BALANCING
         )
         node.add_dependencies(node.get_earlier())
         return node
 
-    def get_summary_words(self) -> NDArray[np.float64]:
-        """Return the end of the summary for each host. Any task may call this."""
-        words = np.empty((len(self._is_peer), DELAY_WORD_COUNT))
+    def get_delays(self) -> Delays:
+        """Return what this host's summary reports. Any task may call this."""
         # One read gives all hosts the same value, even if it is changing.
-        words[:, RECEIVER_DELAY], words[:, SENDER_DELAY] = self._seen_delays, self._own_delay.item()
-        return words
+        return Delays(self._seen_delays, self._own_delay.copy())
 
     def get_host_bounds(self, iteration: int, step_input: StepInput) -> NDArray[np.int64]:
         """Return the first position on which each host trains, and then the sample count."""
@@ -78,24 +95,31 @@ class LoadBalancer:
         return np.minimum((-(-bounds // size) + shifts) * size, step_input.sample_count)
 
     def _balance_loads(self, task: Task) -> None:
-        offsets, lengths = task.get_messages(self._decided)
-        starts = offsets + lengths - 8 * DELAY_WORD_COUNT
-        words = task.arena.read_words(starts, DELAY_WORD_COUNT).view(np.float64)
-        self._own_delay[0] = words[self._is_peer, RECEIVER_DELAY].mean()
+        delays = self._read_delays(task)
+        reported = delays.seen[self._is_peer]
+        self._own_delay[0] = np.nanmean(reported) if np.isfinite(reported).any() else 0
         self._seen_delays[self._is_peer] = self._measure_delays(task)
         step = task.get_result(self._input).step
         reach_fault_point("worker.delay", host=self._host_index, step=step, delay=self._own_delay)
         if self._avoided_shares is not None:
-            load_control.adjust_shares(self._avoided_shares, words[:, SENDER_DELAY])
-        self._choose_counts(task, words[:, SENDER_DELAY])
+            load_control.adjust_shares(self._avoided_shares, delays.own)
+        self._choose_counts(task, delays.own)
 
     def _measure_delays(self, task: Task) -> NDArray[np.float64]:
+        """Return each peer's delay, or NaN. On the grid, a peer is seen in at most one phase."""
         times = np.array([task.get_arrival_times(nodes) for nodes in self._receivers])
         times = times[:, self._is_peer]
+        is_seen = times > 0
         step_nanoseconds = max(times.max() - self._previous_time[0], 1)
         self._previous_time[0] = times.max()
-        nanoseconds = (times - times.min()).sum(axis=0)
-        return (nanoseconds - np.sort(nanoseconds)[len(nanoseconds) // 2]) / step_nanoseconds
+        if is_seen.all():
+            nanoseconds = (times - times.min()).sum(axis=0)
+            return subtract_median(nanoseconds) / step_nanoseconds
+        nanoseconds = np.zeros(times.shape[1])
+        for phase_times, is_source in zip(times, is_seen, strict=True):
+            nanoseconds[is_source] += subtract_median(phase_times[is_source])
+        phase_counts = np.where(is_seen.any(axis=0), is_seen.sum(axis=0), np.nan)
+        return nanoseconds * len(times) / phase_counts / step_nanoseconds
 
     def _choose_counts(self, task: Task, delays: NDArray[np.float64]) -> None:
         step_input: StepInput = task.get_result(self._input)

@@ -6,7 +6,6 @@ from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.engine.graph import Dependency, Node
-from shardembed.exchange.dense_relays import DenseRelays
 from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
@@ -84,9 +83,6 @@ class StepGraph:
             compiled_model = CompiledModelNodes(graph, job, index, vectors.offset, exponents, sums)
         elif select_deferred_tensors(job, dense_layout):
             products = DeferredProducts(graph, job, dense_layout, index.requester, exponents, sums)
-        relays = None
-        if graph.routing.has_dense_relays:
-            relays = DenseRelays(graph, sums.dense_sums, index.requester)
         state = GradientState(
             indexing=index,
             marked=self.marked,
@@ -97,7 +93,6 @@ class StepGraph:
             compiled_model=compiled_model,
             deferred_products=products,
             sums=sums,
-            dense_relays=relays,
             balancer=balancer,
             redo_flag=graph.create_flag(),
             pause_flag=graph.create_flag(),
@@ -106,7 +101,9 @@ class StepGraph:
         first = AttemptNodes(graph, state, index.indexed, inputs)
         if balancer:
             phases = [replies_received, first.rounds[-1].received]
-            balanced = balancer.add_node(graph, index.input, first.decided, phases)
+            balanced = balancer.add_node(
+                graph, index.input, first.decided, first.summaries.get_delays, phases
+            )
             index.assembled.add_dependencies(balanced.get_earlier(balancer.lead_step_count))
         self.model_finished.add_dependencies(first.model_finished)
         second, redone = self._add_redo(state, first)

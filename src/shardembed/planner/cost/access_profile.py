@@ -1,5 +1,6 @@
 """The accesses of one step to each table on a given cluster, before any sharding decision."""
 
+import dataclasses
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -10,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Job, TableConfig
 from shardembed.config.tables import TableLayout, get_relocation_class
 from shardembed.models.network import Network, has_compiled_tasks
@@ -42,6 +44,8 @@ CORE_SPEED_NOISE = 1.1
 # Speeds are measured in tasks. Those can also stall, for example in page faults, so a lower speed
 # than this is not assumed for the host's other work.
 MIN_OVERHEAD_SPEED = 1 / 3
+# With fewer hosts a grid saves less than half of the messages.
+MIN_GRID_HOST_COUNT = 9
 # The bytes of a dense parameter and its gradient, relative to those of an embedding value.
 DENSE_VALUE_FACTOR = 1.4
 # A slow link gets less than its share. It stores as many commit stripes as the others, and any
@@ -68,6 +72,20 @@ class AccessProfile:
     layouts: tuple[TableLayout, ...]  # The last is that of the dense table.
     statistics: Statistics
     cluster: ClusterDescription
+    # Whether the requesters are the relays of the grid, each of which serves a column of hosts.
+    counts_relays: bool = False
+
+    @cached_property
+    def relay_profile(self) -> "AccessProfile":
+        """The accesses that the owners of tables on the grid route see."""
+        return dataclasses.replace(self, counts_relays=True)
+
+    @property
+    def allows_grid(self) -> bool:
+        """Whether a plan may have tables on the grid route."""
+        routes = self.table_settings["route"]
+        is_chosen = self.host_count >= MIN_GRID_HOST_COUNT and (routes == "auto").any()
+        return self.host_count > 1 and bool(is_chosen or (routes == "grid").any())
 
     @property
     def host_count(self) -> int:
@@ -270,6 +288,9 @@ class AccessProfile:
     @cached_property
     def requester_counts(self) -> IntArray:
         """The number of hosts, or of workers on the direct route, that deduplicate separately."""
+        if self.counts_relays:
+            relay_count = min(HostGrid(self.host_count).width, self.micro_batch_count)
+            return np.full(self.table_count, relay_count)
         worker_count = np.minimum(self.worker_counts, self.host_micro_batch_counts).sum()
         return np.where(self.is_direct, worker_count, min(self.host_count, self.micro_batch_count))
 

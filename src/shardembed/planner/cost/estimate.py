@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import Struct
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.planner.cost import memory, relays
 from shardembed.planner.cost.access_profile import (
     COMMIT_INTERVAL_SECONDS,
@@ -105,7 +106,8 @@ class CostModel(TimeModel):
             "shard_bytes": shard_bytes,
             "replica_bytes": np.full(profile.host_count, float(replica_bytes)),
             "buffer_bytes": self.sum_by_host(memory.compute_owner_buffer_bytes(profile, loads))
-            + memory.compute_requester_buffer_bytes(profile, loads),
+            + memory.compute_requester_buffer_bytes(profile, loads)
+            + memory.compute_relay_buffer_bytes(profile, loads) * self.is_relayed.any(),
             "snapshot_bytes": np.array(
                 [
                     get_snapshot_budget(size, profile.job.commit.buffer_fraction)
@@ -122,9 +124,13 @@ class CostModel(TimeModel):
         dense_rows = self.dense_row_counts
         dense_requests = (shares > 0) * dense_rows.sum()
         served_dense_rows = (shares > 0).sum() * dense_rows
-        if self.plan.control_route == "grid":  # Each relay has requests for its column.
-            dense_requests = relays.sum_by_column(dense_rows)
-            served_dense_rows = relays.count_column_hosts(profile.host_count) * dense_rows
+        if self.plan.control_route == "grid":  # Each relay, and the owner, has one request per row.
+            has_samples = (shares > 0).astype(np.float64)
+            peer_counts = relays.sum_by_column(has_samples) - has_samples
+            relay_count = np.count_nonzero(
+                (peer_counts + has_samples)[: HostGrid(len(shares)).width]
+            )
+            served_dense_rows = (relay_count + has_samples * (peer_counts > 0)) * dense_rows
         is_first_column = np.array(
             [
                 index % table.column_block_count == 0
@@ -134,10 +140,10 @@ class CostModel(TimeModel):
         )
         return {
             "lookup_count": profile.access_counts[:, LOOKUPS].sum() * shares,
-            "request_count": self.split_by_direction(loads.request_counts)[1]
+            "request_count": self.split_by_direction(self.requester_loads.request_counts)[1]
             + self.sum_by_host(loads.local_request_counts) * shares
             + dense_requests,
-            "served_row_count": self.split_by_direction(loads.served_row_counts)[0]
+            "served_row_count": self.split_by_direction(self.owner_loads.served_row_counts)[0]
             + self.sum_by_host(loads.lookup_counts * is_trained) * shares
             + served_dense_rows,
             "updated_row_count": self.sum_by_host(loads.updated_row_counts * is_first_column),

@@ -31,6 +31,9 @@ MOVED_STATE_BYTES = 6
 DIRECTORY_ENTRY_BYTES = 40
 # Dirty marks and digest terms, per row of each shard.
 BOOKKEEPING_BYTES = 24
+# A random fraction of skewed lookups has that fraction to this power of their share of repeats.
+THINNING_EXPONENT = 0.25
+REPEATS_PER_SHARED_ROW = 3
 
 
 class ValueBits(NamedTuple):
@@ -130,6 +133,20 @@ def get_value_bits(profile: AccessProfile, is_packed: bool) -> ValueBits:
     )
 
 
+def count_single_row_parts(
+    profile: AccessProfile, shapes: ShardShapes, lookup_shares: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the pooled bags with one row in each shard, and their distinct rows per relay."""
+    counts, shares = np.zeros(len(lookup_shares)), np.minimum(lookup_shares[shapes.is_pooled], 1)
+    tables = shapes.table_indices[shapes.is_pooled]
+    lengths, shares = np.maximum(profile.bag_lengths[tables], 1), shares[:, None]
+    probabilities = lengths * shares * (1 - shares) ** (lengths - 1)
+    counts[shapes.is_pooled] = (profile.bag_counts[tables] * probabilities).sum(axis=1)
+    lookups = np.maximum(shapes.sharded_counts[:, LOOKUPS], 1e-30)
+    repeated_fractions = np.maximum(1 - shapes.sharded_counts[:, REQUESTS] / lookups, 0)
+    return counts, counts * (1 - repeated_fractions * (counts / lookups) ** THINNING_EXPONENT)
+
+
 def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: bool) -> ShardLoads:
     tables, columns = shapes.table_indices, shapes.column_counts
     sharded, replicated = shapes.sharded_counts, shapes.replicated_counts
@@ -143,6 +160,11 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     row_lookups = sharded[:, LOOKUPS] - bag_lookups
     row_requests = np.minimum(sharded[:, REQUESTS], row_lookups)
     repeated_requests = np.minimum(sharded[:, REPEATED_REQUESTS], row_requests)
+    if profile.counts_relays:
+        single_counts, distinct_counts = count_single_row_parts(profile, shapes, lookup_shares)
+        bag_requests, bag_lookups = bag_requests - single_counts, bag_lookups - single_counts
+        row_requests = row_requests + distinct_counts
+        repeated_requests += (single_counts - distinct_counts) / REPEATS_PER_SHARED_ROW
     reply_count = bag_requests + row_requests
     served_rows = bag_lookups + row_requests
 

@@ -32,6 +32,7 @@ HOST_PARAMETER_BYTES = 106
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
 LINK_BUFFER_FACTOR = 2.2
 RELOCATION_BUFFER_FACTOR = 3.0
+RELAY_BUFFER_FACTOR = 2.2
 VECTOR_BUFFER_FACTOR = 1.9
 # The input and the indices that are prepared ahead, per lookup and per served row of one step.
 REQUESTER_INDEX_BYTES = 200
@@ -105,6 +106,12 @@ def compute_requester_buffer_bytes(profile: AccessProfile, loads: ShardLoads) ->
     )
 
 
+def compute_relay_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> float:
+    """A relay of the grid keeps the vectors that it receives until their step ends."""
+    link_bytes = profile.remote_share * (loads.reply_bytes + loads.gradient_bytes).sum()
+    return float(RELAY_BUFFER_FACTOR * link_bytes / profile.host_count)
+
+
 def compute_shard_capacities(
     profile: AccessProfile, loads: ShardLoads, replica_bytes: int
 ) -> FloatArray:
@@ -113,6 +120,7 @@ def compute_shard_capacities(
         np.array([host.memory_bytes for host in profile.cluster.hosts])
         - compute_process_bytes(profile)
         - compute_requester_buffer_bytes(profile, loads)
+        - compute_relay_buffer_bytes(profile, loads) * profile.allows_grid
         - replica_bytes
     )
     # The inverse of `shard_bytes + get_snapshot_budget(shard_bytes, ...)`.

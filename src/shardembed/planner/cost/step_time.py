@@ -131,12 +131,22 @@ class TimeModel(TrafficModel):
             + constants.input_bag_operations * len(profile.job.features) * profile.batch_size
         )
         agent_operations += constants.mark_operations * self.sum_by_host(loads.updated_row_counts)
+        # Relays do the work of an owner and that of a requester once more.
+        relay_shares = self.is_relayed / profile.host_count
+        relay_encode, relay_indexing = (
+            seconds @ relay_shares / profile.cpu_speeds
+            for seconds in (
+                loads.reply_seconds + loads.gradient_seconds,
+                loads.requester_index_seconds,
+            )
+        )
         return HostWork(
-            self.get_host_seconds(loads.reply_seconds, loads.gradient_seconds),
+            self.get_host_seconds(loads.reply_seconds, loads.gradient_seconds) + relay_encode,
             self.get_host_seconds(none, loads.pooling_seconds) + compute_dense_seconds(profile),
             self.get_host_seconds(loads.update_seconds, loads.relocated_row_update_seconds),
             (dense_seconds + owner_seconds) / profile.cpu_speeds,
-            self.get_host_seconds(loads.owner_index_seconds, loads.requester_index_seconds),
+            self.get_host_seconds(loads.owner_index_seconds, loads.requester_index_seconds)
+            + relay_indexing,
             agent_operations * profile.kernel_times.operation_seconds / profile.overhead_speeds,
         )
 

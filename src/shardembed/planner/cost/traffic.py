@@ -7,9 +7,16 @@ from typing import NamedTuple
 
 import numpy as np
 
+from shardembed.config.host_grid import HostGrid
 from shardembed.config.job import Route
 from shardembed.planner.cost import relays
-from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray, IntArray
+from shardembed.planner.cost.access_profile import (
+    LOOKUPS,
+    AccessProfile,
+    BoolArray,
+    FloatArray,
+    IntArray,
+)
 from shardembed.planner.cost.loads import (
     ID_BYTES,
     LOCATION_BYTES,
@@ -18,6 +25,7 @@ from shardembed.planner.cost.loads import (
     VECTOR_HEADER_BYTES,
     ShardLoads,
     ShardShapes,
+    compute_shard_loads,
     get_value_bits,
 )
 from shardembed.storage.plan import Plan
@@ -25,10 +33,13 @@ from shardembed.storage.plan import Plan
 # Interface bytes per payload byte: TCP/IP headers and acknowledgements.
 LINK_OVERHEAD_FACTOR = 1.005
 MESSAGE_HEADER_BYTES = 200
+# A frame header. On the grid, forwarded frames share their message.
+FRAME_HEADER_BYTES = 40
 # Managers give shared rows to users that are not late (training/load_control.py). That changes the
 # bytes which a host serves for them by up to this fraction.
 HELD_BYTES_RANGE = 0.75
 LEVELING_STEP_COUNT = 20
+RELAYED_PHASES = {"ids": "id_bytes", "replies": "reply_bytes", "gradients": "gradient_bytes"}
 
 
 class Phase(NamedTuple):
@@ -101,10 +112,60 @@ class TrafficModel:
         return owned * (1 - shares), (owned.sum() - owned) * shares
 
     @cached_property
+    def is_relayed(self) -> BoolArray:
+        is_on_grid = np.array([table.route == "grid" for table in self.plan.tables])
+        return is_on_grid[self.shapes.table_indices] & (self.profile.host_count > 1)
+
+    @cached_property
+    def owner_loads(self) -> ShardLoads:
+        """The loads that reach the owners. Only `is_relayed` makes them differ from `loads`."""
+        if not self.is_relayed.any():
+            return self.loads
+        plan = self.plan
+        merged = relays.compute_owner_loads(
+            self.profile, plan.embedding_tables, plan.relocation_pool_row_count, plan.is_packed
+        )
+        return ShardLoads._make(np.where(self.is_relayed, merged, self.loads))
+
+    @cached_property
+    def requester_loads(self) -> ShardLoads:
+        """The loads that leave the requesters. The first shard of a group has those of all."""
+        if not self.is_relayed.any():
+            return self.loads
+        shard_rows = self.shard_hosts // HostGrid(self.profile.host_count).width
+        first_shards, shapes = relays.merge_shard_groups(self.shapes, shard_rows)
+        merged = np.zeros((len(self.loads), len(shard_rows)))
+        merged[:, first_shards] = compute_shard_loads(self.profile, shapes, self.plan.is_packed)
+        return ShardLoads._make(np.where(self.is_relayed, merged, self.loads))
+
+    def list_relayed_phases(self) -> list[Phase]:
+        shares, phases = self.profile.sample_shares, []
+        # Relocated rows with several users are counted as if relays only forwarded them.
+        shared = (self.loads.shared_row_bytes @ self.is_relayed) / 2 * shares
+        shared *= get_hop_count(self.profile, "grid")
+        for name, field in RELAYED_PHASES.items():
+            owned, pooled = (
+                self.sum_by_host(getattr(loads, field) * self.is_relayed)
+                for loads in (self.owner_loads, self.requester_loads)
+            )
+            has_rounds = name != "ids"
+            directions = relays.compute_reply_bytes(
+                owned, pooled, shares, relays.sum_by_column(shares)
+            )
+            sent, received = np.add(directions, shared * has_rounds)[
+                :: 1 if name == "replies" else -1
+            ]
+            phases.append(Phase(name, "grid", sent, received, has_rounds, includes_relays=True))
+        return phases
+
+    @cached_property
     def phases(self) -> list[Phase]:
         loads, phases = self.loads, self.list_control_phases()
         routes = np.array([table.route for table in self.plan.tables])[self.shapes.table_indices]
         for route in sorted({table.route for table in self.plan.embedding_tables}):
+            if route == "grid" and self.profile.host_count > 1:
+                phases += self.list_relayed_phases()
+                continue
             mask = routes == route
             owner_ids, requester_ids = self.split_by_direction(loads.id_bytes * mask)
             owner_replies, requester_replies = self.split_by_direction(loads.reply_bytes * mask)
@@ -153,8 +214,10 @@ class TrafficModel:
         parameters = parameters + self.sum_by_host(self.loads.replica_update_bytes)
         has_samples = (profile.sample_shares > 0).astype(np.float64)
         if is_grid := route == "grid":
+            parameters = parameters + FRAME_HEADER_BYTES
             published = relays.compute_broadcast_bytes(parameters)
-            reduced = relays.compute_reduction_bytes(gradients, has_samples)
+            is_active = np.minimum(relays.sum_by_column(has_samples), 1)
+            reduced = relays.compute_reply_bytes(gradients, gradients, has_samples, is_active)[::-1]
         else:
             published = parameters * (profile.host_count - 1)
             reduced = (
@@ -167,6 +230,16 @@ class TrafficModel:
             Phase("dense_gradients", route, *reduced, includes_relays=is_grid),
         ]
 
+    @property
+    def forwarded_block_sum_bytes(self) -> float:
+        """Those of row blocks whose owners are in several grid rows, if there is no host route."""
+        if any(table.route != "grid" for table in self.plan.embedding_tables):
+            return 0.0
+        rows = self.shard_hosts // HostGrid(self.profile.host_count).width
+        starts = relays.list_row_block_starts(self.shapes)
+        is_spread = np.bincount(starts, rows != rows[starts])[starts] > 0
+        return float(self.loads.block_sum_bytes @ is_spread)
+
     def list_control_phases(self) -> list[Phase]:
         profile, route = self.profile, self.plan.control_route
         samples = compute_sample_bytes(profile) * profile.sample_shares * profile.remote_share
@@ -176,7 +249,9 @@ class TrafficModel:
         ]
         if profile.host_count > 1 and self.loads.block_sum_bytes.any():
             block_sums = self.sum_by_host(self.loads.block_sum_bytes)
-            phases.append(Phase("block_sums", route, block_sums, block_sums))
+            if route == "grid":
+                block_sums = block_sums + self.forwarded_block_sum_bytes / profile.host_count
+            phases.append(Phase("block_sums", route, block_sums, block_sums, includes_relays=True))
         if self.plan.relocation_pool_row_count:
             is_relocated = self.shapes.relocated_fractions > 0
             query_count = profile.remote_share * self.loads.request_counts[is_relocated].sum()
