@@ -133,26 +133,39 @@ def iterate_choices(costs: OptionCosts, is_thorough: bool) -> Iterator[IntArray]
                 yield costs.choose_options(strategy, limits)
 
 
-def search_best_plan(profile: AccessProfile, is_quick: bool = False) -> PlanResult:
+def search_options(costs: OptionCosts, is_quick: bool) -> PlanResult | InfeasiblePlanError:
     """Return the best plan of all strategies, or with `is_quick` the first one that fits."""
+    profile = costs.profile
     is_thorough = not is_quick and 1 < profile.host_count <= MAX_REFINED_HOST_COUNT
-    outcomes: dict[tuple[OptionCosts, bytes], PlanResult | InfeasiblePlanError] = {}
-    for is_for_grid in list_grid_choices(profile):
-        costs = OptionCosts(profile, enumerate_options(profile, (), is_for_grid), is_for_grid)
-        check_total_memory(costs)
-        for choices in iterate_choices(costs, is_thorough):
-            if (key := (costs, choices.tobytes())) not in outcomes:
-                outcome = outcomes[key] = place_choices(costs, choices)
-                if is_quick and isinstance(outcome, PlanResult):
-                    return add_relocation(profile, outcome, costs.link_weight)
-    if results := [
-        (key[0], each) for key, each in outcomes.items() if isinstance(each, PlanResult)
-    ]:
-        costs, best = min(results, key=lambda result: compute_score(result[1]))
+    outcomes: dict[bytes, PlanResult | InfeasiblePlanError] = {}
+    for choices in iterate_choices(costs, is_thorough):
+        if choices.tobytes() not in outcomes:
+            outcome = outcomes[choices.tobytes()] = place_choices(costs, choices)
+            if is_quick and isinstance(outcome, PlanResult):
+                return add_relocation(profile, outcome, costs.link_weight)
+    if results := [outcome for outcome in outcomes.values() if isinstance(outcome, PlanResult)]:
+        best = min(results, key=compute_score)
         best = level_traffic(costs, best) if profile.host_count > 1 else best
         return add_relocation(profile, best, costs.link_weight)
     errors = [error for error in outcomes.values() if isinstance(error, InfeasiblePlanError)]
-    raise min(errors, key=lambda error: error.shortfall_bytes)
+    return min(errors, key=lambda error: error.shortfall_bytes)
+
+
+def search_best_plan(profile: AccessProfile, is_quick: bool = False) -> PlanResult:
+    """Call `search_options` for each promising route. Their plans are compared by time alone."""
+    results, errors = [], []
+    for is_for_grid in list_grid_choices(profile):
+        costs = OptionCosts(profile, enumerate_options(profile, (), is_for_grid), is_for_grid)
+        check_total_memory(costs)
+        if isinstance(outcome := search_options(costs, is_quick), InfeasiblePlanError):
+            errors.append(outcome)
+        elif is_quick:
+            return outcome
+        else:
+            results.append(outcome)
+    if not results:
+        raise min(errors, key=lambda error: error.shortfall_bytes)
+    return min(results, key=lambda result: result.estimate.step_seconds)
 
 
 def revise_schemes(profile: AccessProfile, plan: Plan) -> list[TablePlan]:
