@@ -5,6 +5,7 @@ from shardembed.config.job import CommitConfig, WarmStartConfig
 from shardembed.config.tables import build_table_layouts
 from shardembed.data.workloads import SyntheticTable
 from shardembed.errors import InvalidJobError
+from shardembed.planner import search
 from shardembed.planner.search import InfeasiblePlanError
 from shardembed.planner.snapshot_buffer import create_fitting_plan
 from tests.support.planning import (
@@ -64,6 +65,15 @@ def test_snapshot_buffer_shrinks_only_as_far_as_needed_and_stays_small():
     assert create_fitting_plan(*inputs, cluster, results[2].plan, range(8)).plan == results[2].plan
     with pytest.raises(InfeasiblePlanError, match="commit snapshots 6% more"):
         create_fitting_plan(*inputs, build_cluster(8, memory_bytes=14 * GIB))
+
+
+def test_repair_shrinks_the_snapshot_buffer_instead_of_searching(monkeypatch):
+    inputs = (JOB, build_table_layouts(JOB, DENSE_ROW_COUNT), draw_statistics(TABLES))
+    plan, _ = create_fitting_plan(*inputs, build_cluster(9, memory_bytes=17 * GIB))
+    monkeypatch.delattr(search, "search_best_plan")
+    cluster = build_cluster(8, memory_bytes=17 * GIB)
+    repaired, _ = create_fitting_plan(*inputs, cluster, plan, range(8))
+    assert (plan.max_buffer_fraction, repaired.max_buffer_fraction) == (None, 1 / 8)
 
 
 @pytest.mark.parametrize(

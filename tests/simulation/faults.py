@@ -87,6 +87,13 @@ def break_member_links(cluster, generator):
         cluster.network.break_links(index, peer)
 
 
+def break_neighbor_links(cluster, generator):
+    """Every route uses these links."""
+    members = sorted(cluster.list_members())
+    for position in generator.sample(range(len(members) - 1), min(2, len(members) // 8)):
+        cluster.network.break_links(members[position], members[position + 1])
+
+
 def isolate_standby(cluster, generator):
     """Only a third of the agents reach the first standby."""
     index = min(set(cluster.pids) - {cluster.get_coordinator(), *cluster.list_members()})
@@ -112,8 +119,11 @@ FAULTS = {
     "suspend-coordinator": suspend_coordinator,
     "coordinator-links": break_coordinator_links,
     "member-links": break_member_links,
+    "neighbor-links": break_neighbor_links,
     "isolate-standby": isolate_standby,
     "planning": wait_for_planning,
 }
-# A random schedule has none that needs a standby or another fault.
-RANDOM_FAULT_NAMES = sorted(FAULTS.keys() - {"quiet", "isolate-standby", "planning"})
+# A random schedule has none that needs a standby or another fault, and one kind of broken links.
+RANDOM_FAULT_NAMES = sorted(
+    FAULTS.keys() - {"quiet", "neighbor-links", "isolate-standby", "planning"}
+)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from shardembed.config.job import Route
 from shardembed.planner.cost.access_profile import (
+    MAX_ALL_PAIRS_HOST_COUNT,
     MIN_GRID_HOST_COUNT,
     AccessProfile,
     get_plan_setting,
@@ -48,6 +49,8 @@ def list_routes(profile: AccessProfile) -> list[tuple[Route, Route]]:
         return [(route, route)]
     if profile.host_count < MIN_GRID_HOST_COUNT:
         return [("host", "host")]
+    if profile.host_count > MAX_ALL_PAIRS_HOST_COUNT:
+        return [("grid", "grid")]
     return [("host", "host"), ("host", "grid"), ("grid", "grid")]
 
 

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from shardembed.planner.cost.access_profile import (
+    MAX_ALL_PAIRS_HOST_COUNT,
     REQUESTS,
     AccessProfile,
     BoolArray,
@@ -34,6 +35,8 @@ def list_grid_choices(profile: AccessProfile) -> list[bool]:
         return [profile.allows_grid]
     if "auto" not in routes:
         return [False]
+    if profile.host_count > MAX_ALL_PAIRS_HOST_COUNT:
+        return [True]
     vector_counts = np.minimum(profile.vector_counts, profile.access_counts[:, REQUESTS])
     byte_seconds = VALUE_BYTES * (vector_counts @ profile.widths) / profile.link_rates.sum()
     message_seconds = profile.cluster.link.message_seconds

@@ -202,6 +202,22 @@ def search_share_variants(profile: AccessProfile, is_quick: bool = False) -> Pla
     return search_best_plan(best) if compares_quickly and not is_quick else results[best]
 
 
+def derive_plan(
+    profile: AccessProfile, previous: Plan, previous_host_indices: Sequence[int | None]
+) -> PlanResult | None:
+    """Return `previous` or its repair, or None if neither fits."""
+    if retained := retain_plan(profile, previous, previous_host_indices):
+        return retained
+    variants = profile.list_share_variants()
+    if not previous.micro_batch_counts and profile.host_count <= previous.host_count:
+        variants = [profile.replace_cluster(micro_batch_counts=())]
+    return min(
+        filter(None, (repair_plan(each, previous, previous_host_indices) for each in variants)),
+        key=lambda result: result.estimate.step_seconds,
+        default=None,
+    )
+
+
 def create_plan(
     job: Job,
     layouts: Sequence[TableLayout],
@@ -218,16 +234,7 @@ def create_plan(
     profile = AccessProfile(job, tuple(layouts), statistics, cluster)
     if previous is None or all(index is None for index in previous_host_indices):
         return search_share_variants(profile)
-    if retained := retain_plan(profile, previous, previous_host_indices):
-        return retained
-    variants = profile.list_share_variants()
-    if not previous.micro_batch_counts and cluster.host_count <= previous.host_count:
-        variants = [profile.replace_cluster(micro_batch_counts=())]
-    repaired = min(
-        filter(None, (repair_plan(each, previous, previous_host_indices) for each in variants)),
-        key=lambda result: result.estimate.step_seconds,
-        default=None,
-    )
+    repaired = derive_plan(profile, previous, previous_host_indices)
     if repaired is None:
         return search_share_variants(profile)
     if cluster.host_count > previous.host_count:

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
-from shardembed.planner.search import InfeasiblePlanError, PlanResult, create_plan
+from shardembed.planner.cost.access_profile import AccessProfile
+from shardembed.planner.search import InfeasiblePlanError, PlanResult, create_plan, derive_plan
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
 
@@ -25,19 +26,23 @@ def set_buffer_limit(result: PlanResult, fraction: float | None) -> PlanResult:
     return result._replace(plan=replace(result.plan, max_buffer_fraction=fraction))
 
 
+def list_buffer_limits(job: Job, first_limit: float | None) -> list[float | None]:
+    fraction = limit_buffer(job, first_limit).commit.buffer_fraction
+    return [first_limit, *(each for each in REDUCED_BUFFER_FRACTIONS if each < fraction)]
+
+
 def search_with_largest_buffer(
-    job: Job, search: Callable[[Job], PlanResult], limit: float | None = None
+    job: Job, search: Callable[[Job], PlanResult], first_limit: float | None = None
 ) -> PlanResult:
-    """Run `search` under `limit`, and under each lower one while the memory does not suffice."""
-    while True:
-        limited_job = limit_buffer(job, limit)
+    """Run `search` under `first_limit`, and under lower ones while the memory does not suffice."""
+    *limits, last_limit = list_buffer_limits(job, first_limit)
+    for limit in limits:
         try:
-            return set_buffer_limit(search(limited_job), limit)
+            return set_buffer_limit(search(limit_buffer(job, limit)), limit)
         except InfeasiblePlanError as error:
-            fraction = limited_job.commit.buffer_fraction
-            limit = next((each for each in REDUCED_BUFFER_FRACTIONS if each < fraction), None)
-            if limit is None or error.resource != "memory":
+            if error.resource != "memory":
                 raise
+    return set_buffer_limit(search(limit_buffer(job, last_limit)), last_limit)
 
 
 def create_fitting_plan(
@@ -48,9 +53,16 @@ def create_fitting_plan(
     previous: Plan | None = None,
     previous_host_indices: Sequence[int | None] = (),
 ) -> PlanResult:
-    """As `create_plan`. The buffer never grows, since that could move the shards of `previous`."""
+    """As `create_plan`. Moving the survivors' shards costs more than a smaller buffer does."""
+    first_limit = previous.max_buffer_fraction if previous else None
+    has_survivor = any(index is not None for index in previous_host_indices)
+    if previous and has_survivor and cluster.host_count < previous.host_count:
+        for limit in list_buffer_limits(job, first_limit):
+            profile = AccessProfile(limit_buffer(job, limit), tuple(layouts), statistics, cluster)
+            if repaired := derive_plan(profile, previous, previous_host_indices):
+                return set_buffer_limit(repaired, limit)
     return search_with_largest_buffer(
         job,
         lambda job: create_plan(job, layouts, statistics, cluster, previous, previous_host_indices),
-        previous.max_buffer_fraction if previous else None,
+        first_limit,
     )
