@@ -162,10 +162,10 @@ class PlanConfig(Section, frozen=True, kw_only=True):
     round_count: Auto | PositiveInt = "auto"
     packing: Auto | bool = "auto"
     relocation: Auto | bool = "auto"
-    # Sends rows that the previous step does not update during that step. It is off because it adds
-    # messages, and gained 7% in three of four runs on 16 hosts but lost 22% in the other. Try it on
-    # a link-bound job that cannot relocate rows. See journal/lookahead.md.
-    early_replies: bool = False
+    # Sends rows that the previous step does not update during that step, for 2% more CPU time. It
+    # gained 6% to 9% on 16 hosts without relocation and nothing with it, so "auto" is off with
+    # relocation and on few hosts. See journal/lookahead.md.
+    early_replies: Auto | bool = "auto"
 
 
 class WarmStartConfig(Section, frozen=True, kw_only=True):

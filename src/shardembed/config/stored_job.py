@@ -16,6 +16,7 @@ RENAMED_SETTINGS: dict[str, str] = {}
 # The value that selects the earlier behavior, for a setting that was added with another default.
 ADDED_SETTINGS: dict[str, Any] = {
     "data.na_is_null": "unrecorded",
+    "plan.early_replies": False,
     "tables.*.verbatim_ids": "unrecorded",
 }
 # The stored values that this release still implements. None if the value never affected the model.

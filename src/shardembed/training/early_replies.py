@@ -1,19 +1,39 @@
-"""The nodes that send the replies that the previous step cannot change while that step finishes.
+"""The nodes that send the replies that the previous step cannot change during that step.
 
-They follow that step's gradients on the link, which would otherwise be idle from the last gradient,
-through the update, until the first reply. See journal/task-graph.md.
+They are background frames, which use a link while it would wait for a model, a summary or an
+update. See journal/lookahead.md.
 """
 
 import numpy as np
 
+from shardembed.config.job import Job
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.exchange.graph import ExchangeGraph, RelayLists, Transfer, set_vector_lists
 from shardembed.exchange.owner import expect_split_replies, take_early_replies
 from shardembed.exchange.relay import take_complete_sums
+from shardembed.storage.plan import Plan
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training import priorities
 from shardembed.training.indexing import IndexNodes
+
+# Fewer hosts showed no gain.
+MIN_EARLY_REPLY_HOST_COUNT = 8
+
+
+def has_early_replies(job: Job, plan: Plan) -> bool:
+    """Resolve `job.plan.early_replies`.
+
+    Relocation already sends such rows early, and nearly every pooled bag has an updated row.
+    """
+    if job.plan.early_replies != "auto":
+        return job.plan.early_replies and plan.host_count > 1
+    tables = [table for table in plan.embedding_tables if not table.is_replicated]
+    return (
+        plan.host_count >= MIN_EARLY_REPLY_HOST_COUNT
+        and any(table.scheme == "dedup" for table in tables)
+        and all(table.route == "host" and not table.is_relocated for table in tables)
+    )
 
 
 class EarlyReplyNodes:

@@ -19,7 +19,7 @@ from shardembed.training.backward import AttemptNodes, GradientState
 from shardembed.training.compiled_nodes import CompiledModelNodes
 from shardembed.training.deferred_products import DeferredProducts, select_deferred_tensors
 from shardembed.training.dense_sums import LOCK_COUNT
-from shardembed.training.early_replies import EarlyReplyNodes
+from shardembed.training.early_replies import EarlyReplyNodes, has_early_replies
 from shardembed.training.forward import add_replies
 from shardembed.training.indexing import IndexNodes, count_assembly_steps
 from shardembed.training.load_balancing import MIN_HOST_COUNT, LoadBalancer
@@ -142,7 +142,7 @@ class StepGraph:
             moved = index.relocation.add_moves(graph, self._movable, self._ended, self.marked)
             for dependencies in inputs:
                 dependencies.append(moved)
-        if job.plan.early_replies and graph.routing.host_count > 1:
+        if has_early_replies(job, graph.routing.plan):
             early_replies = EarlyReplyNodes(graph, index, self._updated, self._ended)
             indexed = early_replies.split
             for dependencies, transfer in zip(inputs, early_replies.rounds, strict=True):
