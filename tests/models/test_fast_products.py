@@ -85,3 +85,14 @@ def test_other_products_and_errors_are_those_of_pytorch(replace_products):
         assert (left.double() @ right.double()).dtype == torch.float64
         with pytest.raises(RuntimeError, match="cannot be multiplied"):
             torch.mm(left, right[1:])
+
+
+def test_later_layouts_are_compared_after_repeated_use(monkeypatch, replace_products):
+    monkeypatch.setattr(fast_products, "IMMEDIATE_LAYOUT_COUNT", 1)
+    monkeypatch.setattr(fast_products, "MAX_LAYOUT_COUNT", 2)
+    chain_lengths = replace_products()
+    for use_count in range(1, fast_products.MIN_USE_COUNT + 2):
+        for row_count in (128, 129, 130):
+            torch.ones(row_count, 128).mm(torch.ones(128, 128))
+        expected = [128, 129] if use_count >= fast_products.MIN_USE_COUNT else [128]
+        assert [layout.shape[0] for layout in chain_lengths] == expected

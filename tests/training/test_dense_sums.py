@@ -20,6 +20,7 @@ def compute_loss(outputs, labels):
     ("model", "micro_batch_size", "deferred_count"),
     [
         ({"name": "dcn_v2", "cross_rank": 530, "cross_layer_count": 1}, 64, 4),
+        ({"name": "dcn_v2", "cross_rank": 530, "cross_layer_count": 1}, 100, 4),
         ({"name": "dlrm"}, 100, 1),
         ({"name": "dlrm"}, 250, 1),
         ({"name": "mlp", "loss": "squared_error:compute_loss"}, 64, 0),

@@ -5,6 +5,7 @@ strides and alignment, but not on values. Each layout is therefore compared once
 values, and moves to our kernel only if all bits are equal. See journal/pytorch-products.md.
 """
 
+import collections
 import functools
 import warnings
 from typing import Any, NamedTuple
@@ -24,8 +25,11 @@ from shardembed.models.vectors import ALIGNMENT_BYTES
 
 MIN_DIMENSION = 32
 MIN_MULTIPLICATION_COUNT = 2**20
-# A comparison takes as long as several products, and some models have varying shapes.
-MAX_LAYOUT_COUNT = 512
+# A comparison takes as long as the kernel saves in about MIN_USE_COUNT products. A model with
+# varying shapes has many layouts, so those after the first ones wait for that many uses.
+IMMEDIATE_LAYOUT_COUNT = 128
+MIN_USE_COUNT = 32
+MAX_LAYOUT_COUNT = 2**16
 TRIAL_COUNT = 2
 
 
@@ -113,16 +117,32 @@ def is_single_chain(left: Tensor, right: Tensor) -> bool:
     return layout is not None and (find_chain_length(layout) or 0) >= len(right)
 
 
+def multiply_row_blocks(bias: Tensor | None, left: Tensor, right: Tensor, size: int) -> Tensor:
+    """Return the bits of PyTorch's products of each `size` rows, in one pass if that is known."""
+    layout = get_layout(bias, left[:size], right) if len(left) % size == 0 else None
+    if layout and is_kernel_faster() and (chain_length := find_chain_length(layout)):
+        layout = layout._replace(shape=(len(left), *layout.shape[1:]))
+        return multiply_in_kernel(layout, chain_length, bias, left, right)
+    blocks = left.split(size)
+    return torch.cat([b.mm(right) if bias is None else bias.addmm(b, right) for b in blocks])
+
+
 class FastProducts:
     """Replaces the CPU kernels of `mm` and `addmm` in this process while it is referenced."""
 
     def __init__(self) -> None:
         load_kernel(multiply_matrices, (0,) * 5, (0,) * 3, (0,) * 4, 0)
         chain_lengths = self.chain_lengths = dict[ProductLayout, int | None]()
+        use_counts = collections.Counter[ProductLayout]()
+
+        def is_comparison_due(layout: ProductLayout) -> bool:
+            if layout in use_counts or len(use_counts) < MAX_LAYOUT_COUNT:
+                use_counts[layout] += 1
+            return len(use_counts) <= IMMEDIATE_LAYOUT_COUNT or use_counts[layout] >= MIN_USE_COUNT
 
         def multiply(bias: Tensor | None, left: Tensor, right: Tensor, **scales: Any) -> Tensor:
             layout = None if scales else get_layout(bias, left, right)
-            if layout and layout not in chain_lengths and len(chain_lengths) < MAX_LAYOUT_COUNT:
+            if layout and layout not in chain_lengths and is_comparison_due(layout):
                 chain_lengths[layout] = find_chain_length(layout)
             if layout and (chain_length := chain_lengths.get(layout)):
                 return multiply_in_kernel(layout, chain_length, bias, left, right)
@@ -134,6 +154,7 @@ class FastProducts:
             self._library.impl("addmm", multiply, "CPU")
 
 
+@functools.cache
 def is_kernel_faster() -> bool:
     is_amd = llvmlite.binding.get_host_cpu_name().startswith("znver")
     return is_amd and HAS_AVX512 and torch.backends.mkl.is_available()

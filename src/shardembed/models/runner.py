@@ -1,6 +1,6 @@
 """Runs the dense model on one micro-batch at a time, with bits that no worker or host affects."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +16,9 @@ from shardembed.models.attention import disable_attention_fast_path
 from shardembed.models.compiled import CompiledModel, DenseGradient, add_rounded_gradient
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_module
+from shardembed.models.linear_operands import Operands
 from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
+from shardembed.models.merged_passes import compute_parameter_gradient, run_merged_passes
 from shardembed.models.module_state import ModuleState, allocate_dense_values
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, report_model_errors
@@ -112,6 +114,33 @@ class DenseRunner:
         pooled.finish_gradients()
         gradients += self._state.collect_buffer_changes()
         return MicroBatchResult(loss_sum, gradient_output, gradients, pooled.magnitudes)
+
+    def train_merged_micro_batches(
+        self, inputs: list[tuple[SampleBatch, NDArray[np.float32]]], deferred_names: list[str]
+    ) -> Iterator[tuple[MicroBatchResult, dict[int, Operands]]]:
+        """Do as `train_micro_batch` in `record_operands`, for consecutive ones of `dcn_v2`.
+
+        Each input has a micro-batch and its vectors, which are replaced by their gradients.
+        """
+        parts = [
+            PooledVectors(self.spec, batch, vectors, vectors, ReusableBuffer())
+            for batch, vectors in inputs
+        ]
+        self._prepare_module(True, "merged")
+        results = run_merged_passes(self.module, parts)
+        for (_, vectors), part, result in zip(inputs, parts, results, strict=True):
+            part.finish_gradients()
+            gradients: list[DenseGradient] = [
+                NO_VALUES
+                if tensor.name in deferred_names
+                else compute_parameter_gradient(result, tensor.name).numpy().ravel()
+                for tensor in self.layout.tensors
+            ]
+            operands = (result.operands[name.removesuffix(".weight")] for name in deferred_names)
+            yield (
+                MicroBatchResult(result.loss_sum, vectors, gradients, part.magnitudes),
+                dict(enumerate(operands)),
+            )
 
     def accumulate_dense_gradients(
         self,

@@ -100,6 +100,7 @@ class AttemptNodes:
         if state.compiled_model:
             rounds = state.compiled_model.add_micro_batches(graph, inputs)
             return rounds, state.compiled_model.add_dense_sums(graph, rounds[-1])
+        products = state.deferred_products
         rounds = ModelNodes(
             graph,
             "train_micro_batch",
@@ -107,10 +108,16 @@ class AttemptNodes:
             state.indexing,
             state.vector_buffer,
             inputs,
+            self._train_merged if products and products.merges_micro_batches else None,
         ).rounds
-        if state.deferred_products:
-            return rounds, state.deferred_products.add_dense_sums(graph, rounds[-1])
-        return rounds, rounds[-1]
+        return rounds, products.add_dense_sums(graph, rounds[-1]) if products else rounds[-1]
+
+    def _train_merged(
+        self, task: Task, index: int, inputs: list[tuple[SampleBatch, NDArray[np.float32]]]
+    ) -> None:
+        assert self._state.deferred_products
+        step = task.get_result(self._state.indexing.input).step
+        self._state.deferred_products.train_merged_micro_batches(task, step, index, inputs)
 
     def _train_micro_batch(
         self, task: Task, index: int, batch: SampleBatch, vectors: NDArray[np.float32]

@@ -26,6 +26,7 @@ from shardembed.training import compiled_tasks, merged_tasks, priorities
 from shardembed.training.compiled_tasks import MICRO_BATCH_INPUT, MODEL_SETTINGS, STEP_SAMPLES
 from shardembed.training.group_pooling import CHUNK_BYTES
 from shardembed.training.indexing import IndexNodes
+from shardembed.training.merged_groups import MAX_MERGED_COUNT
 from shardembed.training.micro_batches import GradientSums
 
 MICRO_BATCH_KERNELS = (compiled_tasks.train_micro_batch, compiled_tasks.count_micro_batches)
@@ -83,7 +84,7 @@ class CompiledModelNodes:
         size = min(job.training.micro_batch_size, job.training.batch_size)
         self._micro_batch_bytes = self._network.count_activation_bytes(size)
         self._is_merged = merges_micro_batches(job)
-        max_count = merged_tasks.MAX_MERGED_COUNT if self._is_merged else 1
+        max_count = MAX_MERGED_COUNT if self._is_merged else 1
         gradient_bytes = self._network.count_gradient_bytes(max_count * size) + CHUNK_BYTES
         constants: dict[str, Any] = graph.routing.features._asdict() | {
             "network": self._network.records,

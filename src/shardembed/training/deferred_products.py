@@ -5,14 +5,17 @@ kernel of the compiled models then sums them without leaving the L2 cache. It is
 gives PyTorch's bits. See journal/pytorch-products.md.
 """
 
+from __future__ import annotations
+
 import contextlib
 from collections.abc import Iterator
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
+from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.exchange.graph import ExchangeGraph
@@ -24,11 +27,17 @@ from shardembed.system.arena import GrowingBuffer
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import count_weight_tasks
 from shardembed.training.dense_sums import add_shared_values
-from shardembed.training.micro_batches import GradientSums
+from shardembed.training.micro_batches import GradientSums, add_gradients
+
+if TYPE_CHECKING:
+    from shardembed.models.linear_operands import Operands
 
 # Together, these limit the stored operands to 8 bytes per parameter and worker.
 MIN_WEIGHTS_PER_OPERAND_COLUMN = 256
 MAX_SAMPLES_PER_WORKER = 512
+# Merging micro-batches of a multiple of this size moves no value between the vector loop and the
+# scalar loop of an elementwise operator, which can round differently.
+MERGED_SIZE_UNIT = 64
 
 
 def select_deferred_tensors(job: Job, layout: DenseLayout) -> list[int]:
@@ -55,8 +64,12 @@ class DeferredProducts:
         self._requester, self._exponents, self._sums = requester, exponents, sums
         self._indices = select_deferred_tensors(job, layout)
         self._tensors = [layout.tensors[index] for index in self._indices]
+        self._names = [tensor.name for tensor in self._tensors]
         self._network = network = SeparateLayers([tensor.shape for tensor in self._tensors])
         self._sample_count = size = min(job.training.micro_batch_size, job.training.batch_size)
+        self.merges_micro_batches = (
+            job.model.name == "dcn_v2" and job.model.loss is None and size % MERGED_SIZE_UNIT == 0
+        )
         self._micro_batch_bytes = network.count_activation_bytes(size)
         self._micro_batch_limit = MAX_SAMPLES_PER_WORKER * graph.worker_count // size
         self._task_count = count_weight_tasks(network, graph.worker_count)
@@ -78,22 +91,44 @@ class DeferredProducts:
     def defer_products(self, task: Task, micro_batch_index: int) -> Iterator[None]:
         """Enclose the passes of one of the host's micro-batches."""
         # The agent imports this module, but not torch.
-        from shardembed.models.fast_products import is_single_chain
         from shardembed.models.linear_operands import record_operands
 
         if micro_batch_index >= self._micro_batch_limit:
             yield
             return
-        names = [tensor.name for tensor in self._tensors]
-        with record_operands(task.context.runner.module, names) as operands:
+        with record_operands(task.context.runner.module, self._names) as operands:
             yield
-        self._activations.ensure_capacity((micro_batch_index + 1) * self._micro_batch_bytes)
-        offset = self._activations.offset + micro_batch_index * self._micro_batch_bytes
-        tiles = task.arena.get_array(offset, np.uint8, self._micro_batch_bytes)
-        tiles = tiles.reshape(-1, self._network.tile_bytes)
-        tiles[:, : len(names) * BLOCK_ROWS.itemsize] = 0
+        self._add_operands(task, micro_batch_index, operands)
+
+    def train_merged_micro_batches(
+        self,
+        task: Task,
+        step: int,
+        first_index: int,
+        inputs: list[tuple[SampleBatch, NDArray[np.float32]]],
+    ) -> None:
+        """Do as `compute_gradients` in `defer_products`, for each of `inputs`."""
+        context, exponents = task.context, self._exponents.tolist()
+        results = context.runner.train_merged_micro_batches(inputs, self._names)
+        for position, (result, operands) in enumerate(results):
+            add_gradients(context, inputs[position][0], result, step, exponents, self._sums)
+            self._add_operands(task, first_index + position, operands)
+
+    def _add_operands(
+        self, task: Task, micro_batch_index: int, operands: dict[int, Operands]
+    ) -> None:
+        from shardembed.models.fast_products import is_single_chain
+
+        tiles = None
+        if micro_batch_index < self._micro_batch_limit:
+            self._activations.ensure_capacity((micro_batch_index + 1) * self._micro_batch_bytes)
+            offset = self._activations.offset + micro_batch_index * self._micro_batch_bytes
+            tiles = task.arena.get_array(offset, np.uint8, self._micro_batch_bytes)
+            tiles = tiles.reshape(-1, self._network.tile_bytes)
+            tiles[:, : len(self._names) * BLOCK_ROWS.itemsize] = 0
         for layer, (gradients, inputs) in operands.items():
-            if len(inputs) == self._sample_count and is_single_chain(gradients, inputs):
+            is_full = len(inputs) == self._sample_count
+            if tiles is not None and is_full and is_single_chain(gradients, inputs):
                 self._store_operands(tiles, layer, gradients.numpy(), inputs.numpy())
                 continue
             index, sums = 1 + self._indices[layer], self._get_tensor_sums(layer)

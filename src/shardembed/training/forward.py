@@ -15,9 +15,12 @@ from shardembed.exchange.requester import RequesterIndex
 from shardembed.exchange.sums import write_sums
 from shardembed.training import priorities
 from shardembed.training.indexing import IndexNodes
+from shardembed.training.merged_groups import count_merged_groups
 
 # Receives the index of a micro-batch among the host's, its samples and its pooled vectors.
 ModelFunction = Callable[[Task, int, SampleBatch, NDArray[np.float32]], None]
+# Receives the index of the first of consecutive micro-batches, and the samples and vectors of each.
+MergedFunction = Callable[[Task, int, list[tuple[SampleBatch, NDArray[np.float32]]]], None]
 
 
 def add_replies(
@@ -35,6 +38,7 @@ class ModelNodes:
     """Calls `function` for each micro-batch of round `i` after `inputs[i]`.
 
     `rounds[i]` finishes when the micro-batches of that round and of all earlier ones have.
+    A `merged_function` replaces `function`, and gets as many as leaves no worker without a task.
     """
 
     def __init__(
@@ -45,7 +49,9 @@ class ModelNodes:
         index: IndexNodes,
         vector_buffer: int,
         inputs: list[Dependencies],
+        merged_function: MergedFunction | None = None,
     ) -> None:
+        self._merged_function, self._worker_count = merged_function, graph.worker_count
         self._function, self._index, self._vector_buffer = function, index, vector_buffer
         self._dense_offset = graph.routing.replica_offset
         self.rounds: list[Node] = []
@@ -61,9 +67,19 @@ class ModelNodes:
             self.rounds.append(graph.add_node("round_finished", [node, *self.rounds[-1:]]))
 
     def _run_micro_batch(self, round_index: int, task: Task) -> None:
+        requester: RequesterIndex = task.get_result(self._index.requester)
+        first, last = requester.round_starts[round_index : round_index + 2]
+        if self._merged_function is None:
+            self._function(task, first + task.index, *self._pool_vectors(task, first + task.index))
+        elif task.index < (task_count := count_merged_groups(last - first, self._worker_count)):
+            start = first + (last - first) * task.index // task_count
+            stop = first + (last - first) * (task.index + 1) // task_count
+            inputs = [self._pool_vectors(task, index) for index in range(start, stop)]
+            self._merged_function(task, start, inputs)
+
+    def _pool_vectors(self, task: Task, index: int) -> tuple[SampleBatch, NDArray[np.float32]]:
         context, arena, runner = task.context, task.arena, task.context.runner
         requester: RequesterIndex = task.get_result(self._index.requester)
-        index = requester.round_starts[round_index] + task.index
         part = requester.micro_batches[index]
         if context.bound_dense_offset != self._dense_offset:
             shape = (runner.layout.row_count, DENSE_ROW_WIDTH)
@@ -82,4 +98,4 @@ class ModelNodes:
         vectors = arena.get_array(self._vector_buffer, np.float32, part.float_stop)
         size = runner.job.training.micro_batch_size
         batch = slice_batch(task.get_result(self._index.batch), index * size, (index + 1) * size)
-        self._function(task, index, batch, vectors[part.float_start :])
+        return batch, vectors[part.float_start :]

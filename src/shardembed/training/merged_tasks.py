@@ -9,7 +9,7 @@ from shardembed.engine.kernels.state import INSTANCE, TASK_FINISHED, WORKER
 from shardembed.engine.kernels.tasks import get_engine
 from shardembed.exchange.sums import write_sums
 from shardembed.exchange.task_arguments import get_group_range, view_array, view_sums
-from shardembed.jit.compilation import kernel
+from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import view_element, view_record
 from shardembed.models.kernels.deepfm import VISIT
 from shardembed.models.kernels.interaction import index_vectors
@@ -33,14 +33,14 @@ from shardembed.training.compiled_tasks import (
     view_features,
     view_magnitudes,
 )
+from shardembed.training.merged_groups import count_merged_groups
 
-MAX_MERGED_COUNT = 4
+count_groups = inline_kernel(count_merged_groups)
 
 
 @kernel
 def count_merged_tasks(instance: int) -> int:
-    count, worker_count = count_micro_batches(instance), get_settings(instance).worker_count
-    return min(count, worker_count * -(-count // (MAX_MERGED_COUNT * worker_count)))
+    return count_groups(count_micro_batches(instance), get_settings(instance).worker_count)
 
 
 @kernel

@@ -18,7 +18,7 @@ from shardembed.system.arena import Arena
 from shardembed.training.dense_sums import add_shared_gradient
 
 if TYPE_CHECKING:  # The agent imports this module, but not torch.
-    from shardembed.models.runner import DenseRunner
+    from shardembed.models.runner import DenseRunner, MicroBatchResult
 
 
 class WorkerContext:
@@ -50,9 +50,22 @@ def compute_gradients(
     sums: GradientSums,
 ) -> None:
     """Replace `vectors` by their rounded gradients. The index is that in the global batch."""
-    runner, features, exponent = context.runner, context.features, exponents[0]
-    rounding = (exponent, features.gradient_bit_count)
+    runner, rounding = context.runner, (exponents[0], context.features.gradient_bit_count)
     result = runner.train_micro_batch(batch, vectors, step, micro_batch_index, vectors, rounding)
+    add_gradients(context, batch, result, step, exponents, sums)
+
+
+def add_gradients(
+    context: WorkerContext,
+    batch: SampleBatch,
+    result: MicroBatchResult,
+    step: int,
+    exponents: list[int],
+    sums: GradientSums,
+) -> None:
+    """Round the gradients of the vectors in place, and add the others to `sums`."""
+    runner, features, exponent = context.runner, context.features, exponents[0]
+    vectors = result.vector_gradients
     reach_fault_point("worker.gradients", step=step, gradients=vectors)
     magnitudes = sums.magnitudes[context.worker_index]
     magnitude = round_vector_gradients(
