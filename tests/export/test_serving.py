@@ -29,6 +29,8 @@ class Model(torch.nn.Module):
         history, mask = embeddings.get_sequence("history")
         vectors, samples, features = embeddings.get_bags()
         sums = torch.zeros(SAMPLE_COUNT, 8).index_add(0, samples, vectors * features[:, None])
+        vectors, samples, positions = embeddings.get_unpadded_sequence("history")
+        sums = sums.index_add(0, samples, vectors / (1 + positions[:, None]))
         attention = (history @ embeddings["item"][:, :, None]).sigmoid() * mask[:, :, None]
         hidden = self.normalization(sums + attention.sum(1))
         return {"click": self.output(hidden), "price": dense[:, 0] + embeddings.get_lengths("tag")}

@@ -67,7 +67,11 @@ def test_every_accessor_and_its_gradient_equal_plain_pytorch(tmp_path, seed):
     assert embeddings.get_lengths("tags").tolist() == lengths[4].tolist()
     assert torch.equal(bags.feature_indices, features + 3)
     assert torch.equal(bags.sample_indices, samples)
+    unpadded = embeddings.get_unpadded_sequence("scored_history")
+    indices = (torch.arange(4) < lengths[5, :, None]).nonzero(as_tuple=True)
+    assert torch.equal(torch.stack(unpadded[1:]), torch.stack(indices))
     pairs = [
+        (unpadded.vectors, expected[5][indices]),
         (embeddings["user"], expected[0]),
         (embeddings["user"].mul_(2), expected[0] * 2),
         (embeddings.get_feature("item", table="second"), expected[3]),
@@ -99,6 +103,7 @@ def test_unread_features_have_zero_gradients(tmp_path):
         ("get_feature", ["item"], "'first', 'second'"),
         ("get_feature", ["history"], "get_sequence"),
         ("get_sequence", ["user"], "get_feature"),
+        ("get_unpadded_sequence", ["user"], "get_feature"),
         ("get_bags", [], r"\[3, 18\]"),
     ],
 )

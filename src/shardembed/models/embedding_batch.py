@@ -30,6 +30,14 @@ class PaddedSequence(NamedTuple):
     mask: Tensor  # [sample_count, max_length], True where there is an ID
 
 
+class UnpaddedSequence(NamedTuple):
+    """The vectors of all IDs, ordered by sample and then in input order."""
+
+    vectors: Tensor  # [id_count, embedding_dim]
+    sample_indices: Tensor  # [id_count], int64
+    positions: Tensor  # [id_count], int64, within the sample's sequence
+
+
 class ScatterVectors(torch.autograd.Function):
     """Copy the vectors `selected` to `target_starts` in a new tensor of zeros."""
 
@@ -114,6 +122,18 @@ class EmbeddingBatch:
         shape = (self.sample_count, max_length, feature.embedding_dim)
         return PaddedSequence(
             self._scatter_vectors(selected, starts, shape), torch.from_numpy(mask)
+        )
+
+    def get_unpadded_sequence(self, name: str, table: str | None = None) -> UnpaddedSequence:
+        """Do as `get_sequence`, without padding."""
+        index, selected = self._select_feature(name, table, is_sequence=True)
+        width, lengths = self.spec.features[index].embedding_dim, self._get_lengths(index)
+        samples = np.repeat(np.arange(self.sample_count), lengths)
+        rows = np.arange(len(samples))
+        return UnpaddedSequence(
+            self._scatter_vectors(selected, rows * width, (len(rows), width)),
+            torch.from_numpy(samples),
+            torch.from_numpy(rows - (np.cumsum(lengths) - lengths)[samples]),
         )
 
     def get_lengths(self, name: str, table: str | None = None) -> Tensor:

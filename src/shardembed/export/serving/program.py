@@ -9,7 +9,7 @@ from torch import Tensor, nn
 
 from shardembed.export.serving.program_check import ProgramChecker
 from shardembed.models.attention import disable_attention_fast_path
-from shardembed.models.embedding_batch import Bags, EmbeddingBatch, PaddedSequence
+from shardembed.models.embedding_batch import Bags, EmbeddingBatch, PaddedSequence, UnpaddedSequence
 from shardembed.models.loss import extract_logits
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
@@ -62,6 +62,11 @@ class TensorEmbeddingBatch(EmbeddingBatch):
         vectors = self._sequences[self.spec.columns.is_sequence[:feature].sum()]
         mask = torch.arange(vectors.shape[1]) < self._lengths[:, feature, None]
         return PaddedSequence(vectors.clone(), mask)
+
+    def get_unpadded_sequence(self, name: str, table: str | None = None) -> UnpaddedSequence:
+        vectors, mask = self.get_sequence(name, table)
+        samples, positions = mask.nonzero(as_tuple=True)
+        return UnpaddedSequence(vectors[samples, positions], samples, positions)
 
     def get_lengths(self, name: str, table: str | None = None) -> Tensor:
         return self._lengths[:, self.spec.get_feature_index(name, table)].clone()
