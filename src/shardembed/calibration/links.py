@@ -56,7 +56,7 @@ class SeriesGraph:
         self._host_index, self._host_count = mesh.host_index, mesh.host_count
         self._payload, self._queue_name = payload, f"series {concurrent_count}"
         self.graph = graph = Graph(open_iteration_count=concurrent_count)
-        self._started = graph.add_node("start_series", action=self._queue_name)
+        self._started: Node[Series] = graph.add_node("start_series", action=self._queue_name)
         self._started.add_dependencies(self._started.get_earlier())
         self._start_requests: deque[Request] = deque()
         self._sent: list[Node] = []
@@ -87,7 +87,7 @@ class SeriesGraph:
         return times
 
     def _send_messages(self, index: int, task: Task) -> None:
-        series: Series = task.get_result(self._started)
+        series = task.get_result(self._started)
         if index < series.exchange_count:
             distances = (np.arange(self._host_count) - self._host_index) % self._host_count
             is_sent = distances == 1 if series.is_ring else distances > 0

@@ -8,11 +8,11 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
-from shardembed.engine.graph import Graph, Node
+from shardembed.engine.graph import Graph, Node, Result
 from shardembed.engine.kernels.polling import AGENT_REPLIES, WAKE_EVENT
 from shardembed.engine.kernels.state import AGENT_MESSAGE, SLOT_COUNT
 from shardembed.engine.layout import EngineLayout
@@ -111,7 +111,7 @@ class Engine:
         reply["result"], reply["result_bytes"] = self._arena.get_offset(content), len(content)
         os.write(self._reply_pipe, reply.tobytes())
 
-    def get_result(self, node: Node, iteration: int) -> Any:
+    def get_result(self, node: Node[Result], iteration: int) -> Result:
         """Return the result of a node on which an unfinished request of `iteration` depends."""
         instance = self._layout.instances[node.index, iteration % SLOT_COUNT]
         content = self._arena.memory[instance["result"] :][: instance["result_bytes"]]

@@ -4,7 +4,7 @@ import numpy as np
 
 from shardembed.config.job import Route
 from shardembed.engine.engine import Engine
-from shardembed.engine.graph import URGENT_PRIORITY, Graph, Messages
+from shardembed.engine.graph import URGENT_PRIORITY, Graph, Messages, Node
 from shardembed.engine.task import Task
 
 QUEUE_NAME = "gather"
@@ -13,7 +13,7 @@ QUEUE_NAME = "gather"
 class GatherGraph:
     def __init__(self, host_count: int, route: Route) -> None:
         self.graph = graph = Graph(open_iteration_count=1)
-        self._input = graph.add_node("take_value", action=QUEUE_NAME)
+        self._input: Node[bytes | list[bytes]] = graph.add_node("take_value", action=QUEUE_NAME)
         graph.add_node("send_value", [self._input], self._send_value)
         messages = Messages(host_count, route, URGENT_PRIORITY)
         self._values = graph.add_node("list_values", [], self._list_values, messages=messages)

@@ -10,15 +10,19 @@ from __future__ import annotations
 import functools
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple, NewType
+from typing import Any, Generic, NamedTuple, NewType
 
 from numpy.typing import NDArray
+from typing_extensions import TypeVar
 
 from shardembed.config.job import Route
 from shardembed.engine.kernels.state import ARGUMENT_COUNT, PRIORITIES_PER_ITERATION, SLOT_COUNT
 
 # Names a record that a Python task of each iteration passes to task kernels.
 Argument = NewType("Argument", int)
+
+# What the task of a node returns, or what the agent stores as its result.
+Result = TypeVar("Result", covariant=True, default=Any)
 
 # For tasks that take microseconds, and release others.
 URGENT_PRIORITY = -SLOT_COUNT * PRIORITIES_PER_ITERATION
@@ -66,10 +70,10 @@ class Dependency(NamedTuple):
 
 
 @dataclass(eq=False)
-class Node:
+class Node(Generic[Result]):
     name: str
     # A function receives a `Task`. A string names a queue of the agent. None is a barrier.
-    action: TaskKernel | Callable[[Any], object] | str | None
+    action: TaskKernel | Callable[[Any], Result] | str | None
     priority: int
     task_count: int
     messages: Messages | None
@@ -126,12 +130,12 @@ class Graph:
         self,
         name: str,
         dependencies: Iterable[Node | Dependency] = (),
-        action: TaskKernel | Callable[[Any], object] | str | None = None,
+        action: TaskKernel | Callable[[Any], Result] | str | None = None,
         *,
         priority: int = URGENT_PRIORITY,
         task_count: int = 1,
         messages: Messages | None = None,
-    ) -> Node:
+    ) -> Node[Result]:
         """Of the ready tasks of one iteration, that with the lowest `priority` runs first."""
         node = Node(name, action, priority, task_count * (action is not None), messages)
         node.add_dependencies(*dependencies)

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from shardembed.engine.graph import Argument, Node
+from shardembed.engine.graph import Argument, Node, Result
 from shardembed.engine.kernels import heap, messages
 from shardembed.engine.kernels.frames import MAX_PAYLOAD_BYTES
 from shardembed.engine.kernels.state import ENGINE, INSTANCE, SLOT, SLOT_COUNT, WORKER
@@ -111,11 +111,11 @@ class Task:
         self._add_to_instance(self._instance, "result", self.arena.get_offset(content))
         self._add_to_instance(self._instance, "result_bytes", len(content))
 
-    def get_result(self, node: Node) -> Any:
+    def get_result(self, node: Node[Result]) -> Result:
         """Return the result of a node on which this task depends, directly or not."""
         return self._load_result(node, self.iteration)
 
-    def get_later_result(self, node: Node) -> Any:
+    def get_later_result(self, node: Node[Result]) -> Result:
         """Return a result of the next iteration. This task must depend on `node.get_later()`."""
         return self._load_result(node, self.iteration + 1)
 

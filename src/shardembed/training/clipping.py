@@ -8,6 +8,7 @@ from shardembed.exchange.dense_norm import sum_owned_squares
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, gather_words
 from shardembed.numerics.clipping import LIMB_COUNT, compute_clipped_divisor
 from shardembed.training import priorities
+from shardembed.training.samples import StepInput
 from shardembed.training.update_state import UpdateState
 
 
@@ -16,7 +17,7 @@ class ClippingNodes:
         self,
         graph: ExchangeGraph,
         state: UpdateState,
-        step_input: Node,
+        step_input: Node[StepInput],
         max_norm: float,
         dependencies: Dependencies,
     ) -> None:

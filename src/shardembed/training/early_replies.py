@@ -78,7 +78,8 @@ class EarlyReplyNodes:
         set_vector_lists(task, self._relay_argument, early, relay.owner_replies)
 
     def _split_replies(self, task: Task) -> None:
-        owner, requester = map(task.get_result, (self._index.indexed, self._index.requester))
+        owner = task.get_result(self._index.indexed)
+        requester = task.get_result(self._index.requester)
         keys = task.arena.get_array(self._keys.offset, np.int64, self._key_count[0])
         expect_split_replies(requester.replies)
         early = take_early_replies(self._routing, owner, keys, task.scope)

@@ -52,7 +52,7 @@ class IndexNodes:
         self.updates, self.replicated_rows = graph.create_argument(), graph.create_argument()
         # Each of these nodes gets one task per micro-batch of its round.
         self.model_nodes: list[tuple[int, Node]] = []
-        self.input = graph.add_node("read_samples", action=queue_name)
+        self.input: Node[StepInput] = graph.add_node("read_samples", action=queue_name)
         self.input.add_dependencies(self.input.get_earlier())
         sent = graph.add_node(
             "send_samples", [self.input], self._send_samples, priority=priorities.SAMPLES.task
@@ -77,7 +77,7 @@ class IndexNodes:
             priority=priorities.REQUESTS.task,
         )
         self.requests = RequestNodes(graph, self.replies, self.gradients)
-        self.indexed = graph.add_node(
+        self.indexed: Node[OwnerIndex] = graph.add_node(
             "index_owned_rows",
             [self.requester, *self.requests.received],
             self._index_owned_rows,
@@ -98,7 +98,7 @@ class IndexNodes:
         return task.get_result(self.input).share.start
 
     def _send_samples(self, task: Task) -> None:
-        step_input: StepInput = task.get_result(self.input)
+        step_input = task.get_result(self.input)
         task.expect_messages(self.assembled, step_input.source_count)
         task.send_messages(self.assembled, step_input.decoded)
 

@@ -63,7 +63,7 @@ class LoadBalancer:
     def add_node(
         self,
         graph: ExchangeGraph,
-        step_input: Node,
+        step_input: Node[StepInput],
         decided: Node,
         read_delays: Callable[[Task], Delays],
         phases: list[Node],
@@ -122,7 +122,7 @@ class LoadBalancer:
         return nanoseconds * len(times) / phase_counts / step_nanoseconds
 
     def _choose_counts(self, task: Task, delays: NDArray[np.float64]) -> None:
-        step_input: StepInput = task.get_result(self._input)
+        step_input = task.get_result(self._input)
         iteration = task.iteration + self.lead_step_count
         counts = self._extra_counts[(iteration - 1) % SLOT_COUNT]
         if step_input.sample_count == self._training.batch_size:

@@ -12,7 +12,7 @@ from shardembed.faults import reach_fault_point
 from shardembed.numerics.gradient_exponents import advance_progress
 from shardembed.training.backward import StepOutcome
 from shardembed.training.hooks import StepHooks, StepReport
-from shardembed.training.samples import SampleForwarder, StepInput
+from shardembed.training.samples import SampleForwarder
 from shardembed.training.step_graph import STEP_QUEUE, StepGraph
 from shardembed.training.step_history import StepHistory
 
@@ -74,9 +74,9 @@ class TrainingLoop:
 
     def _finish_step(self, request: Request) -> StepOutcome:
         engine, nodes = self._engine, self._nodes
-        step_input: StepInput = engine.get_result(nodes.index.input, request.iteration)
+        step_input = engine.get_result(nodes.index.input, request.iteration)
         outcomes = (engine.get_result(node, request.iteration) for node in nodes.decisions)
-        outcome: StepOutcome = next(each for each in outcomes if not each.must_redo)
+        outcome = next(each for each in outcomes if not each.must_redo)
         self._progress = advance_progress(
             self._progress, step_input.sample_count, outcome.loss_sum, outcome.exponents
         )

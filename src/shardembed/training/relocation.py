@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, set_vector_lists
@@ -14,10 +15,14 @@ from shardembed.training import priorities
 
 
 class RelocationNodes:
-    """The result of `located` is the step's SlotChanges. Rows move only if `is_training`."""
+    """Rows move only if `is_training`."""
 
     def __init__(
-        self, graph: ExchangeGraph, locations: RowLocationTable, batch: Node, is_training: bool
+        self,
+        graph: ExchangeGraph,
+        locations: RowLocationTable,
+        batch: Node[SampleBatch],
+        is_training: bool,
     ) -> None:
         self._routing, self._locations, self._batch = graph.routing, locations, batch
         self._transfers = [graph.create_argument() for _ in (EARLY, LATE)]
@@ -116,7 +121,9 @@ class RelocationNodes:
         task.scatter_array(self.located, *messages)
 
     def _record_locations(self, task: Task) -> None:
-        self._locations.start_step(task.get_result(self.planned))
+        moves = task.get_result(self.planned)
+        assert moves is not None
+        self._locations.start_step(moves)
 
     def _read_locations(self, task: Task) -> SlotChanges:
         orders = task.get_messages(self.located)

@@ -45,14 +45,14 @@ class RequestHop:
 class RequestNodes:
     """`replies` and `gradients` are the arguments of the owners' and the requesters' lists.
 
-    The result of `relayed`, if the plan uses the grid, is a RelayIndex.
+    `relayed` exists only if the plan uses the grid.
     """
 
     def __init__(self, graph: ExchangeGraph, replies: Argument, gradients: Argument) -> None:
         routing = self._routing = graph.routing
         hosts = range(routing.host_count)
         self._first_hops, self._last_hops = [], []
-        self.relayed: Node | None = None
+        self.relayed: Node[RelayIndex] | None = None
         for route in routing.route_names:
             if route == "grid" and (relay := routing.relay):
                 first = self._to_relays = RequestHop(graph, relay.column_hosts, relay.column_hosts)

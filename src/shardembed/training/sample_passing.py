@@ -42,8 +42,8 @@ class SamplePassing:
         graph: ExchangeGraph,
         codec: SampleCodec,
         balancer: LoadBalancer,
-        step_input: Node,
-        assembled: Node,
+        step_input: Node[StepInput],
+        assembled: Node[SampleBatch],
     ) -> None:
         self._codec, self._balancer, self._input = codec, balancer, step_input
         self._host_index, self._assembled = graph.routing.host_index, assembled
@@ -63,7 +63,7 @@ class SamplePassing:
 
     def send_samples(self, task: Task, batch: SampleBatch) -> None:
         """Call this in the task of `assembled`, which returns `batch`."""
-        step_input: StepInput = task.get_result(self._input)
+        step_input = task.get_result(self._input)
         share, positions = step_input.share, self.get_positions(task)
         if positions == (share.start, share.stop):
             return

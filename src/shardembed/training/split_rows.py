@@ -27,6 +27,7 @@ from shardembed.exchange.sums import (
     write_sums,
 )
 from shardembed.training import priorities
+from shardembed.training.samples import StepInput
 from shardembed.training.update_state import TaskSums, UpdateState
 
 # Small tasks let the other workers take over from one that is preempted.
@@ -67,14 +68,14 @@ class SplitRowNodes:
         self,
         graph: ExchangeGraph,
         state: UpdateState,
-        step_input: Node,
+        step_input: Node[StepInput],
         layout: BlockSumLayout,
         build_error: Callable[[int, int], Exception],
         dependencies: Dependencies,
     ) -> None:
         self._state, self._layout, self._input = state, layout, step_input
         self._build_error, self.has_late_updates = build_error, has_late_updates(graph.routing)
-        indexable = [state.indexed]
+        indexable: list[Node] = [state.indexed]
         if self.has_late_updates:
             self._snapshot_flag = flag = graph.create_flag()
             checked = graph.add_node("check_snapshot", [step_input], self._check_snapshot)
@@ -119,19 +120,20 @@ class SplitRowNodes:
 
     def _copy_gradients(self, task: Task) -> None:
         copies, base = task.get_result(self._indexed).copies, task.arena.address
+        assert copies
         count = len(copies.widths)
         write_sums(base, task.context.scratch, copies, copies.sources, 0, count, base, 0)
 
 
 class BlockSumNodes:
-    """Updates one part of the result of `indexed`, which is a SplitIndex."""
+    """Updates one part of the result of `indexed`."""
 
     def __init__(
         self,
         graph: ExchangeGraph,
         state: UpdateState,
         layout: BlockSumLayout,
-        indexed: Node,
+        indexed: Node[SplitIndex],
         part_index: int,
         build_error: Callable[[int, int], Exception],
         order: Priorities,

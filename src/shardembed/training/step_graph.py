@@ -21,6 +21,7 @@ from shardembed.training.deferred_products import DeferredProducts, select_defer
 from shardembed.training.dense_sums import LOCK_COUNT
 from shardembed.training.early_replies import EarlyReplyNodes, has_early_replies
 from shardembed.training.forward import add_replies
+from shardembed.training.hooks import CommitFlags
 from shardembed.training.indexing import IndexNodes, count_assembly_steps
 from shardembed.training.load_balancing import MIN_HOST_COUNT, LoadBalancer
 from shardembed.training.micro_batches import GradientSums
@@ -73,7 +74,7 @@ class StepGraph:
         self.model_finished = graph.add_node("model_finished")
         self._model_reusable = graph.add_node("model_reusable")
         self.finished = graph.add_node("finish_step", action=STEP_QUEUE)
-        self.marked = graph.add_node(
+        self.marked: Node[CommitFlags] = graph.add_node(
             "mark_rows", [index.indexed, self.finished.get_earlier()], STEP_QUEUE
         )
 
@@ -137,7 +138,7 @@ class StepGraph:
         inputs: list[list[Node | Dependency]] = [
             [self._model_reusable.get_earlier()] for _ in range(graph.routing.round_count)
         ]
-        indexed = index.indexed
+        indexed: Node = index.indexed
         if index.relocation:
             moved = index.relocation.add_moves(graph, self._movable, self._ended, self.marked)
             for dependencies in inputs:

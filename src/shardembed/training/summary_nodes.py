@@ -8,11 +8,12 @@ own delays of all hosts that it covers.
 """
 
 from collections.abc import Callable, Sequence
+from typing import Generic, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.engine.graph import Messages, Node
+from shardembed.engine.graph import Messages, Node, Result
 from shardembed.engine.kernels.messages import NO_MESSAGE
 from shardembed.engine.task import Ranges, Task
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Peers
@@ -20,6 +21,8 @@ from shardembed.exchange.owner import check_messages
 from shardembed.training import priorities
 from shardembed.training.load_balancing import Delays, LoadBalancer
 from shardembed.training.summary import StepSummary, encode_summary, merge_summaries
+
+HopResult = TypeVar("HopResult")
 
 
 class SummaryHop:
@@ -52,7 +55,7 @@ class SummaryHop:
         return task.arena.read_words(offsets[self.sources], self._word_count).view(np.float64)
 
 
-class SummaryNodes:
+class SummaryNodes(Generic[Result]):
     """`summarize` returns this host's summary of `word_count` words. `decide` is the last task."""
 
     def __init__(
@@ -61,7 +64,7 @@ class SummaryNodes:
         dependencies: Dependencies,
         word_count: int,
         summarize: Callable[[Task], StepSummary],
-        decide: Callable[[Task], object],
+        decide: Callable[[Task], Result],
         balancer: LoadBalancer | None,
     ) -> None:
         routing, priority = graph.routing, priorities.SUMMARY.frame
@@ -69,8 +72,8 @@ class SummaryNodes:
         self._host_count, self._hops = routing.host_count, list[SummaryHop]()
 
         def add_hop(
-            name: str, action: Callable[[Task], object], peers: Peers, covered_count: int
-        ) -> Node:
+            name: str, action: Callable[[Task], HopResult], peers: Peers, covered_count: int
+        ) -> Node[HopResult]:
             previous = self._hops[-1].node if self._hops else self.sent
             is_deferred, sources = not self._hops, peers.sources
             messages = Messages(len(sources), "host", priority, is_deferred, sources=sources)

@@ -23,7 +23,7 @@ class TaskSums(NamedTuple):
 
 
 class UpdateState(NamedTuple):
-    indexed: Node
+    indexed: Node[OwnerIndex]
     rules: NDArray[Any]
     # The factors of the summed gradients, and of the summed changes of module buffers.
     scales: NDArray[np.float64]
