@@ -3,6 +3,7 @@
 import ast
 import contextlib
 import functools
+import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -17,20 +18,35 @@ from shardembed.jit.cache_locks import KernelUnavailableError, lock_kernel, poli
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 PACKAGE_DIRECTORY = Path(__file__).parent.parent
+IMPORT_PATTERN = re.compile(rb"(?:from +[\w.]+ +|)import +(?:\([^)]*\)|(?:\\\n|[^;\n])*)")
 
 
-def iterate_imported_paths(node: ast.AST, path: Path) -> Iterator[Path]:
-    """Yield the path, without a suffix, of each name that `node` of the file `path` imports."""
-    root = PACKAGE_DIRECTORY.parent
-    if isinstance(node, ast.Import):
-        yield from (root.joinpath(*alias.name.split(".")) for alias in node.names)
-    elif isinstance(node, ast.ImportFrom):
-        root = path.parents[node.level - 1] if node.level else root
-        module = root.joinpath(*(node.module or "").split("."))
-        yield from (module, *(module / alias.name for alias in node.names))
-    for field in ("body", "orelse", "handlers", "finalbody", "cases"):
-        for child in getattr(node, field, ()):
-            yield from iterate_imported_paths(child, path)
+def iterate_imported_modules(source: bytes) -> Iterator[str]:
+    """Yield each dotted name that `source` imports. Parsing whole files took 0.5 s per process."""
+    for statement in IMPORT_PATTERN.findall(source):
+        with contextlib.suppress(SyntaxError):  # The word is in a comment or a string.
+            match ast.parse(statement).body[0]:
+                case ast.Import(names=names):
+                    yield from (alias.name for alias in names)
+                case ast.ImportFrom(module=module, names=names, level=level):
+                    package = "." * level + (module or "")
+                    yield package
+                    yield from (package + "." * bool(module) + alias.name for alias in names)
+
+
+@functools.cache
+def find_module_sources(module: str, directory: Path | None) -> list[Path]:
+    """Return the package's file for `module`, if any. A relative name is that of `directory`."""
+    name = module.lstrip(".")
+    root = (
+        (directory / "_").parents[len(module) - len(name) - 1]
+        if directory
+        else PACKAGE_DIRECTORY.parent
+    )
+    path = root.joinpath(*name.split("."))
+    if not path.is_relative_to(PACKAGE_DIRECTORY):
+        return []
+    return [each for each in (path.with_suffix(".py"), path / "__init__.py") if each.is_file()]
 
 
 @functools.cache
@@ -38,11 +54,9 @@ def read_source(path: Path) -> tuple[bytes, set[Path]]:
     """Return the hash of the file `path`, and the package's files that it imports directly."""
     source = path.read_bytes()
     return xxhash.xxh3_64_digest(source), {
-        candidate
-        for module in iterate_imported_paths(ast.parse(source), path)
-        if module.is_relative_to(PACKAGE_DIRECTORY)
-        for candidate in (module.with_suffix(".py"), module / "__init__.py")
-        if candidate.is_file()
+        imported_path
+        for module in iterate_imported_modules(source)
+        for imported_path in find_module_sources(module, path.parent if module[0] == "." else None)
     }
 
 
