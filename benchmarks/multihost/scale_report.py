@@ -74,6 +74,11 @@ class Run:
         counts = (np.interp([start, stop], *np.array(each).T) for each in by_host.values())
         return sum(last - first for first, last in counts) / (stop - start)
 
+    def compute_loop_ratio(self, host: str) -> float:
+        events = self.select_events("resources")
+        own_seconds = np.median([e["loop_seconds"] for e in events if e["host"] == host])
+        return own_seconds / np.median([event["loop_seconds"] for event in events])
+
     def list_faults(self) -> list[list[dict]]:
         faults: list[list[dict]] = []
         for event in self.select_events("fault_injected"):
@@ -86,7 +91,8 @@ class Run:
         """Return the median and the last host's time of each kind of event, after `start`."""
         parts = []
         for name in ("agent_started", "input_listed", "worker_started", "shards_restored"):
-            if times := [event["time"] - start for event in self.select_events(name, start, stop)]:
+            events = self.select_events(name, start, stop)
+            if times := list({e["host"]: e["time"] - start for e in reversed(events)}.values()):
                 parts.append((max(times), f"{name} {np.median(times):.1f}/{max(times):.1f}"))
         for name in ("coordinator_elected", "generation_adopted", "phase_started"):
             for event in self.select_events(name, start, stop):
@@ -131,8 +137,7 @@ def print_plan_changes(run: Run, start: float, stop: float) -> bool:
     return all(has_paid)
 
 
-def print_quiet_time(run: Run, start: float, stop: float) -> float:
-    """Return the samples per second."""
+def print_quiet_time(run: Run, start: float, stop: float) -> None:
     pauses = [e for e in run.select_events("training_paused", start, stop) if e["is_fault"]]
     elections = run.select_events("coordinator_elected", start, stop)
     stragglers = run.select_events("straggler_found", start, stop)
@@ -143,20 +148,27 @@ def print_quiet_time(run: Run, start: float, stop: float) -> float:
         f"{len(elections)} elections, {len(stragglers)} stragglers,",
         f"{len(run.select_events('stop_requested', start, stop))} changes of plan",
     )
-    for event in (*pauses[:1], *stragglers[:10]):
-        print(f"       at {event['time'] - start:.0f} s: {event}")
+    for event in pauses[:1]:
+        print(f"       at {event['time'] - start:.0f} s: {event['reason']}")
+    for event in stragglers[:10]:
+        print(
+            f"       at {event['time'] - start:.0f} s: {event['name']}, {event['resource']}",
+            f"{event['slowdown']:.1f} times slower. An independent loop takes it",
+            f"{run.compute_loop_ratio(event['name']):.1f} times as long as the median host",
+        )
     start += WARM_UP_SECONDS
     sample_rate = run.compute_rate("sample_count", start, stop)
     commit_bytes = sum(e["commit_bytes"] for e in run.select_events("step_committed", start, stop))
+    commit_kilobytes = commit_bytes / (stop - start) / sample_rate / 1e3
+    sent_kilobytes = run.compute_sent_rate(start, stop) / sample_rate / 1e3
     plan = run.select_events("plan_chosen", stop=stop)[-1]
     print(
         f"       {sample_rate:,.0f} samples/s. kB per sample:",
-        f"{run.compute_sent_rate(start, stop) / sample_rate / 1e3:.0f} on the interfaces, of which",
-        f"{commit_bytes / (stop - start) / sample_rate / 1e3:.0f} are commits;",
+        f"{sent_kilobytes - commit_kilobytes:.0f} on the interfaces, besides",
+        f"{commit_kilobytes:.0f} of commits;",
         f"{plan['exchange_bytes_per_sample'] / 1e3:.0f} predicted for {plan['table_routes']}.",
         f"Peak memory {max(e['memory_mib'] for e in run.select_events('resources')):,} MiB",
     )
-    return sample_rate
 
 
 def print_fault(run: Run, events: Sequence[dict], stop: float) -> None:
@@ -186,7 +198,7 @@ def print_fault(run: Run, events: Sequence[dict], stop: float) -> None:
             [event["host_count"] for event in generations.values()],
             "hosts",
         )
-    print(run.describe_timeline(start, stop))
+    print(run.describe_timeline(start, min(stop, run.find_first_step_time(start))))
     print_plan_changes(run, start, stop)
 
 
