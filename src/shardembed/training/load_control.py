@@ -71,6 +71,8 @@ def choose_extra_counts(
     """
     unit_delay, counts = get_micro_batch_delay(planned_counts), extra_counts.copy()
     min_gap = max(MIN_DELAY_GAP, 2 * unit_delay)
+    if not counts.any() and np.ptp(plan_delays) <= min_gap:  # The usual case must be cheap.
+        return counts
     bonus = (min_gap - 1.01 * unit_delay) / 2
     min_counts = -(MAX_DECREASE_FRACTION * planned_counts).astype(np.int64)
     max_counts = (MAX_INCREASE_FRACTION * planned_counts).astype(np.int64)
