@@ -206,3 +206,69 @@ CPU time also varies between equal cores: by up to 12% in the 4-host runs with e
 
 Block sums as a further term of the placement changed nothing, and were not kept: on 64 hosts the busiest
 host has one column shard either way, with 1.8 times the mean. Only finer cuts would spread them.
+
+## The choices of all workloads
+
+`python -m benchmarks.planner.accuracy DIRECTORY --suite choices`, with 4 hosts of 2 workers on an 8-core
+virtual machine (EPYC, family 26) and 4 million rows. Median step in ms, one run each. R is relocation.
+
+| Workload | Gbit/s | Automatic | 1 round | 2 | 4 | 8 | Relocation reversed | `table_wise` at 1; unpacked at 5 |
+|---|---|---|---|---|---|---|---|---|
+| `marketplace` | 1 | 385 (3 rounds, R) | 392 | 375 | 382 | 391 | 490 | 381 |
+| `uniform` | 1 | 533 (2, R) | 513 | | 518 | 513 | 711 | 518 |
+| `mixed` | 1 | 82.3 (4, R) | 84.7 | 82.2 | | 82.7 | 92.8 | 83.3 |
+| `low_skew` | 1 | 204 (2, R) | 210 | | 206 | 208 | 320 | 208 |
+| `narrow` | 1 | **47.6** (4) | 45.7 | 46.2 | | 46.1 | **43.5** | 44.3 |
+| `tapered` | 1 | 56.6 (4, R) | 63.7 | 59.8 | | 56.9 | 63.3 | 56.3 |
+| `multihot` | 1 | 114 (4) | 138 | 124 | | 110 | | 116 |
+| `long_bags` | 1 | 157 (4, R) | 177 | 176 | | 150 | | 176 |
+| `marketplace` | 5 | 132 (4, R) | 145 | 138 | | 145 | 149 | 151 |
+| `uniform` | 5 | 183 (6, R) | 198 | 179 | 182 | 184 | 178 | 185 |
+| `mixed` | 5 | 55.1 (3) | 55.4 | 55.3 | 54.6 | 52.2 | 55.3 | 54.2 |
+| `low_skew` | 5 | 71.0 (3, R) | 90.2 | 80.1 | 70.4 | 70.1 | 82.5 | 76.0 |
+| `narrow` | 5 | 31.0 (3) | 33.0 | 36.3 | 34.4 | 33.5 | 38.6 | 38.1 |
+| `tapered` | 5 | 52.1 (2) | 67.1 | | 47.5 | 53.3 | 54.8 | 52.7 |
+| `multihot` | 5 | 58.2 (4) | 58.8 | 56.5 | | 56.2 | | 65.9 |
+| `long_bags` | 5 | 109 (3) | 119 | 116 | 112 | 145 | | 104 |
+
+**The best of five noisy runs is biased.** The same model tasks took from 19 to 27 ms on `tapered`. So three
+winners at 5 Gbit/s were run three more times, alternately with the automatic plan, and none won again. The
+manual has these medians for them. The other winners, all within 5%, were not repeated three times.
+
+| Workload | Automatic | Winner |
+|---|---|---|
+| `uniform` | 165, 177, 180 | 193, 178, 178 |
+| `mixed` | 54.4, 53.4, 57.3 | 57.2, 59.5, 61.7 |
+| `tapered` | 46.4, 46.0, 51.3 | 50.3, 48.2, 42.8 |
+
+**The one real miss was `narrow` at 1 Gbit/s.** With the calibrations of its six starts, relocation was
+predicted at 0.99 to 1.05 of the step without it, and the limit was 1.02. So it was chosen in two. The model
+charges narrow rows up to 25% too much for encoding and wide ones too little, which no refit of its common
+factors can correct. The limits for relocation now grow with the link's utilization, whose prediction is
+exact. Three runs without relocation took 46.6 to 46.9 ms, alternately with the first row below. Their
+mean steps were 46.5 to 47.1, so the gain of 5% in the median is about 2% in the mean.
+
+| Five identical starts | Plans | Median steps, ms | Range | Mean steps, ms | Range |
+|---|---|---|---|---|---|
+| `narrow`, 1 Gbit/s | All 4 rounds, R | 42.5 to 45.2 | 6.4% | 43.9 to 47.4 | 8% |
+| `marketplace`, 1 Gbit/s | All 3 rounds, R | 374 to 384 | 2.6% | 378 to 383 | 1.4% |
+| `marketplace`, 5 Gbit/s | All R; 6 rounds, once 4 | 129 to 139 | 8% | 132 to 139 | 5.4% |
+
+The starts with equal settings span these ranges by themselves (129 to 139 ms with 6 rounds), so the
+machine varies, not the choice. The code of the table's first pass lacked the new limits. By the recorded
+calibrations, they change only `narrow` at 1 Gbit/s and close cases of `marketplace` at 5.
+
+### `narrow` against 0.3.0
+
+It had measured 3% to 4% slower at 2.5 Gbit/s. Six alternating runs of each release now had median steps of
+35.4 ms for 0.3.0 (33.7 to 38.2) and 34.2 (31.5 to 36.8). The traces show two opposite changes, in ms of
+CPU time per host and step, out of 55:
+
+| Change | ms |
+|---|---|
+| Balancing in every step: `balance_loads`, passed samples, longer summaries | +1.4, or 2.6%. That is about the earlier loss |
+| `update_rows`, whose prefetch for narrow rows came after that measurement | -2.0 |
+
+The balancer now returns early when no micro-batch moves: 8 instead of 32 microseconds in a warm loop. Its
+effect on a step was not measured. Both releases chose 3 or 4 rounds, with or without packing. These are
+ties: packed runs took 31.5 to 38.2 ms, and the others 33.4 to 36.2.

@@ -53,7 +53,9 @@ two of them.
 | 0.09, its share of the bytes | Oscillation: one host alternated between 5 and 8 micro-batches, and between delays of -0.5 and 0.6. 202 and 229 ms |
 | **0.2**, and half the smoothing rate | One or two hosts give up one. 226 and 208 ms |
 
-**Its own gain is not shown.** Equal runs varied more than that. On 64 hosts one micro-batch moved in one
+**Without a slow host its gain is not shown.** Equal runs varied more than that. In one run on 16 hosts of
+4 cores whose modes alternated every 32 steps, a step took 209.5 ms without passing, 2.8 ± 7.5 ms less with
+it, and 5.0 ± 3.6 less with a gap of 1.2 micro-batches. On 64 hosts one micro-batch moved in one
 run, and six in a run with several slow machines.
 It is for a host that shared rows cannot relieve, as in a run in which one machine stretched the step from
 188 to 325 ms. With one of 16 links at half its rate, that host had avoided all shared rows after 18 steps
@@ -61,6 +63,44 @@ and given up two micro-batches after 24. The coordinator then removed it, as it 
 
 The limits, half and five quarters of the planned count, bound the buffers and leave a very slow host
 visible to the coordinator.
+
+## One link at 60%
+
+`python -m benchmarks.planner.link_drop`, under the conditions of [plan-changes.md](plan-changes.md#results).
+Without balancing, the job keeps 60%.
+
+**The bound.** A host with the share s sends s(1 - s) of the vectors, so ideal shares keep 93%. Whole
+micro-batches, 15, 15, 14, 14 and 6 or 7 of 64, keep about 90%. A commit costs 4 s on equal links and about
+7 s afterwards, because the slow host receives as many stripes as the others. The 90 s that are measured
+contain one commit, which leaves about 86%.
+
+Rates from 40 to 60 s after the drop, without commits, one run each:
+
+| Rule | Extra micro-batches; the last host is slow | Rate |
+|---|---|---|
+| The gap of 0.3 alone | 2, 1, 0, 1, -4. The slow host stays the latest | 82% |
+| A host that has given up two counts as if it had one more | 3, 3, 0, 0, -6. Healthy hosts' delays are biased by 0.2, and hardly show their loads | 86% |
+| Each further extra one costs double, and the slow host avoids all shared rows; a margin of 1 or 2 | 1, 1, 1, 1, -4 | 86% |
+| The same with a margin of 2, and without the forced avoidance | 2, 2, 1, 1, -6. All links are over 93% busy | 91% |
+| A margin of 3 | A healthy host gave up three, and lacked two or more for 30 s | 88% |
+
+**Wrong guess:** that a slow host should give up shared rows first, since they are free. Then it looked on
+time with 8 micro-batches, and steps were slower than with 6 and all shared rows. A constant margin of 2 can
+also keep a recovered host at -2. The chosen margin is half of each micro-batch after the first, which is 2
+at -5 and always returns.
+
+| With default commits | Between commits | From 120 to 210 s |
+|---|---|---|
+| Before | 87% | 82.9% |
+| After, three runs | 91%, 88%, 91% | **86.3%, 82.8%, 86.2%** |
+| Before, in a run whose review changed the plan after 17 s. Part of its commit fell before the 120 s | 93% | 91.6% |
+
+The target is 85%, so one run of three misses it. No run with the new rule changed its plan.
+
+Fewer stripes on the slow link were not built. By computation, none there would cut a commit's link time
+from 10.6 to 8.3 s on 5 hosts, which is 2.5 points, for an eighth more bytes on 4 disks instead of 5. From 11
+hosts on it would cost no further bytes. It needs the review's link rates in `list_candidates`, and a disk
+limit that allows for them.
 
 ## Next
 

@@ -99,3 +99,20 @@ times slower, and none was acted on. All were in the incomplete last row of the 
 only receive from such a host. The meter gave their idle connections to it a rate of 0, so two more
 senders made a majority. It now omits idle connections. This is from reading the grid's layout; the run
 was not repeated.
+
+## Slow links after a restart
+
+Two fault runs on 8 machines removed a host for a link that was about 4 times slower, 20 to 22 s into a
+generation and about a minute after that host's restart. Each removal cost a rollback and an eighth of the
+cluster. Six of seven times that a link was first named in a generation on 5 to 8 machines, that was 10 to 23 s
+after its start.
+
+In the run of 0.4.0 the link was really slow, but only for a while. Steps took 0.55 s instead of 0.33 for 15 s,
+in two consecutive generations, and were back at about 0.4 s when the host was removed. No commit or repair
+was running, so our guess of other traffic was wrong there. The removal came too early: the slowdown had cost
+about 7 s, and the removal cost 16 s and 36 replayed steps.
+
+| Change | Why |
+|---|---|
+| A link that is less than 6 times slower is acted on after 60 s | A measured slowdown of 4 made steps 1.6 times longer. A minute of that costs about as much as a removal |
+| Any transfer between agents counts like a commit | Repairs by copy and preloading use some links only. Each agent counts the bytes of its own connections, so a new kind of transfer needs no flag. The interface's counters were rejected on paper: they would excuse a link that another program fills |
