@@ -72,7 +72,7 @@ of the table's jobs other than 0.2.0, and all digests were equal.
 
 The estimate is noisy: consecutive commits of one job read 0.1 to 2.6 s, and intervals 10 to 60 s.
 [relocation-under-faults.md](relocation-under-faults.md) smooths it and suspends relocation.
-Untried: repairing only the lost pieces.
+[piece-repair.md](piece-repair.md) repairs only the lost pieces.
 
 ## Not overreacting
 
@@ -126,8 +126,8 @@ Deferring the commit of a new plan as well was a mistake. After a join it wrote 
 the cost of a periodic commit, while an immediate one writes only the slot maps. Such a commit no
 longer compacts.
 
-With at most ten hosts every file loses a piece, so a repair still rewrites all rows. Not built: storing
-only the lost piece, striped over the survivors, which would send a fifth of each file on 7 hosts.
+With at most ten hosts every file loses a piece, so that repair rewrote all rows.
+[piece-repair.md](piece-repair.md) replaces it.
 
 ## Next: commits to the local disk only
 

@@ -32,6 +32,9 @@ The cost: up to ten hosts each write a full commit, where rebuilding would send 
 repaired while the job waits for hosts. Rewriting from memory could also make a flipped bit
 permanent, so the sweep compares each unchanged row with its stored hash and fails on a difference.
 
+That remains the repair of corrupt and of mostly replaced files. [piece-repair.md](piece-repair.md) adds
+the copies of lost pieces.
+
 ## Compaction
 
 | Policy | Computed effect when 60% of the rows change per interval, at random |

@@ -148,7 +148,6 @@ changed twice before that, at a pause of about 7 s each.
 ## Open
 
 - Nothing here has run on 1,000 machines, where the probe of all pairs is also untested.
-- A link that only carries commit files can break while a large cluster trains. The write then waits for
-  its timeout of 120 s, and the next probe finds the pair. The exchange of relocated rows in a restore
-  also needs all pairs, and has the same timeout.
+- The exchange of relocated rows in a restore needs all pairs, and waits 120 s for a broken one. A commit
+  [avoids such a link](piece-repair.md#a-broken-link).
 - The 5 s between the election and the adoption on 256 hosts were not analyzed.
