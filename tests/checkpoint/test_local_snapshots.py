@@ -146,7 +146,7 @@ def test_snapshot_sends_nothing_and_survivors_read_only_rows_that_changed_since(
     with inject_faults(lambda name, path=None, **_: paths.append(str(path))):
         cluster.restore_snapshot()
     oldest_names = [snapshots[-1].segments[0].name for snapshots in cluster.list_snapshots()]
-    assert [sum(name in path for path in paths) for name in oldest_names] == [1, 1, 1]  # The index.
+    assert [sum(name in path for path in paths) for name in oldest_names] == [0, 0, 0]
 
 
 def test_host_that_lacks_the_newest_snapshot_selects_the_previous_one(cluster):

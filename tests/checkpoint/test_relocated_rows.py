@@ -14,6 +14,7 @@ from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy.remote import RemoteDirectory
 from shardembed.checkpoint.relocation import slot_loader, slot_map
 from shardembed.checkpoint.relocation.slot_assignment import NO_HOLDER, SLOT, fill_slots
+from shardembed.checkpoint.relocation.slot_permutation import NO_SOURCE, order_copies
 from shardembed.checkpoint.snapshot import tracker
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.storage.slots import NO_ROW, SlotChanges
@@ -238,6 +239,41 @@ def test_survivors_keep_their_rows_under_another_plan(cluster, numbers):
     kept = {row: name for row, name in holders.items() if int(name[-1]) in numbers}
     assert kept.items() <= cluster.list_holders().items()
     cluster.train(2)
+
+
+@pytest.mark.parametrize("numbers", [[0, 1, 2, 3], [2, 0, 1], [0, 1]])
+def test_unchanged_rows_move_to_their_new_slots_in_memory(cluster, decoded_rows, numbers):
+    cluster.begin_relocation(range(3))
+    cluster.train(1, 1.0)
+    cluster.train(3, 0.3)
+    holders = cluster.list_holders()
+    cluster.begin_generation(numbers, cluster.build_plan(len(numbers), 200))
+    moved = {row: name for row, name in cluster.list_holders().items() if name != holders[row]}
+    assert decoded_rows.total() == len(moved) < len(holders) / 2
+    assert not any(host.store.dropped_shards for host in cluster.members)
+    cluster.train(2)
+
+
+def test_rows_of_dropped_shards_are_read_again_without_spare_memory(
+    cluster, decoded_rows, monkeypatch
+):
+    cluster.begin_relocation(range(3))
+    cluster.train(2, 1.0)
+    pooled_count = sum(cluster.slot_rows[slot][0].is_pool for slot in cluster.locations.values())
+    monkeypatch.setattr(host_module.HostCheckpointer, "_get_spare_bytes", lambda *_: 0)
+    cluster.begin_generation(range(3), cluster.build_plan(3, 200))
+    assert decoded_rows.total() == pooled_count > 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_ordered_copies_apply_chains_and_cycles(seed):
+    rng = np.random.default_rng(seed)
+    sources = np.append(rng.permutation(40), NO_SOURCE).astype(np.int32)
+    sources[rng.permutation(40)[:seed]] = NO_SOURCE
+    is_filled, values = sources != NO_SOURCE, np.arange(41)
+    for target, source in order_copies(sources.copy()):
+        values[target] = values[source]
+    assert (values[is_filled] == sources[is_filled]).all()
 
 
 def test_rows_of_a_lost_host_fill_the_free_slots_evenly_and_in_order():

@@ -80,7 +80,7 @@ def test_survivor_reads_only_chunks_with_changed_rows(tmp_path):
         cluster.begin_generation([0])
         cluster.train(fraction=1.0)
         index_read_count = 1
-        assert count_chunk_reads(cluster, [0]) == index_read_count
+        assert count_chunk_reads(cluster, [0]) == 0
         host = cluster.members[0]
         host.checkpointer.prepare_update(np.array([7]))
         host.store.shards[0].weights[7] = 1
@@ -165,7 +165,7 @@ def test_preloaded_host_reads_only_later_commits(cluster, later_commit_count):
     host.checkpointer.preload_shards(host.store, plan, 0, segments, sequence, Cancellation())
     cluster.train(later_commit_count, fraction=0.6)
     read_count = count_chunk_reads(cluster, [1])  # This also compares all rows.
-    assert (read_count > len(cluster.coordinator.manifest.segments)) == bool(later_commit_count)
+    assert bool(read_count) == bool(later_commit_count)
 
 
 def test_restore_releases_the_pages_of_a_tracker_that_is_still_referenced(tmp_path):

@@ -37,6 +37,7 @@ class SimulatedHost:
         self.time, self.snapshot_steps = 0.0, []
         self.needs_commit, self.is_commit_running = needs_commit, False
         self.is_local_snapshot_running, self.confirmed_head = False, None
+        self.is_commit_requested = False
         clock = SimpleNamespace(monotonic=lambda: self.time, time=lambda: self.time)
         monkeypatch.setattr(commit_scheduler, "time", clock)
         recorder = SimpleNamespace(progress=TrainingProgress(), record_step=lambda report: None)

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from shardembed.cluster.common.identity import describe_plan_settings
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator import plan_reviewer
@@ -58,6 +59,21 @@ def test_returning_and_replaced_hosts_get_the_plans_before_their_losses(inputs):
         plans.append(placement.result.plan)
     assert [plan.host_count for plan in plans] == [4, 3, 4, 5]
     assert plans[2:] == [plans[0], result.plan]
+
+
+def test_new_coordinator_returns_to_the_committed_plan_with_its_members(inputs):
+    host, profile, result = inputs
+    manifest, planning = SimpleNamespace(plan=result.plan), Planning(host)
+    state = SimpleNamespace(
+        disk_ids=tuple("abcde"),
+        plan_settings=describe_plan_settings(host.job),
+        statistics=profile.statistics,
+    )
+    for names in ("acde", "abcde"):
+        members = [*map(build_heartbeat, names)]
+        planning.start_search(members)
+        placement = planning.choose_placement(members, HARDWARE, manifest, state, Cancellation())
+    assert placement.result.plan == result.plan
 
 
 def measure_windows(inputs, monkeypatch, step_times, get_fields=lambda time: {}, **options):

@@ -12,12 +12,13 @@ TABLES = [
 ]
 
 
-def write_relocating_job(harness, step_count, relocation=True):
+def write_relocating_job(harness, step_count, relocation=True, **options):
     harness.write_job(
         step_count,
         tables=TABLES,
         plan={"relocation": relocation, "scheme": "dedup", "sharding": "row_wise", "hot_rows": 0},
         optimizer={"sparse": {"name": "rowwise_adagrad"}},
+        **options,
     )
 
 

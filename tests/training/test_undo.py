@@ -69,15 +69,16 @@ class CrashingRun:
         cluster, hooks, store = self.cluster, self.hooks[host], self.stores[host]
         cluster.pools[host].fence_workers()
         resources = (store, cluster.pools[host], mesh, cluster.dense_layout, hooks)
-        entries = hooks.entries.copy() if store.slots else None
-        return HostTrainer(cluster.job, self.plan, host, *resources, entries)
+        return HostTrainer(cluster.job, self.plan, host, *resources)
 
-    def train(self, trainer):
+    def train(self, host, trainer):
         def evaluate_model(progress):
             listing = list_dataset(self.cluster.job, "eval")
             self.evaluations[progress.step] = trainer.evaluate(listing)
 
         listing = list_dataset(self.cluster.job, "train")
+        if self.stores[host].slots:
+            trainer.load_locations(self.progress, self.hooks[host].entries.copy())
         return trainer.train(listing, self.progress, evaluate_model=evaluate_model)
 
     def run_generation(self, choose_task):
@@ -99,7 +100,7 @@ class CrashingRun:
             for hooks, trainer in zip(self.hooks, trainers, strict=True):
                 hooks.on_step = arm_trigger if hooks is self.hooks[0] else lambda step: None
                 stack.callback(trainer.close)
-            futures = [executor.submit(self.train, trainer) for trainer in trainers]
+            futures = [executor.submit(self.train, *pair) for pair in enumerate(trainers)]
             for future in wait(futures, return_when=FIRST_EXCEPTION).done:
                 with contextlib.suppress(WorkerError):
                     future.result()

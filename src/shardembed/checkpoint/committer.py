@@ -10,6 +10,7 @@ from shardembed.checkpoint.compaction import (
     SegmentUsage,
     select_retired_segments,
 )
+from shardembed.checkpoint.early_segments import CommitRequest, EarlySegment
 from shardembed.checkpoint.format.names import FileName
 from shardembed.checkpoint.format.records import (
     HostCommit,
@@ -30,6 +31,7 @@ from shardembed.checkpoint.redundancy.writer import RedundantWriter
 from shardembed.checkpoint.segment_sweep import SegmentSweep
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.progress import TrainingProgress
+from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.storage.row_keys import RowKeys
 from shardembed.storage.slots import SlotChanges
@@ -69,12 +71,30 @@ class HostCommitter:
         self._cancellation = cancellation
         self._writer: RedundantWriter | None = None
         self._written_commit: HostCommit | None = None
+        self._requests: dict[int, CommitRequest] = {}  # By sequence.
+        self._early_segment = EarlySegment(-1, None)
         # This host's part of `Segment.live_bytes` in the confirmed commit.
         _, self._committed_live_bytes = tracker.get_live_bytes()
 
     @property
     def is_degraded(self) -> bool:
         return self.view.is_manifest_degraded or bool(self.view.degraded_segments)
+
+    @property
+    def request(self) -> CommitRequest | None:
+        """The request for the running commit, or else for the next one."""
+        return self._requests.get(get_next_sequence(self.view.head))
+
+    def request_commit(self, request: CommitRequest) -> EarlySegment:
+        """Wait until other hosts can read this host's part of the commit."""
+        if request.generation != self._generation:
+            raise PeerError(f"{request} is not of the generation {self._generation}")
+        self._requests[request.sequence] = request
+        self._cancellation.wait_until(lambda: self._early_segment.sequence >= request.sequence)
+        if (part := self._early_segment).sequence != request.sequence:
+            raise PeerError(f"commit {part.sequence} has followed commit {request.sequence}")
+        reach_fault_point("commit.early_segment", host_index=self._host_index)
+        return part
 
     def list_commit_ids(self) -> list[tuple[int, int]]:
         """Return the generation and sequence of the confirmed commit and of the running one."""
@@ -89,6 +109,9 @@ class HostCommitter:
     def prepare_update(self, row_keys: RowKeys) -> None:
         self._decouple_sweep()
         self.tracker.mark_rows(row_keys)
+        if request := self.request:
+            delay_seconds = request.step_delay_seconds
+            self._cancellation.wait_until(lambda: not self.is_commit_running, delay_seconds)
 
     def take_snapshot(
         self, progress: TrainingProgress, context: SnapshotContext | None = None
@@ -100,21 +123,28 @@ class HostCommitter:
         dirty_bytes, live_bytes = self.tracker.get_live_bytes()
         local_names = live_bytes.keys() & {segment.name for segment in self._local_segments}
         changed_bytes = dirty_bytes + sum(live_bytes[name] for name in local_names)
-        retired = local_names | select_retired_segments(self._get_usages(live_bytes), changed_bytes)
+        is_deferred = get_next_sequence(self.view.head) - 1 in self._requests
+        usages = self._get_usages(live_bytes)
+        retired = local_names | select_retired_segments(usages, changed_bytes, is_deferred)
         sweep, self._local_segments = self._begin_sweep(retired), []
         writer = self._writer = self._create_writer(sweep.name)
 
+        def publish_segment(segment: Segment | None) -> None:
+            self._early_segment = EarlySegment(sweep.name.sequence, segment)
+            self._cancellation.notify()
+
         def link_copy(file: StoredFile) -> None:
-            if context and (
-                linked := self._local_snapshots.link_segment(sweep.build_segment(file))
-            ):
+            publish_segment(segment := sweep.build_segment(file))
+            if context and (linked := self._local_snapshots.link_segment(segment)):
                 self._store_local_snapshot(context, [linked])
 
         def write_commit() -> HostCommit:
             segment = None
             try:
                 self._local_snapshots.reserve_commit_space(sweep.row_bytes)
-                if not sweep.is_empty:
+                if sweep.is_empty:
+                    publish_segment(None)
+                else:
                     segment = sweep.build_segment(
                         writer.write_file(sweep.write_contents, link_copy)
                     )

@@ -8,6 +8,9 @@ MAX_SPACE_AMPLIFICATION = 2.0
 MAX_SEGMENT_COUNT = 16
 # The limit in a commit without changed rows, which adds no space. A slot map can name this many.
 MAX_UNCHANGED_SEGMENT_COUNT = 253
+# The small last commits before a join may exceed the first two limits by this factor, since
+# training waits for them. The next commit compacts, with one more disk.
+DEFERRED_LIMIT_FACTOR = 1.25
 
 
 class SegmentUsage(NamedTuple):
@@ -25,7 +28,9 @@ class SegmentUsage(NamedTuple):
         return self.live_bytes / self.live_fraction - self.live_bytes
 
 
-def select_retired_segments(usages: Sequence[SegmentUsage], dirty_bytes: int) -> set[str]:
+def select_retired_segments(
+    usages: Sequence[SegmentUsage], dirty_bytes: int, is_deferred: bool = False
+) -> set[str]:
     """Return the segments to rewrite, among `usages`, which all have live rows."""
     total_live_bytes = dirty_bytes + sum(usage.live_bytes for usage in usages)
     kept = [usage for usage in usages if not usage.is_degraded]
@@ -34,12 +39,14 @@ def select_retired_segments(usages: Sequence[SegmentUsage], dirty_bytes: int) ->
     # The emptiest segment frees the most space per rewritten byte.
     kept.sort(key=lambda usage: usage.live_fraction, reverse=True)
     dead_bytes = sum(usage.dead_bytes for usage in kept)
-    while kept and dead_bytes > (MAX_SPACE_AMPLIFICATION - 1) * total_live_bytes:
+    factor = DEFERRED_LIMIT_FACTOR if is_deferred else 1
+    max_amplification, max_count = factor * MAX_SPACE_AMPLIFICATION, factor * MAX_SEGMENT_COUNT
+    while kept and dead_bytes > (max_amplification - 1) * total_live_bytes:
         dead_bytes -= kept.pop().dead_bytes
-    if len(kept) >= MAX_SEGMENT_COUNT:
+    if len(kept) >= max_count:
         # Merging segments of similar size rewrites each row a logarithmic number of times.
         kept.sort(key=lambda usage: usage.live_bytes, reverse=True)
         written_bytes = total_live_bytes - sum(usage.live_bytes for usage in kept)
-        while kept and (len(kept) >= MAX_SEGMENT_COUNT or kept[-1].live_bytes <= written_bytes):
+        while kept and (len(kept) >= max_count or kept[-1].live_bytes <= written_bytes):
             written_bytes += kept.pop().live_bytes
     return {usage.name for usage in usages} - {usage.name for usage in kept}

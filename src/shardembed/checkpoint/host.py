@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from shardembed.checkpoint.committer import HostCommitter
 from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
+from shardembed.checkpoint.early_segments import CommitRequest, EarlySegment
 from shardembed.checkpoint.errors import (
     CommitUnavailableError,
     CorruptFileError,
@@ -65,20 +66,25 @@ from shardembed.checkpoint.redundancy.retention import (
 from shardembed.checkpoint.redundancy.stripes import FileReader
 from shardembed.checkpoint.redundancy.writer import RedundantWriter
 from shardembed.checkpoint.relocation.all_to_all import AllToAll, MessageHeader
-from shardembed.checkpoint.relocation.slot_assignment import reassign_rows
+from shardembed.checkpoint.relocation.slot_assignment import start_reassignment
 from shardembed.checkpoint.relocation.slot_loader import load_commit
-from shardembed.checkpoint.relocation.slot_map import SlotMap, read_own_slot_map
+from shardembed.checkpoint.relocation.slot_map import PendingSlotMap, read_own_slot_map
 from shardembed.checkpoint.restore import RetainedState
+from shardembed.checkpoint.snapshot.buffer_sizes import get_resident_bytes
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.job import CommitConfig
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import DENSE_TABLE_NAME
 from shardembed.errors import AbortedError, PeerError
 from shardembed.export.rows import RowChunk
-from shardembed.storage.commit_sizes import MAX_DATA_STRIPE_COUNT, get_snapshot_budget
+from shardembed.storage.commit_sizes import (
+    MAX_DATA_STRIPE_COUNT,
+    MIN_SNAPSHOT_BYTES,
+    get_snapshot_budget,
+)
 from shardembed.storage.plan import Plan
 from shardembed.storage.row_keys import RowKeys, build_row_keys
-from shardembed.storage.shards import LocalShard, ShardStore
+from shardembed.storage.shards import LocalShard, ShardStore, count_shard_bytes
 from shardembed.storage.slots import SlotChanges, SlotLayout
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
@@ -151,6 +157,12 @@ class HostCheckpointer:
         return bool((committer := self._committer) and committer.is_commit_running)
 
     @property
+    def is_commit_requested(self) -> bool:
+        """Whether the coordinator waits for a commit that has not begun."""
+        committer = self._committer
+        return bool(committer and committer.request and not committer.is_commit_running)
+
+    @property
     def is_local_snapshot_running(self) -> bool:
         return bool((committer := self._committer) and committer.is_local_snapshot_running)
 
@@ -214,22 +226,30 @@ class HostCheckpointer:
         return select_latest_head(heads)
 
     def restore_shards(
-        self, generation: int, store: ShardStore, plan: Plan, host_index: int, is_full: bool = False
+        self,
+        generation: int,
+        store: ShardStore,
+        plan: Plan,
+        host_index: int,
+        is_full: bool = False,
+        on_allocated: Callable[[PendingSlotMap | None], None] = lambda slot_map: None,
     ) -> int:
         """Make `store` hold this host's shards of `plan` as of the head. Return their digest.
 
         Shards that the host already has keep their unchanged rows, and relocated rows their hosts.
         With `is_full`, neither the memory nor a slot map is trusted. With relocation, all members
-        must call this at the same time.
+        must call this at the same time. `on_allocated` is called before any row is loaded.
         """
         view, cancellation = self._begin_restore(generation), self.cancellation
         retained_state = self._take_retained_state(get_next_sequence(view.head) - 1)
-        store.assign_shards(plan, host_index)
+        spare_bytes = self._get_spare_bytes(store) if retained_state else 0
+        store.assign_shards(plan, host_index, spare_bytes)
         reader = self.create_reader()
         if is_full:
             retained_state = slot_map = None
         else:
             slot_map = self._find_slot_map(view, store.slots, reader, cancellation)
+        on_allocated(slot_map)
         tracker = self._load_shards(
             store, view.segments, slot_map, retained_state, reader, cancellation
         )
@@ -302,7 +322,10 @@ class HostCheckpointer:
         sequence: int,
         cancellation: Cancellation,
     ) -> None:
-        """Outside a generation, load commit `sequence`. A restore then reads only later ones."""
+        """Outside a generation, load commit `sequence`, or its unconfirmed successor.
+
+        A restore then reads only later ones.
+        """
         retained_state, reader = self._take_retained_state(sequence), self.create_reader()
         store.assign_shards(plan, host_index)
         slot_map = read_own_slot_map(reader, segments, store.slots) if store.slots else None
@@ -369,6 +392,9 @@ class HostCheckpointer:
         """
         return self._get_committer().take_snapshot(progress, context)
 
+    def request_commit(self, request: CommitRequest) -> EarlySegment:
+        return self._get_committer().request_commit(request)
+
     def take_local_snapshot(self, context: SnapshotContext) -> Future[LocalSnapshot | None]:
         """Like `take_snapshot`, but only to this host's disk."""
         return self._get_committer().take_local_snapshot(context)
@@ -431,13 +457,22 @@ class HostCheckpointer:
             state = RetainedState(committer.tracker, get_next_sequence(committer.view.head) - 1)
         return state if state and state.sequence <= sequence else None
 
+    def _get_snapshot_budget(self, store: ShardStore) -> int:
+        fraction = store.limit_buffer_fraction(self._buffer_fraction)
+        return get_snapshot_budget(count_shard_bytes(store.shards), fraction)
+
+    def _get_spare_bytes(self, store: ShardStore) -> int:
+        """Return the planned memory that no restore uses: most of the snapshot buffer."""
+        budget = self._get_snapshot_budget(store)
+        return max(budget - get_resident_bytes(budget), MIN_SNAPSHOT_BYTES)
+
     def _find_slot_map(
         self,
         view: HostView,
         slots: SlotLayout | None,
         reader: FileReader,
         cancellation: Cancellation,
-    ) -> SlotMap | None:
+    ) -> PendingSlotMap | None:
         if slots is None or not any(segment.slot_map for segment in view.segments):
             return None
 
@@ -448,17 +483,14 @@ class HostCheckpointer:
                 header, view.member_addresses, messages, cancellation
             )
 
-        def find_slot_map() -> SlotMap:
-            own_map = read_own_slot_map(reader, view.segments, slots)
-            return own_map or reassign_rows(view, slots, reader, exchange_messages)
-
-        return cancellation.get_result(start_thread("restore", find_slot_map))
+        own_map = read_own_slot_map(reader, view.segments, slots)
+        return own_map or start_reassignment(view, slots, reader, exchange_messages)
 
     def _load_shards(
         self,
         store: ShardStore,
         segments: Sequence[Segment],
-        slot_map: SlotMap | None,
+        slot_map: PendingSlotMap | None,
         retained_state: RetainedState | None,
         reader: FileReader,
         cancellation: Cancellation,
@@ -468,10 +500,7 @@ class HostCheckpointer:
             previous.release_snapshot_pages()
         names = [segment.name for segment in segments]
         tracker = RowTracker(store.shards, names, cancellation, store.slots, store.relocation_pools)
-        shard_bytes = sum(local.weights.nbytes + local.state.nbytes for local in store.shards)
-        budget = get_snapshot_budget(
-            shard_bytes, store.limit_buffer_fraction(self._buffer_fraction)
-        )
+        budget = self._get_snapshot_budget(store)
         tracker.allocate_buffer(budget, previous.buffer if previous else None)
         self._latest_tracker = tracker
         population = None if previous else start_thread("commit-prepare", tracker.populate_pages)

@@ -11,6 +11,7 @@ from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.stripes import encode_groups
 from shardembed.checkpoint.relocation.slot_assignment import SLOT, fill_slots
 from shardembed.checkpoint.relocation.slot_loader import copy_rows_to_slots
+from shardembed.checkpoint.relocation.slot_permutation import load_permutation_kernels
 from shardembed.checkpoint.snapshot.tracker import RowTracker, hash_local_rows
 from shardembed.config.job import DataConfig, Job, TableConfig
 from shardembed.config.tables import build_table_layouts
@@ -47,5 +48,6 @@ def load_checkpoint_kernels() -> None:
     round_chunk(layout, RowChunk(0, 0, rows, weights, state), "")
     no_versions, no_holders = np.zeros(0, np.uint16), np.zeros(0, np.int16)
     fill_slots(np.zeros((1, 2), np.int64), no_versions, no_holders, np.zeros(0, SLOT))
+    load_permutation_kernels(tracker.arrays.shards)
     hash_local_rows(local, rows, weights, state)
     encode_groups(np.zeros(2, np.uint8), 2, True)

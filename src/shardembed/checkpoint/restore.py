@@ -170,6 +170,9 @@ class RowLoader:
         self._start_phase(self._seed_range, self._is_stale.keys() - self._retained)
         if self._retained_state:
             self._apply_retained_state(self._retained_state.tracker)
+            if not any(is_stale.any() for is_stale in self._is_stale.values()):
+                # The files of the others may be deleted during a preload.
+                segments = list(filter(self._is_after_retained_state, segments))
         regions = [shards[index].shard for index in self._is_stale]
         indices = map_in_threads(
             get_index
@@ -285,7 +288,11 @@ class RowLoader:
         reset_rows(self._tracker.shards[index], reset)
 
     def _is_after_retained_state(self, segment: Segment) -> bool:
-        return self._retained_state is None or segment.sequence > self._retained_state.sequence
+        if (state := self._retained_state) is None:
+            return True
+        # A preload can include segments of a commit that was not yet confirmed.
+        is_loaded = segment.name in state.tracker.segment_versions
+        return segment.sequence > state.sequence and not is_loaded
 
     def _iterate_tasks(
         self, segment: Segment, entries: list[ChunkEntry], candidates: Collection[int]
@@ -297,29 +304,42 @@ class RowLoader:
                 for index in self._shard_indices.get(entry.region.table_index, ())
                 if index in candidates
                 and may_overlap(region, self._tracker.shards[index].shard)
-                and (self._is_after_retained_state(segment) or self._has_stale_rows(index, region))
+                and self._needs_chunk(index, segment, region)
             ]
             if shard_indices:
                 yield ChunkTask(segment, entry, shard_indices)
 
-    def _has_stale_rows(self, index: int, region: Shard) -> bool:
-        shard, is_stale = self._tracker.shards[index].shard, self._is_stale[index]
+    def _needs_chunk(self, index: int, segment: Segment, region: Shard) -> bool:
+        """Return whether a chunk can have a row for a shard that no newer chunk has given it."""
+        if self._is_after_retained_state(segment):
+            return True
+        shard, rows = self._tracker.shards[index].shard, slice(None)
         if region.row_multiplier == shard.row_multiplier:
             start = max(0, region.position_start - shard.position_start)
-            is_stale = is_stale[start : region.position_stop - shard.position_start]
-        return bool(is_stale.any())
+            rows = slice(start, region.position_stop - shard.position_start)
+        is_needed = self._is_stale[index][rows]
+        if index not in self._overwritten and is_needed.any():
+            is_needed = is_needed & (self._tracker.versions[index][rows] == SEEDED_VERSION)
+        return bool(is_needed.any())
 
     def _load_chunks(self, tasks: list[ChunkTask]) -> None:
-        for task, content in zip(tasks, read_chunks(self._reader, tasks), strict=True):
+        is_needed = any(
+            self._needs_chunk(index, task.segment, task.entry.region)
+            for task in tasks
+            for index in task.shard_indices
+        )
+        contents = read_chunks(self._reader, tasks) if is_needed else itertools.repeat(None)
+        for task, content in zip(tasks, contents, strict=is_needed):
             self._load_chunk(task, content)
 
-    def _load_chunk(self, task: ChunkTask, content: memoryview) -> None:
+    def _load_chunk(self, task: ChunkTask, content: memoryview | None) -> None:
         segment, entry, shard_indices = task
         counts = self._uninitialized_counts
         self._cancellation.wait_until(lambda: not any(counts[index] for index in shard_indices))
         with self._cancellation.access_rows():
             for index in shard_indices:
-                self._copy_chunk(index, segment, entry, content)
+                if content is not None:
+                    self._copy_chunk(index, segment, entry, content)
         with self._lock:
             self._pending_chunk_counts.subtract(shard_indices)
         if any(map(self._is_loaded, shard_indices)):

@@ -1,6 +1,6 @@
 """The shards that one host owns, in shared memory."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -45,12 +45,17 @@ class LocalShard:
         self.state[start:stop] = 0
 
 
-def has_larger_steps(plan: Plan, previous: Plan) -> bool:
-    """Return whether a host needs at least the step buffers under `plan` that it had before."""
+def count_shard_bytes(shards: Iterable[LocalShard]) -> int:
+    return sum(local.weights.nbytes + local.state.nbytes for local in shards)
+
+
+def can_keep_step_buffers(plan: Plan, previous: Plan, has_no_new_shard: bool) -> bool:
+    """Return whether a host needs at least its step buffers under `plan`, or has room for them."""
     has_same_buffers = bool(plan.relocation_pool_row_count) == bool(
         previous.relocation_pool_row_count
     )
-    return has_same_buffers and plan.host_count < previous.host_count
+    is_join = plan.host_count > previous.host_count and has_no_new_shard
+    return has_same_buffers and (plan.host_count < previous.host_count or is_join)
 
 
 def has_same_placement(first: Plan, second: Plan) -> bool:
@@ -79,6 +84,8 @@ class ShardStore:
         self.shards: list[LocalShard] = []
         self.slots: SlotLayout | None = None
         self.relocation_pools: list[LocalShard] = []
+        # Slots of the previous plan, from which a restore copies rows.
+        self.dropped_shards: list[LocalShard] = []
         self.pre_images: PreImageLog  # Of `held_shards`.
         self._pre_image_scope = Scope(arena)
         self._assignment: tuple[Plan, int] | None = None
@@ -103,12 +110,16 @@ class ShardStore:
         self.assign_shards(plan, host_index)
         self._visit_ranges(self.shards, self.initialize_range)
 
-    def assign_shards(self, plan: Plan, host_index: int) -> None:
+    def assign_shards(self, plan: Plan, host_index: int, spare_bytes: int = 0) -> None:
         """Make `shards` this host's shards of `plan`, in the order of `plan.iterate_shards()`.
 
         A shard that is already stored keeps its `LocalShard` object and contents. The others are
         not resident and have undefined contents, until `initialize_range`.
+
+        Slots that `plan` lacks stay in `dropped_shards`, as far as the shards then need at most
+        `spare_bytes` more than under the larger of the two plans.
         """
+        self.free_dropped_shards()
         if self._assignment == (plan, host_index):
             return  # The same plan reuses the free step buffers, which therefore stay resident.
         slots = SlotLayout(plan, self.layouts, host_index) if has_relocation(plan) else None
@@ -117,32 +128,46 @@ class ShardStore:
             self._assignment = (plan, host_index)
             return
         previous, self._assignment = self._assignment, None
-        owned = [shard for owner, shard in plan.iterate_shards() if owner == host_index]
+        old_shards, old_slots = self.held_shards, self.slots
         retained = {local.shard: local for local in self.shards}
-        for shard in retained.keys() - set(owned):
-            self.arena.free(self.arena.get_offset(retained.pop(shard).weights))
-        while self.relocation_pools:
-            self.arena.free(self.arena.get_offset(self.relocation_pools.pop().weights))
-        self._pre_image_scope.free()
-        self.arena.release_free_memory(previous is not None and has_larger_steps(plan, previous[0]))
+        owned = [shard for owner, shard in plan.iterate_shards() if owner == host_index]
         self.shards = [retained.get(shard) or self.allocate_shard(shard) for shard in owned]
         self.relocation_pools = [
             self.allocate_shard(item.shard)
             for item in (slots.ranges if slots else ())
             if item.is_pool and item.host_index == host_index
         ]
+        saved_bytes = count_shard_bytes(old_shards) - count_shard_bytes(self.held_shards)
+        spare_bytes += max(0, saved_bytes) if spare_bytes else 0
+        held = set(self.held_shards)
+        for index, local in reversed(list(enumerate(old_shards))):
+            has_slots = slots and old_slots and index in old_slots.local_starts
+            if local not in held and has_slots and count_shard_bytes([local]) <= spare_bytes:
+                spare_bytes -= count_shard_bytes([local])
+                self.dropped_shards.append(local)
+            elif local not in held:
+                self.arena.free(self.arena.get_offset(local.weights))
+        self._pre_image_scope.free()
+        keeps_step_buffers = previous is not None and can_keep_step_buffers(
+            plan, previous[0], len(retained.keys() & owned) == len(owned)
+        )
+        self.arena.release_free_memory(keeps_step_buffers)
         arrays = [(local.weights, local.state) for local in self.held_shards]
         self.pre_images = PreImageLog(self._pre_image_scope, arrays, slots)
         self.slots, self._assignment = slots, (plan, host_index)
         self.prefaulted.close()
 
+    def free_dropped_shards(self) -> None:
+        while self.dropped_shards:
+            self.arena.release_block(self.arena.get_offset(self.dropped_shards.pop().weights))
+
     def initialize_range(self, local: LocalShard, start: int, stop: int) -> None:
         """Make the local rows in `[start, stop)` resident, with their seeded values."""
-        self._populate_range(local, start, stop)
+        self.populate_range(local, start, stop)
         local.initialize_range(start, stop)
 
     def populate_shard(self, local: LocalShard) -> None:
-        self._visit_ranges([local], self._populate_range)
+        self._visit_ranges([local], self.populate_range)
 
     def _visit_ranges(
         self, shards: list[LocalShard], visit: Callable[[LocalShard, int, int], None]
@@ -158,7 +183,7 @@ class ShardStore:
             ]
         map_in_threads(lambda arguments: visit(*arguments), ranges, get_core_count())
 
-    def _populate_range(self, local: LocalShard, start: int, stop: int) -> None:
+    def populate_range(self, local: LocalShard, start: int, stop: int) -> None:
         for array in (local.weights[start:stop], local.state[start:stop]):
             self.arena.populate_pages(self.arena.get_offset(array), array.nbytes)
 

@@ -132,10 +132,13 @@ class Arena:
                 ):
                     continue
                 for offset in offsets:
-                    start = round_up(offset, HUGE_PAGE_BYTES)
-                    pages = range(start, offset + block_size - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)
-                    self._populated_pages.difference_update(pages)
-                    self._advise_range(mmap.MADV_REMOVE, start, len(pages) * HUGE_PAGE_BYTES)
+                    self._release_pages(offset, block_size)
+
+    def release_block(self, offset: ArenaOffset) -> None:
+        """Free a block, and return the huge pages inside it to the operating system."""
+        with self._lock:
+            self._release_pages(offset, self._block_sizes[offset])
+        self.free(offset)
 
     def populate_pages(self, offset: ArenaOffset, byte_count: int) -> None:
         """Back a range with huge pages without changing its contents.
@@ -165,6 +168,12 @@ class Arena:
 
     def convert_address(self, address: Address) -> ArenaOffset:
         return ArenaOffset(address - self.address)
+
+    def _release_pages(self, offset: ArenaOffset, block_size: int) -> None:
+        start = round_up(offset, HUGE_PAGE_BYTES)
+        pages = range(start, offset + block_size - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)
+        self._populated_pages.difference_update(pages)
+        self._advise_range(mmap.MADV_REMOVE, start, len(pages) * HUGE_PAGE_BYTES)
 
     def _advise_range(self, advice: int, offset: int, byte_count: int) -> None:
         libc.madvise(self.address + offset, byte_count, advice)

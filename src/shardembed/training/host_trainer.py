@@ -50,8 +50,7 @@ class Activity(NamedTuple):
 class HostTrainer:
     """All hosts of a generation make the same calls, of which one is `train`.
 
-    `slot_entries` is the result of `RowTracker.list_slot_entries`. If all hosts omit it, each
-    relocated row is in its owner slot.
+    Until `start_engine` it accesses no row, so the rows may be loaded meanwhile.
     """
 
     def __init__(
@@ -64,15 +63,14 @@ class HostTrainer:
         mesh: Mesh,
         dense_layout: DenseLayout,
         hooks: StepHooks,
-        slot_entries: NDArray[np.int32] | None = None,
     ) -> None:
         self._job, self._pool, self._mesh = job, pool, mesh
         self._dense_layout, self._hooks = dense_layout, hooks
-        self._slot_entries = slot_entries
         self._scope = Scope(store.arena)
         self._routing = Routing(job, plan, host_index, store, self._scope, pool.worker_count)
         self._gather = GatherGraph(plan.host_count, plan.control_route)
         self._engine: Engine | None = None
+        self._has_replicas = False
         self._loop: TrainingLoop | None = None
         self._forwarders: list[SampleForwarder] = []
         self._waiting_for = "the first step"
@@ -80,15 +78,26 @@ class HostTrainer:
         self._history: StepHistory | None = None
         self.has_corrupt_replicas = False  # Set by `close`. A step may have read them.
 
+    def load_locations(self, progress: TrainingProgress, slot_entries: NDArray[np.int32]) -> None:
+        """`slot_entries` has the entry or NO_ROW for each local slot.
+
+        Without this call, each relocated row is in its owner slot.
+        """
+        engine = self.prepare_engine(progress)
+        assert self._locations
+        exchange = functools.partial(self._gather.gather_values, engine)
+        self._locations.load_locations(slot_entries, exchange)
+
+    def prepare_engine(self, progress: TrainingProgress) -> Engine:
+        """Build the graphs and start the workers. Later calls return the same engine."""
+        return self._engine or self._create_engine(progress)
+
     def start_engine(self, progress: TrainingProgress) -> Engine:
         """Make `evaluate` available before `train`. Later calls return the same engine."""
-        if (engine := self._engine) is None:
-            engine = self._create_engine(progress)
+        engine = self.prepare_engine(progress)
+        if not self._has_replicas:
             self._replicas.fill_replicas(engine)
-            slot_entries, self._slot_entries = self._slot_entries, None
-            if self._locations and slot_entries is not None:
-                exchange = functools.partial(self._gather.gather_values, engine)
-                self._locations.load_locations(slot_entries, exchange)
+            self._has_replicas = True
         return engine
 
     def start_history(self, progress: TrainingProgress, follows_fault: bool = False) -> StepHistory:

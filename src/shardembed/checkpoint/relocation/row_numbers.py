@@ -36,9 +36,6 @@ class RowNumbering:
             raise CorruptFileError(f"a slot map has the owner slot {slot}, which no row has")
         return owner_slots + (self._first_numbers - arrays.range_starts[:-1])[ranges]
 
-    def get_table_indices(self, row_numbers: NDArray[np.int64]) -> NDArray[np.int64]:
-        return self.table_starts.searchsorted(row_numbers, "right") - 1
-
     def get_owner_slots(self, row_numbers: NDArray[np.int64]) -> NDArray[np.int64]:
         """The rows must be of relocated tables."""
         first_numbers = self._first_numbers[self._shard_ranges]

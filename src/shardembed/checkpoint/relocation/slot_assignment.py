@@ -14,13 +14,16 @@ from shardembed.checkpoint.errors import CorruptFileError
 from shardembed.checkpoint.files import Bytes
 from shardembed.checkpoint.format.records import HostView, Segment
 from shardembed.checkpoint.redundancy.stripes import FileReader
-from shardembed.checkpoint.relocation.row_numbers import RowNumbering
-from shardembed.checkpoint.relocation.slot_map import SlotMap, list_blocks, read_slot_map
+from shardembed.checkpoint.relocation.slot_map import (
+    PendingSlotMap,
+    SlotMap,
+    read_slot_map,
+)
+from shardembed.checkpoint.relocation.slot_translation import list_common_tables, translate_rows
 from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION
 from shardembed.jit.compilation import kernel
 from shardembed.storage.slots import NO_ROW, SlotLayout
-from shardembed.system.linux import get_core_count
-from shardembed.system.threads import map_in_threads
+from shardembed.system.threads import start_thread
 
 NO_HOLDER = -1
 # A version fits 16 bits, since a commit has at most 16 segments with rows per host.
@@ -38,12 +41,6 @@ def find_holder(segment: Segment, member_addresses: Sequence[str]) -> int:
     return member_addresses.index(piece.address) if is_local else NO_HOLDER
 
 
-def list_common_tables(old: SlotLayout, new: SlotLayout) -> list[int]:
-    """Return the tables that both layouts relocate, with the same positions."""
-    common = RowNumbering(old).multipliers.items() & RowNumbering(new).multipliers.items()
-    return sorted(table_index for table_index, _ in common)
-
-
 def split_by_key(values: NDArray, keys: NDArray[np.integer], key_count: int) -> list[NDArray]:
     """Return the `values` with each key in `range(key_count)`, in their order."""
     order = keys.astype(np.uint16).argsort(kind="stable")
@@ -52,24 +49,13 @@ def split_by_key(values: NDArray, keys: NDArray[np.integer], key_count: int) -> 
 
 def list_stored_rows(
     slot_map: SlotMap, holder: int, old_layout: SlotLayout, new_layout: SlotLayout
-) -> list[list[NDArray[np.void]]]:
-    """Return the stored rows of the common tables, by block of slots and by new manager."""
-    old, new = RowNumbering(old_layout), RowNumbering(new_layout)
-    is_common = np.zeros(len(new_layout.table_layouts), np.bool_)
-    is_common[list_common_tables(old_layout, new_layout)] = True
-
-    def list_block(block: slice) -> list[NDArray[np.void]]:
-        slots = block.start + np.flatnonzero(slot_map.versions[block] != SEEDED_VERSION)
-        numbers = old.get_row_numbers(old_layout.get_owner_slots(slots, slot_map.entries[slots]))
-        if old.multipliers != new.multipliers:
-            is_kept = is_common[old.get_table_indices(numbers)]
-            slots, numbers = slots[is_kept], numbers[is_kept]
-        rows = np.empty(len(slots), STORED_ROW)
-        rows["entry"], managers = np.divmod(new.get_owner_slots(numbers), new_layout.host_count)
-        rows["version"], rows["holder"] = slot_map.versions[slots], holder
-        return split_by_key(rows, managers, new_layout.host_count)
-
-    return map_in_threads(list_block, list_blocks(len(slot_map.entries)), get_core_count())
+) -> list[NDArray[np.void]]:
+    """Return the stored rows of the common tables, by new manager."""
+    translated = translate_rows(old_layout, new_layout, *slot_map)
+    rows = np.empty(len(translated.entries), STORED_ROW)
+    rows["entry"], rows["holder"] = translated.entries, holder
+    rows["version"] = slot_map.versions.take(translated.old_slots)
+    return np.split(rows, translated.manager_starts[1:-1])
 
 
 def count_managed_slots(layout: SlotLayout, stops: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -171,14 +157,14 @@ def reassign_rows(
         for segment in view.segments
         if segment.slot_map
     }
-    blocks = [[np.empty(0, STORED_ROW)] * host_count]
+    lists = [[np.empty(0, STORED_ROW)] * host_count]
     for segment, holder in holders.items():
         if layout.host_index == (segment.host_index % host_count if holder < 0 else holder):
             old_layout = SlotLayout(plan, layout.table_layouts, segment.host_index)
             slot_map = read_slot_map(reader, segment, old_layout, view.segments)
-            blocks += list_stored_rows(slot_map, holder, old_layout, layout)
-    messages = [np.concatenate(parts).tobytes() for parts in zip(*blocks, strict=True)]
-    del blocks
+            lists.append(list_stored_rows(slot_map, holder, old_layout, layout))
+    messages = [b"".join(part.data for part in parts) for parts in zip(*lists, strict=True)]
+    del lists
     stored_rows = (np.frombuffer(part, STORED_ROW) for part in exchange("stored rows", messages))
     del messages
     managed_slots = assign_slots(layout, stored_rows, set(holders.values()))
@@ -186,5 +172,13 @@ def reassign_rows(
     messages = [part.tobytes() for part in np.split(managed_slots, host_stops)]
     parts = [np.frombuffer(message, SLOT) for message in exchange("slots", messages)]
     slots = np.stack(parts, axis=1).ravel()[: layout.local_slot_count]
-    table_indices = list_common_tables(SlotLayout(plan, layout.table_layouts, 0), layout)
-    return SlotMap(slots["entry"].copy(), slots["version"].astype(np.int32), table_indices)
+    return SlotMap(slots["entry"].copy(), slots["version"].astype(np.int32))
+
+
+def start_reassignment(
+    view: HostView, layout: SlotLayout, reader: FileReader, exchange: Exchange
+) -> PendingSlotMap:
+    assert view.committed_plan
+    task = start_thread("restore", reassign_rows, view, layout, reader, exchange)
+    old_layout = SlotLayout(view.committed_plan, layout.table_layouts, 0)
+    return PendingSlotMap(set(list_common_tables(old_layout, layout)), task)

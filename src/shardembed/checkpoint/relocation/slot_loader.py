@@ -1,6 +1,7 @@
 """Loading relocated rows into the slots that a slot map gives them."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
+from concurrent.futures import Future
 from typing import NamedTuple
 
 import numpy as np
@@ -19,7 +20,12 @@ from shardembed.checkpoint.format.records import Segment
 from shardembed.checkpoint.redundancy.stripes import FileReader
 from shardembed.checkpoint.relocation.row_numbers import RowNumbering
 from shardembed.checkpoint.relocation.slot_assignment import split_by_key
-from shardembed.checkpoint.relocation.slot_map import SlotMap, compute_layout_checksum
+from shardembed.checkpoint.relocation.slot_map import (
+    PendingSlotMap,
+    SlotMap,
+    compute_layout_checksum,
+)
+from shardembed.checkpoint.relocation.slot_permutation import SlotPermutation
 from shardembed.checkpoint.restore import (
     CORE_COUNT,
     THREAD_COUNT,
@@ -33,6 +39,7 @@ from shardembed.checkpoint.restore import (
 from shardembed.checkpoint.snapshot.buffer_sizes import get_shard_row_bytes
 from shardembed.checkpoint.snapshot.dirty_rows import prefetch_row
 from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION, RowTracker
+from shardembed.faults import reach_fault_point
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
 from shardembed.numerics.digest import DIGEST_MODULUS, hash_rows
@@ -77,22 +84,24 @@ def copy_rows_to_slots(
 
 
 class SlotLoader:
-    """Fills the pools of a new `tracker`, and its shards of the tables in `slot_map`.
+    """Fills the pools of a new `tracker`, and its shards of the tables with `table_indices`.
 
-    A slot is stale unless it has the same version of the same row in the `previous` tracker. Only
-    the chunks with the row of a stale slot are read, and only those rows are decoded.
+    A slot is stale unless it has the same version of the same row in the `previous` tracker. A row
+    that `previous` has in another slot is copied from there. Only the chunks with the rows of the
+    other stale slots are read, and only those rows are decoded.
     """
 
     def __init__(
         self,
         tracker: RowTracker,
-        slot_map: SlotMap,
+        store: ShardStore,
+        table_indices: Collection[int],
         previous: RowTracker | None,
         cancellation: Cancellation,
         report_activity: Callable[[], object],
     ) -> None:
         assert tracker.slot_contents
-        self._tracker, self._slot_map = tracker, slot_map
+        self._tracker, self._store, self._previous = tracker, store, previous
         self._cancellation, self._report_activity = cancellation, report_activity
         self._layout = layout = tracker.slot_contents.layout
         self._numbering = RowNumbering(layout)
@@ -103,37 +112,46 @@ class SlotLoader:
             index: slice(start, start + tracker.held_shards[index].shard.row_count)
             for index, start in layout.local_starts.items()
             if index >= len(tracker.shards)
-            or tracker.shards[index].shard.table_index in slot_map.table_indices
+            or tracker.shards[index].shard.table_index in table_indices
         }
-        is_empty = slot_map.entries == NO_ROW
-        tracker.slot_contents.load_entries(
-            np.where(is_empty, tracker.slot_contents.entries, slot_map.entries)
-        )
-        for index, slots in self.slot_ranges.items():
-            tracker.versions[index][:] = slot_map.versions[slots]
-            tracker.versions[index][is_empty[slots]] = tracker.empty_slot_version
-        self._is_stale = ~is_empty
-        self._retained_indices = self._retain_slots(previous) if previous else set()
+        # Per shard of `previous` that no other loader writes, `tracker`'s version of each row.
+        self._old_versions: dict[LocalShard, NDArray[np.int32]] = {}
+        self._has_same_slots = False
+        if previous:
+            usable = {*store.dropped_shards, *(tracker.held_shards[i] for i in self.slot_ranges)}
+            new_versions = translate_versions(previous, tracker)
+            self._old_versions = {
+                local: new_versions.take(versions)
+                for local, versions in zip(previous.held_shards, previous.versions, strict=True)
+                if local in usable
+            }
+            if old := previous.slot_contents:
+                self._has_same_slots = old.layout.host_index == layout.host_index and (
+                    compute_layout_checksum(old.layout) == compute_layout_checksum(layout)
+                )
 
     def load_rows(
-        self,
-        segments: Sequence[Segment],
-        reader: FileReader,
-        initialize_range: Callable[[LocalShard, int, int], None],
+        self, slot_map: Future[SlotMap], segments: Sequence[Segment], reader: FileReader
     ) -> None:
-        tracker, cancellation, versions = self._tracker, self._cancellation, self._slot_map.versions
+        tracker, cancellation, previous = self._tracker, self._cancellation, self._previous
         targets: dict[tuple[str, int], ChunkTargets] = {}
+        retained = {i for i in self.slot_ranges if tracker.held_shards[i] in self._old_versions}
+        added = self.slot_ranges.keys() - retained
+        initialization = start_thread("restore", self._visit_ranges, self._initialize_range, added)
+        permutation = None
+        if previous and previous.slot_contents and not self._has_same_slots:
+            permutation = SlotPermutation(previous, tracker, self._old_versions)
+        self._apply_slot_map(cancellation.get_result(slot_map))
+        versions = self._slot_map.versions
+        if permutation:
+            permutation.plan_copies(self._slot_map, self._is_stale)
 
-        def seed_range(task: tuple[int, slice]) -> None:
-            index, rows = task
-            with cancellation.access_rows():
-                if index in self._retained_indices:
-                    is_reset = tracker.versions[index][rows] == SEEDED_VERSION
-                    is_reset &= self._is_stale[self.slot_ranges[index]][rows]
-                    reset_rows(tracker.shards[index], rows.start + np.flatnonzero(is_reset))
-                else:
-                    initialize_range(tracker.shards[index], rows.start, rows.stop)
-            self._report_activity()
+        def prepare_slots() -> None:
+            cancellation.get_result(initialization)
+            if permutation:
+                permutation.move_rows(cancellation, self._report_activity)
+                reach_fault_point("restore.permuted", host_index=self._layout.host_index)
+            self._visit_ranges(self._reset_range, retained)
 
         def list_reads(task: tuple[Segment, NDArray[np.int32]]) -> list[list[ChunkTask]]:
             segment, slots = task
@@ -149,12 +167,7 @@ class SlotLoader:
                 self._load_chunk(segment, entry, content, targets[segment.name, entry.offset])
             self._report_activity()
 
-        ranges = list_row_ranges(
-            tracker.shards, self.slot_ranges.keys() & range(len(tracker.shards))
-        )
-        seeding = start_thread(
-            "restore", map_in_threads, seed_range, ranges, CORE_COUNT, cancellation
-        )
+        seeding = start_thread("restore", prepare_slots)
         slots = np.flatnonzero(self._is_stale & (versions != SEEDED_VERSION)).astype(np.int32)
         _, *segment_slots = split_by_key(slots, versions[slots], 1 + len(segments))
         tasks = [task for task in zip(segments, segment_slots, strict=True) if len(task[1])]
@@ -171,24 +184,30 @@ class SlotLoader:
             tracker.arrays.live_bytes[: len(live_bytes)] += live_bytes
             tracker.digest = (tracker.digest + int(tracker.hashes[index].sum())) % DIGEST_MODULUS
 
-    def _retain_slots(self, previous: RowTracker) -> set[int]:
-        """Keep the hash of each slot that is not stale. Return the shards that `previous` has."""
+    def _apply_slot_map(self, slot_map: SlotMap) -> None:
+        tracker, contents = self._tracker, self._tracker.slot_contents
+        assert contents
+        self._slot_map, is_empty = slot_map, slot_map.entries == NO_ROW
+        contents.load_entries(np.where(is_empty, contents.entries, slot_map.entries))
+        for index, slots in self.slot_ranges.items():
+            tracker.versions[index][:] = slot_map.versions[slots]
+            tracker.versions[index][is_empty[slots]] = tracker.empty_slot_version
+        self._is_stale = ~is_empty
+        if self._previous:
+            self._retain_slots(self._previous)
+
+    def _retain_slots(self, previous: RowTracker) -> None:
+        """Keep the hash of each slot that is not stale."""
         tracker, old, new = self._tracker, previous.slot_contents, self._tracker.slot_contents
         assert new
-        new_versions = translate_versions(previous, tracker)
         previous_indices = {local: index for index, local in enumerate(previous.held_shards)}
-        if old and compute_layout_checksum(old.layout) == compute_layout_checksum(new.layout):
-            is_comparable = old.layout.host_index == new.layout.host_index
-        else:
-            is_comparable = False
-        is_foreign = None if is_comparable else new.find_foreign_rows()
-        was_foreign = old.find_foreign_rows() if old and not is_comparable else None
-        retained = set()
+        is_foreign = None if self._has_same_slots else new.find_foreign_rows()
+        was_foreign = old.find_foreign_rows() if old and not self._has_same_slots else None
         for index, slots in self.slot_ranges.items():
-            if (old_index := previous_indices.get(tracker.held_shards[index])) is None:
+            if (old_index := previous_indices.get(local := tracker.held_shards[index])) is None:
                 continue
-            is_kept = new_versions.take(previous.versions[old_index]) == tracker.versions[index]
-            if old and is_comparable:
+            is_kept = self._old_versions[local] == tracker.versions[index]
+            if old and self._has_same_slots:
                 is_kept &= old.entries[slots] == new.entries[slots]
             if is_foreign is not None:
                 is_kept &= ~is_foreign[slots]
@@ -196,8 +215,25 @@ class SlotLoader:
                 is_kept &= ~was_foreign[old.layout.local_starts[old_index] :][: len(is_kept)]
             self._is_stale[slots] &= ~is_kept
             np.multiply(previous.hashes[old_index], is_kept, tracker.hashes[index])
-            retained.add(index)
-        return retained
+
+    def _visit_ranges(self, visit: Callable[[int, slice], None], indices: Iterable[int]) -> None:
+        def visit_range(task: tuple[int, slice]) -> None:
+            with self._cancellation.access_rows():
+                visit(*task)
+            self._report_activity()
+
+        ranges = list_row_ranges(self._tracker.held_shards, indices)
+        map_in_threads(visit_range, ranges, CORE_COUNT, self._cancellation)
+
+    def _initialize_range(self, index: int, rows: slice) -> None:
+        is_pool = index >= len(self._tracker.shards)
+        initialize = self._store.populate_range if is_pool else self._store.initialize_range
+        initialize(self._tracker.held_shards[index], rows.start, rows.stop)
+
+    def _reset_range(self, index: int, rows: slice) -> None:
+        is_reset = self._tracker.versions[index][rows] == SEEDED_VERSION
+        is_reset &= self._is_stale[self.slot_ranges[index]][rows]
+        reset_rows(self._tracker.held_shards[index], rows.start + np.flatnonzero(is_reset))
 
     def _find_chunks(
         self, segment: Segment, slots: NDArray[np.int32], reader: FileReader
@@ -252,7 +288,7 @@ def load_commit(
     tracker: RowTracker,
     store: ShardStore,
     segments: Sequence[Segment],
-    slot_map: SlotMap | None,
+    slot_map: PendingSlotMap | None,
     retained_state: RetainedState | None,
     reader: FileReader,
     cancellation: Cancellation,
@@ -261,7 +297,7 @@ def load_commit(
     """Load the rows of `slot_map` into their slots, and meanwhile all others into their shards."""
     previous = retained_state.tracker if retained_state else None
     slot_loader = slot_map and SlotLoader(
-        tracker, slot_map, previous, cancellation, report_activity
+        tracker, store, slot_map.table_indices, previous, cancellation, report_activity
     )
     row_loader = RowLoader(
         tracker,
@@ -274,8 +310,8 @@ def load_commit(
         slot_loader.slot_ranges if slot_loader else (),
     )
     loads = [lambda: row_loader.load_segments(segments)]
-    if slot_loader:
-        loads.append(lambda: slot_loader.load_rows(segments, reader, store.initialize_range))
+    if slot_loader and slot_map:
+        loads.append(lambda: slot_loader.load_rows(slot_map.task, segments, reader))
 
     def run_load(load: Callable[[], None]) -> None:
         try:
@@ -287,3 +323,4 @@ def load_commit(
     map_in_threads(run_load, loads, len(loads))
     if slot_loader:
         slot_loader.add_totals()
+    store.free_dropped_shards()

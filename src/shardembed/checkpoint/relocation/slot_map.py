@@ -4,6 +4,7 @@ See docs/commit-format.md.
 """
 
 from collections.abc import Collection, Sequence
+from concurrent.futures import Future
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from shardembed.checkpoint.format.records import Segment, decode_record, encode_
 from shardembed.checkpoint.redundancy.stripes import FileReader
 from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION, RowTracker, number_segments
 from shardembed.storage.slots import NO_ROW, SlotLayout
+from shardembed.system.threads import start_thread
 
 # The source of a slot's row. FIRST_NAMED_SOURCE + i is `StoredSlotMap.segment_names[i]`.
 EMPTY_SOURCE, SEEDED_SOURCE, OWN_SEGMENT_SOURCE, FIRST_NAMED_SOURCE = range(4)
@@ -31,8 +33,14 @@ class SlotMap(NamedTuple):
 
     entries: NDArray[np.int32]  # NO_ROW if the slot is empty.
     versions: NDArray[np.int32]
+
+
+class PendingSlotMap(NamedTuple):
+    """The other tables are loaded while `task` reads or computes the map."""
+
     # The slots in the shards of other relocated tables have their own rows, of any version.
     table_indices: Collection[int]
+    task: Future[SlotMap]
 
 
 class StoredSlotMap(Struct, frozen=True):
@@ -96,17 +104,17 @@ def read_slot_map(
     entries[sources == EMPTY_SOURCE] = NO_ROW
     entries[is_stored] = np.frombuffer(stored.entries, "<i4")
     source_versions = [SEEDED_VERSION] * OWN_SEGMENT_SOURCE + [versions[name] for name in names]
-    table_indices = {item.shard.table_index for item in layout.ranges}
-    return SlotMap(entries, np.array(source_versions, np.int32)[sources], table_indices)
+    return SlotMap(entries, np.array(source_versions, np.int32)[sources])
 
 
 def read_own_slot_map(
     reader: FileReader, segments: Sequence[Segment], layout: SlotLayout
-) -> SlotMap | None:
+) -> PendingSlotMap | None:
     """Return the map of this host's index, if `segments` were committed with the same slots."""
     checksum = compute_layout_checksum(layout)
     for segment in segments:
         is_own = segment.host_index == layout.host_index
         if is_own and segment.slot_map and segment.slot_map.layout_checksum == checksum:
-            return read_slot_map(reader, segment, layout, segments)
+            task = start_thread("restore", read_slot_map, reader, segment, layout, segments)
+            return PendingSlotMap({item.shard.table_index for item in layout.ranges}, task)
     return None

@@ -13,7 +13,9 @@ from shardembed.calibration.kernels import measure_kernels
 from shardembed.calibration.links import measure_link
 from shardembed.checkpoint.errors import LocalSnapshotError
 from shardembed.checkpoint.local_snapshots import LocalSnapshot, SnapshotContext
+from shardembed.checkpoint.relocation.slot_map import PendingSlotMap
 from shardembed.cluster.agent.commit_scheduler import CommitScheduler
+from shardembed.cluster.agent.engine_starter import EngineStarter
 from shardembed.cluster.agent.live_rows import LiveRows
 from shardembed.cluster.agent.open_step import wait_for_steps
 from shardembed.cluster.agent.resource_meter import ResourceMeter
@@ -106,6 +108,7 @@ class CommandHandler:
         self.live_rows: LiveRows | None = None
         self.mesh: Mesh | None = None
         self.trainer: HostTrainer | None = None
+        self.engine_starter = EngineStarter(self._create_trainer, cancellation, on_error)
         self.completed_work_count = 0
         self.has_started_training = False
         self.has_unfinished_work = False
@@ -232,11 +235,11 @@ class CommandHandler:
             return measure_link(mesh, self.prepared.workers.pool, stream_seconds)
 
     def _restore_shards(self, command: Restore) -> RestoreResult:
-        host, prepared, plan = self._host, self.prepared, command.plan
+        host, plan = self._host, command.plan
         if self.mesh:  # All hosts have finished the link measurement.
             self.mesh.close()
         start_time = time.monotonic()
-        mesh = self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
+        self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
         connect_time = time.monotonic()
         self._plan, live_progress = plan, command.live_progress
         if command.deletes_snapshots:
@@ -246,29 +249,12 @@ class CommandHandler:
         elif live_progress:
             result = RestoreResult(self._resume_live_state(plan, live_progress))
         else:
-            self.live_rows = None
-            digest = host.checkpointer.restore_shards(
-                self.generation.number, prepared.store, plan, self.host_index, command.is_full
-            )
-            result = RestoreResult(digest)
-            if not command.has_head:
-                result = self._load_initial_values(digest)
+            result = self._load_commit(command)
         load_time = time.monotonic()
-        trainer = HostTrainer(
-            host.job,
-            plan,
-            self.host_index,
-            prepared.store,
-            prepared.workers.pool,
-            mesh,
-            prepared.dense_layout,
-            self.hooks,
-            host.checkpointer.list_slot_entries(),
-        )
-        with self._abort_lock:
-            self.trainer = trainer
-            self._cancellation.raise_if_canceled()
         if live_progress:  # The coordinator publishes no commit before these checks.
+            trainer = self._create_trainer()
+            if (slot_entries := host.checkpointer.list_slot_entries()) is not None:
+                trainer.load_locations(live_progress, slot_entries)
             trainer.start_engine(live_progress)
             trainer.verify_replicas(live_progress.step)
         host.events.append(
@@ -281,6 +267,39 @@ class CommandHandler:
             )
         )
         return msgspec.structs.replace(result, commit_history=host.recorder.commit_history)
+
+    def _load_commit(self, command: Restore) -> RestoreResult:
+        def start_engine(slot_map: PendingSlotMap | None) -> None:
+            if command.head_progress:
+                self.engine_starter.start_engine(command.head_progress, slot_map)
+
+        self.live_rows = None
+        arguments = (self.generation.number, self.prepared.store, command.plan, self.host_index)
+        digest = self._host.checkpointer.restore_shards(*arguments, command.is_full, start_engine)
+        if command.head_progress:
+            self.engine_starter.report_loaded_rows()
+            return RestoreResult(digest)
+        result = self._load_initial_values(digest)
+        self._create_trainer()
+        return result
+
+    def _create_trainer(self) -> HostTrainer:
+        prepared = self.prepared
+        assert self._plan and self.mesh
+        trainer = HostTrainer(
+            self._host.job,
+            self._plan,
+            self.host_index,
+            prepared.store,
+            prepared.workers.pool,
+            self.mesh,
+            prepared.dense_layout,
+            self.hooks,
+        )
+        with self._abort_lock:
+            self.trainer = trainer
+            self._cancellation.raise_if_canceled()
+        return trainer
 
     def _resume_live_state(self, plan: Plan, progress: TrainingProgress) -> int:
         """Undo the steps after `progress`, begin to commit the others, and return the digest."""
@@ -338,6 +357,8 @@ class CommandHandler:
         return run_share(share, record_activity)
 
     def _train_steps(self, command: Train) -> TrainResult:
+        self.engine_starter.join()
+        self._cancellation.raise_if_canceled()
         host, trainer = self._host, self.trainer
         assert trainer
         freeze_objects()

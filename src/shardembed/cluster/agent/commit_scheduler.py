@@ -105,7 +105,7 @@ class CommitScheduler:
     def get_commit_flags(self) -> CommitFlags:
         # One timer suffices, and the timers of other hosts could only shorten the interval.
         is_due = self._host_index == 0 and self._is_commit_due()
-        is_requested = self.commit_count < self.requested_commit_count
+        is_requested = self._is_commit_requested()
         checkpointer = self._checkpointer
         is_running = checkpointer.is_commit_running or checkpointer.is_local_snapshot_running
         return CommitFlags(
@@ -123,7 +123,7 @@ class CommitScheduler:
 
     def take_snapshot(self, progress: TrainingProgress) -> None:
         is_urgent = self.requires_stop or self._checkpointer.needs_commit
-        is_urgent = is_urgent or self.commit_count < self.requested_commit_count
+        is_urgent = is_urgent or self._is_commit_requested()
         seconds = self._config.local_snapshot_seconds
         seconds = MIN_SNAPSHOT_INTERVAL_SECONDS if seconds == "auto" else seconds
         is_valuable = 0 < seconds <= time.monotonic() - self._snapshot_time
@@ -248,6 +248,10 @@ class CommitScheduler:
             and elapsed_seconds >= interval_seconds
             and remaining_seconds >= AUTOMATIC_FINAL_FRACTION * interval_seconds
         )
+
+    def _is_commit_requested(self) -> bool:
+        is_counted = self.commit_count < self.requested_commit_count
+        return is_counted or self._checkpointer.is_commit_requested
 
     def _is_repair_due(self) -> bool:
         delay_seconds = choose_repair_delay(smooth_commit_cost(self._history.costs))

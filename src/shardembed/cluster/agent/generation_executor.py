@@ -171,7 +171,7 @@ class GenerationExecutor:
         if self._previous:
             self._previous.join()
             self.handler.live_rows, self._previous = self._previous.handler.live_rows, None
-        self._host.preload_cancellation.cancel()
+        self._host.finish_preload(self.handler.addresses, self._cancellation)
         with self._host.shard_lock:
             self._run_commands()
 
@@ -193,6 +193,7 @@ class GenerationExecutor:
 
     def _release_resources(self) -> None:
         handler = self.handler
+        handler.engine_starter.join()
         with self._lock:  # Wait for an `abort` in another thread.
             trainer, mesh, handler.trainer, handler.mesh = handler.trainer, handler.mesh, None, None
         self._host.checkpointer.fence_generation()

@@ -1,15 +1,17 @@
 """The resources of one host that outlive generations."""
 
+import contextlib
 import datetime
 import secrets
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 from shardembed.calibration.host import describe_host
+from shardembed.checkpoint.early_segments import CommitRequest
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
@@ -31,7 +33,7 @@ from shardembed.data.groups import check_group_column
 from shardembed.data.kernel_loading import load_input_kernels
 from shardembed.data.listing import Listing, sort_listing
 from shardembed.data.schedule import StepSchedule
-from shardembed.errors import PeerError
+from shardembed.errors import AbortedError, PeerError
 from shardembed.export.writer import check_output
 from shardembed.faults import reach_fault_point
 from shardembed.jit.cache_locks import is_compiling
@@ -122,7 +124,10 @@ class Host:
         self.prepared: PreparedJob | None = None
         # Held by the one thread that may change the shards, such as that of a generation.
         self.shard_lock = threading.Lock()
-        self.preload_cancellation = Cancellation()
+        self._preload: tuple[PreloadRequest, Cancellation, Future[None]] | None = None
+        self.control_rpc.register_method(
+            "request_commit", CommitRequest, self.checkpointer.request_commit
+        )
         self.control_rpc.register_method("preload", PreloadRequest, self.preload_shards)
         # What delays `prepare_job`. Heartbeats carry it to the job's status.
         self.startup_wait_reason = ""
@@ -186,11 +191,12 @@ class Host:
         return self.prepared
 
     def preload_shards(self, request: PreloadRequest) -> None:
-        """A generation that begins meanwhile cancels this, and then waits for `shard_lock`."""
+        """A generation that begins meanwhile calls `finish_preload`."""
         if not self.shard_lock.acquire(timeout=self.timeouts.probe_seconds):
             raise PeerError(f"the shards of {self.member.name} are in use")
+        cancellation, ended = Cancellation(), Future[None]()
+        self._preload = (request, cancellation, ended)
         try:
-            self.preload_cancellation = cancellation = Cancellation()
             start_time, store = time.monotonic(), self.get_prepared_job().store
             reach_fault_point("cluster.preload")
             self.checkpointer.preload_shards(
@@ -203,8 +209,23 @@ class Host:
             )
             self.events.append(ShardsPreloadedEvent(load_seconds=time.monotonic() - start_time))
         finally:
-            self.preload_cancellation.fence_accessors()
+            cancellation.fence_accessors()
             self.shard_lock.release()
+            ended.set_result(None)
+
+    def finish_preload(self, addresses: Sequence[str], generation: Cancellation) -> None:
+        """Wait for a preload that suits these members, and cancel any other.
+
+        After a canceled preload, all rows are loaded again.
+        """
+        if self._preload:
+            request, cancellation, ended = self._preload
+            role = (len(addresses), addresses.index(self.member.address))
+            if role == (request.plan.host_count, request.host_index):
+                reach_fault_point("cluster.preload_wait")
+                with contextlib.suppress(AbortedError):
+                    generation.get_result(ended)
+            cancellation.cancel()
 
     def release_shards(self) -> None:
         """Free the memory of a former member, unless its generation does not end in time."""

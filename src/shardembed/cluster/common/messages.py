@@ -145,7 +145,7 @@ class MeasureKernels(Struct, frozen=True, tag=True):
 
 class Restore(Struct, frozen=True, tag=True):
     plan: Plan
-    has_head: bool
+    head_progress: TrainingProgress | None
     is_full: bool
     # If set, the hosts load nothing. They undo later steps, and commit it unless the head has it.
     live_progress: TrainingProgress | None = None
@@ -236,7 +236,7 @@ class PreloadRequest(Struct, frozen=True):
     plan: Plan
     host_index: int
     segments: tuple[Segment, ...]
-    sequence: int  # Of the confirmed commit that has `segments`.
+    sequence: int  # Of the head. `segments` are its own, or those of its unconfirmed successor.
 
 
 class CommandHeader(Struct, frozen=True):

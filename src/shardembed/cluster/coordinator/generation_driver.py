@@ -221,7 +221,7 @@ class GenerationDriver:
         live_progress = live_state.progress if live_state else None
         restore = Restore(
             plan,
-            manifest is not None,
+            manifest.progress if manifest else None,
             self.request.is_full_restore,
             live_progress,
             unrecorded_settings=list_unrecorded_settings(self._host.job),

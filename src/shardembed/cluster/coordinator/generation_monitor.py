@@ -17,7 +17,7 @@ from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.observation import GenerationView
 from shardembed.cluster.coordinator.planning import Planning
-from shardembed.cluster.coordinator.preloading import PreloadRound, preload_shards
+from shardembed.cluster.coordinator.preloading import Preloader
 from shardembed.planner.search import InfeasiblePlanError
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.outcome import Outcome
@@ -35,7 +35,8 @@ class GenerationMonitor:
         self._activity: object = None
         self._commit_activity: object = None
         self._activity_time = self._commit_activity_time = host.clock.get_time()
-        self._preload: PreloadRound | None = None
+        self._preloader: Preloader | None = None
+        self._preloading_ids: tuple[str, ...] = ()
         self._preloaded_ids: tuple[str, ...] = ()
         self.driver = driver
         self.state = GenerationState(is_adopting=isinstance(driver, AdoptingDriver))
@@ -58,26 +59,23 @@ class GenerationMonitor:
     def advance_preload(self, agent_ids: tuple[str, ...]) -> None:
         """Start the plan search or the next preload round for `agent_ids`, unless one runs."""
         members = self._registry.get_heartbeats(agent_ids)
-        search, head = self.planning.start_search(members), self.state.confirmed_head
-        previous = self._preload if self._preload and self._preload.agent_ids == agent_ids else None
-        if (search and not search.done()) or (previous and not previous.task.done()):
+        search = self.planning.start_search(members)
+        if search and not search.done():
             return
-        if (
-            not (search and head)
-            or search.exception()
-            or (previous and previous.is_final(head.sequence))
-        ):
-            self._preloaded_ids = agent_ids
-            return
-        addresses = {
-            host_index: beat.member.address
-            for host_index, beat in enumerate(members)
-            if beat.generation != self.state.generation
-        }
-        arguments = (search.result().plan, self.state.confirmed_manifest, head.sequence, addresses)
-        task = start_thread("preload", preload_shards, self._host, *arguments)
-        round_count = previous.round_count + 1 if previous else 1
-        self._preload = PreloadRound(agent_ids, head.sequence, round_count, task)
+        if search and not search.exception():
+            if self._preloader is None or self._preloading_ids != agent_ids:
+                addresses = {
+                    host_index: beat.member.address
+                    for host_index, beat in enumerate(members)
+                    if beat.generation != self.state.generation
+                }
+                is_join = len(agent_ids) > len(self.driver.agent_ids)
+                self._preloader = Preloader(self._host, self.driver.addresses, addresses, is_join)
+                self._preloading_ids = agent_ids
+            steps = (self._count_uncommitted_steps(), get_step_seconds(self.get_heartbeats()))
+            if not self._preloader.advance_rounds(search.result().plan, self.state, *steps):
+                return
+        self._preloaded_ids = agent_ids
 
     def get_heartbeats(self) -> list[Heartbeat]:
         """Return the latest heartbeat of each member that has begun this generation."""
@@ -112,9 +110,7 @@ class GenerationMonitor:
             store_seconds=self.state.store_seconds,
             stopping_seconds=max(self._host.clock.get_time() - self._stop_time, 0.0),
             uncommitted_seconds=self._estimate_uncommitted_seconds() if self.is_stopping else 0.0,
-            replay_seconds=self._count_uncommitted_steps()
-            * min((beat.times.step_seconds for beat in heartbeats), default=0.0),
-            is_repairing=self.state.requires_commit and not self.state.commit_count,
+            replay_seconds=self._count_uncommitted_steps() * get_step_seconds(heartbeats),
             has_proposal=self.state.phase == "training" and self.planning.has_proposal(),
             age_seconds=self._host.clock.get_time() - self._start_time,
             preloaded_ids=self._preloaded_ids,
@@ -173,6 +169,10 @@ class GenerationMonitor:
             max((beat.samples_per_second for beat in heartbeats), default=0.0),
         )
         return time.time() + finish_seconds >= deadline.time
+
+
+def get_step_seconds(heartbeats: Sequence[Heartbeat]) -> float:
+    return min((beat.times.step_seconds for beat in heartbeats), default=0.0)
 
 
 def add_host_name(failure: Failure, name: str) -> Failure:

@@ -65,6 +65,11 @@ class GenerationState(Struct, frozen=True, kw_only=True):
         return self.phase not in ("planning", "restoring") and not is_stopped
 
     @property
+    def is_repairing(self) -> bool:
+        """Whether the commit that restores redundancy after a change of members is outstanding."""
+        return self.requires_commit and not self.commit_count
+
+    @property
     def transfer_seconds(self) -> float:
         """The predicted time for which one host loads or rewrites its committed rows."""
         if (manifest := self.confirmed_manifest) is None or self.link is None:

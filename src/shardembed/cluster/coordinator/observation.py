@@ -85,8 +85,6 @@ class GenerationView:
     uncommitted_seconds: float = 0.0
     replay_seconds: float = 0.0  # The same at the measured rate.
     is_deadline_due: bool = False
-    # Whether the commit that restores redundancy after a change of members is running.
-    is_repairing: bool = False
     # Whether the confirmed commit has its full redundancy on the members alone.
     is_redundant: bool = True
     # The duration of the running call of the metadata store.

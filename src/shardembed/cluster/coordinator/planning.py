@@ -191,14 +191,17 @@ class Planning:
         cancellation: Cancellation,
     ) -> MemberPlacement:
         keys, statistics = list_member_keys(members), self._get_statistics(cluster_state)
+        disk_ids = cluster_state.disk_ids if cluster_state else ()
+        # The pending search may start from the plan of a generation that lacked one of them.
+        is_committed = sorted(disk_ids) == sorted(key.disk_id for key in keys)
         with self._lock:
             cancellation.raise_if_canceled()
             self._has_proposal = False
             placement = self._placement
             if placement and placement.member_keys == keys:
                 self._cancel_search()
-            elif self._pending is None or self._pending.member_keys != keys:
-                previous_plan, disk_ids = None, cluster_state.disk_ids if cluster_state else ()
+            elif is_committed or self._pending is None or self._pending.member_keys != keys:
+                previous_plan = None
                 # With other plan settings, no shard needs to stay in place.
                 plan_settings = describe_plan_settings(self._host.job)
                 if manifest and cluster_state and cluster_state.plan_settings == plan_settings:

@@ -1,44 +1,139 @@
-"""Lets joining hosts load their shards while training continues. See journal/recovery-time.md."""
+"""Lets new hosts load their shards while training continues.
 
-import contextlib
-from collections.abc import Mapping
-from concurrent.futures import Future
-from typing import NamedTuple
+Before a join, the members commit in rounds and the new hosts load each commit, until few steps are
+left for the commit that stops training. See journal/planned-changes.md.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 
 from shardembed.checkpoint.assignment import assign_segments
-from shardembed.checkpoint.format.records import Manifest
+from shardembed.checkpoint.early_segments import CommitRequest, EarlySegment
+from shardembed.checkpoint.format.records import Segment
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import PreloadRequest
 from shardembed.cluster.common.rpc import MAX_CONCURRENT_CALLS
+from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.errors import ShardembedError
 from shardembed.storage.plan import Plan
-from shardembed.system.threads import map_in_threads
+from shardembed.system.threads import map_in_threads, start_thread
 
-# Each round after the first loads the commits that were made during the previous one.
+# Limits the rounds that fail, and those that only load the periodic commits made meanwhile.
 MAX_PRELOAD_ROUND_COUNT = 3
+# No commit is requested for steps that take less than this time at the normal rate.
+MAX_UNCOMMITTED_SECONDS = 1.5
+# Nor is one unless the previous requested commit had this multiple of their number.
+MIN_COMMIT_SHRINK_FACTOR = 1.5
+# Committing a step's rows can take most of a step's time. Steps wait for this multiple of that.
+STEP_DELAY_FACTOR = 3.0
+MAX_STEP_DELAY_SECONDS = 1.0
 
 
-class PreloadRound(NamedTuple):
-    agent_ids: tuple[str, ...]  # All members of the next generation.
-    sequence: int  # Of the commit.
-    round_count: int
-    task: Future[None]
+class Preloader:
+    """The rounds for one next generation. `addresses` has its new hosts by their index."""
 
-    def is_final(self, confirmed_sequence: int) -> bool:
-        return self.sequence == confirmed_sequence or self.round_count >= MAX_PRELOAD_ROUND_COUNT
+    def __init__(
+        self,
+        host: Host,
+        member_addresses: Sequence[str],
+        addresses: Mapping[int, str],
+        is_join: bool,
+    ) -> None:
+        self._host, self._is_join = host, is_join
+        self._member_addresses, self._addresses = member_addresses, addresses
+        self._task: Future[bool] | None = None
+        self._loaded_sequence: int | None = None
+        self._failure_count = self._load_round_count = 0
+        self._step_seconds = 0.0  # Before any step was delayed.
+        self._requested_step_count = math.inf  # Of the latest requested commit.
 
+    def advance_rounds(
+        self, plan: Plan, state: GenerationState, uncommitted_step_count: int, step_seconds: float
+    ) -> bool:
+        """Start the next round unless one runs. Return whether training can stop now."""
+        if self._task and not self._task.done():
+            return False
+        if self._task and not self._task.result():
+            self._failure_count += 1
+            self._task = self._loaded_sequence = None
+        head = state.confirmed_head
+        if head is None or self._failure_count >= MAX_PRELOAD_ROUND_COUNT:
+            return not state.is_repairing
+        if self._loaded_sequence is not None:
+            if self._loaded_sequence > head.sequence:
+                return False
+            if math.isinf(self._requested_step_count):
+                self._step_seconds = step_seconds
+            if self._needs_commit(state, uncommitted_step_count):
+                self._task = start_thread(
+                    "preload", self._load_next_commit, plan, state, self._build_request(state)
+                )
+                self._loaded_sequence = head.sequence + 1
+                self._requested_step_count = uncommitted_step_count
+                return False
+            is_current = self._loaded_sequence == head.sequence
+            if is_current or self._load_round_count >= MAX_PRELOAD_ROUND_COUNT:
+                return True
+        self._task = start_thread("preload", self._load_commit, plan, state)
+        self._loaded_sequence = head.sequence
+        self._load_round_count += 1
+        return False
 
-def preload_shards(
-    host: Host, plan: Plan, manifest: Manifest, sequence: int, addresses: Mapping[int, str]
-) -> None:
-    """`addresses` has the joining hosts by their index in `plan`."""
-    assignments = assign_segments(manifest, plan)
+    def _needs_commit(self, state: GenerationState, step_count: int) -> bool:
+        seconds = min(step_count * self._step_seconds, state.transfer_seconds)
+        is_shrinking = MIN_COMMIT_SHRINK_FACTOR * step_count <= self._requested_step_count
+        # A stop would leave all hosts idle during a repair.
+        is_needed = state.is_repairing or (seconds > MAX_UNCOMMITTED_SECONDS and is_shrinking)
+        return self._is_join and is_needed
 
-    def call_host(host_index: int) -> None:
-        request = PreloadRequest(plan, host_index, tuple(assignments[host_index]), sequence)
-        with contextlib.suppress(ShardembedError):  # Then the restore loads all rows.
-            host.control_rpc.call(
-                addresses[host_index], "preload", request, None, host.timeouts.wait_seconds
-            )
+    def _build_request(self, state: GenerationState) -> CommitRequest:
+        assert state.generation and state.confirmed_head
+        return CommitRequest(
+            generation=state.generation.number,
+            sequence=state.confirmed_head.sequence + 1,
+            step_delay_seconds=min(STEP_DELAY_FACTOR * self._step_seconds, MAX_STEP_DELAY_SECONDS),
+        )
 
-    map_in_threads(call_host, list(addresses), MAX_CONCURRENT_CALLS)
+    def _load_next_commit(self, plan: Plan, state: GenerationState, request: CommitRequest) -> bool:
+        """Load the members' segments in batches, as they are written."""
+        start_calls, timeout = self._host.control_rpc.start_calls, self._host.timeouts.wait_seconds
+        calls = {
+            start_calls("request_commit", {address: request}, EarlySegment, timeout)
+            for address in self._member_addresses
+        }
+        parts: list[EarlySegment] = []
+        while calls:
+            done, calls = wait(calls, return_when=FIRST_COMPLETED)
+            parts += [part for call in done for part in call.result().values()]
+            if not all(isinstance(part, EarlySegment) for part in parts):
+                return False
+            if not self._load_commit(plan, state, parts):
+                return False
+        return True
+
+    def _load_commit(
+        self, plan: Plan, state: GenerationState, parts: Sequence[EarlySegment] = ()
+    ) -> bool:
+        """Load the head and `parts` of its successor. Return whether all hosts succeeded."""
+        assert state.confirmed_manifest and state.confirmed_head
+        host, sequence = self._host, state.confirmed_head.sequence
+        assignments = assign_segments(state.confirmed_manifest, plan)
+        added: list[Segment] = [part.segment for part in parts if part.segment]
+
+        def call_host(host_index: int) -> bool:
+            segments = (*assignments[host_index], *added)
+            request = PreloadRequest(plan, host_index, segments, sequence)
+            try:
+                host.control_rpc.call(
+                    self._addresses[host_index],
+                    "preload",
+                    request,
+                    None,
+                    host.timeouts.wait_seconds,
+                )
+            except ShardembedError:  # Then its next preload or its restore loads all rows.
+                return False
+            return True
+
+        return all(map_in_threads(call_host, list(self._addresses), MAX_CONCURRENT_CALLS))

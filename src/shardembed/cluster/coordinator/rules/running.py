@@ -74,8 +74,6 @@ def decide_during_generation(
     joining_ids = set(agent_ids) - member_ids
     if len(agent_ids) <= len(member_ids):
         return Continue()
-    if generation.is_repairing:  # A stop now would leave all hosts idle until it has finished.
-        return Continue()
     # Hosts that start together join together.
     if any(
         agent.age_seconds < policy.timeouts.restart_seconds for agent in select_starting(connected)

@@ -1,0 +1,106 @@
+"""A joining host loads a commit before its confirmation, which may never come."""
+
+import pytest
+
+from shardembed.checkpoint import committer
+from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
+from shardembed.checkpoint.early_segments import CommitRequest
+from shardembed.errors import PeerError
+from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import start_thread
+from tests.checkpoint.test_restore import count_chunk_reads
+from tests.support.checkpoints import Host, build_row_wise_plan
+
+
+def request_commit(cluster, delay_seconds=0.0):
+    request = CommitRequest(cluster.generation, cluster.head.sequence + 1, delay_seconds)
+    members = [host.checkpointer for host in cluster.members]
+    tasks = [start_thread("request", member.request_commit, request) for member in members]
+    for member in members:
+        while not member.is_commit_requested:
+            assert not any(task.done() for task in tasks)
+    cluster.take_snapshot()
+    assert not any(member.is_commit_requested for member in members)
+    return [task.result() for task in tasks]
+
+
+def preload_next_commit(cluster, part_count=3):
+    cluster.begin_generation(range(3))
+    cluster.train(2)
+    cluster.update_rows()
+    parts = request_commit(cluster)
+    host = cluster.hosts[3] = Host(cluster.job, cluster.layouts, cluster.directory / "host-3")
+    plan, sequence = build_row_wise_plan(cluster.layouts, 1), cluster.head.sequence
+    for count in range(part_count + 1):
+        segments = [
+            *cluster.coordinator.manifest.segments,
+            *(each.segment for each in parts[:count]),
+        ]
+        host.checkpointer.preload_shards(host.store, plan, 0, segments, sequence, Cancellation())
+
+
+def test_segments_that_were_not_loaded_early_are_read_later(cluster):
+    preload_next_commit(cluster, 1)
+    cluster.finish_commit()
+    cluster.train()
+    cluster.begin_generation([3])  # This compares all rows.
+
+
+def test_commit_that_was_loaded_early_is_not_read_again(cluster):
+    preload_next_commit(cluster)
+    cluster.finish_commit()
+    assert count_chunk_reads(cluster, [3]) == 0  # This also compares all rows.
+
+
+def test_rows_that_a_compaction_rewrote_are_read_only_from_the_new_segment(cluster, monkeypatch):
+    preload_next_commit(cluster)
+    cluster.finish_commit()
+    cluster.update_rows(0.1)
+    first_sequence = cluster.coordinator.manifest.segments[0].sequence
+    monkeypatch.setattr(
+        committer,
+        "select_retired_segments",
+        lambda usages, *_: {item.name for item in usages if f"c{first_sequence:06}" in item.name},
+    )
+    cluster.commit()
+    segments = cluster.coordinator.manifest.segments
+    assert first_sequence < segments[0].sequence < cluster.head.sequence
+    assert count_chunk_reads(cluster, [3]) == len(segments) + 3  # Indices, and the new rows.
+
+
+@pytest.mark.parametrize("later_commit_count", [0, 1, 2])
+def test_rows_of_an_abandoned_commit_are_replaced(cluster, later_commit_count):
+    preload_next_commit(cluster)
+    cluster.begin_generation(range(3))
+    cluster.train(later_commit_count)  # The first has the sequence of the abandoned one.
+    cluster.begin_generation([3])  # This compares all rows.
+    cluster.train()
+
+
+def test_step_waits_for_a_requested_commit(cluster):
+    cluster.begin_generation([0])
+    cluster.train()
+    cluster.update_rows()
+    request_commit(cluster, delay_seconds=600)
+    cluster.swap_head()
+    step = start_thread("step", cluster.update_rows)
+    with pytest.raises(TimeoutError):
+        step.result(0.2)
+    cluster.coordinator.confirm_commit(cluster.head)
+    step.result()
+    cluster.update_rows()
+
+
+def test_request_of_another_generation_or_a_replaced_commit_is_refused(cluster):
+    cluster.begin_generation([0])
+    cluster.train(2)
+    for generation, sequence in ((cluster.generation - 1, 2), (cluster.generation, 0)):
+        with pytest.raises(PeerError):
+            cluster.members[0].checkpointer.request_commit(CommitRequest(generation, sequence, 0.0))
+
+
+@pytest.mark.parametrize(("dead_bytes", "is_exceeded"), [(140, False), (160, True)])
+def test_deferred_compaction_has_a_limit(dead_bytes, is_exceeded):
+    usages = [SegmentUsage("old", 40, 40 / (40 + dead_bytes), False)]
+    assert select_retired_segments(usages, 60) == {"old"}
+    assert bool(select_retired_segments(usages, 60, is_deferred=True)) == is_exceeded
