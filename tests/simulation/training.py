@@ -162,7 +162,7 @@ class SimulatedTrainer:
             if flags.requires_stop:
                 return progress
 
-    def start_history(self, progress, follows_survived_fault):
+    def start_history(self, progress):
         self._history = [progress]
         return self
 

@@ -100,12 +100,10 @@ class HostTrainer:
             self._has_replicas = True
         return engine
 
-    def start_history(self, progress: TrainingProgress, follows_fault: bool = False) -> StepHistory:
+    def start_history(self, progress: TrainingProgress) -> StepHistory:
         """Return the history of the steps of `train`. Later calls return the same object."""
         if self._history is None:
-            policy = PreImagePolicy(
-                self._job.commit.pre_images, self._pool.worker_count, follows_fault
-            )
+            policy = PreImagePolicy(self._job.commit.pre_images, self._pool.worker_count)
             self._history = StepHistory(self._routing.store.pre_images, progress, policy)
         return self._history
 

@@ -1,4 +1,4 @@
-"""Whether a step saves its rows before it updates them. See journal/commit-on-failure.md."""
+"""Whether a step saves its rows before it updates them. See journal/killed-workers.md."""
 
 import statistics
 from collections import deque
@@ -7,22 +7,15 @@ from shardembed.config.job import Auto
 
 # Of one worker, while the others update rows too.
 COPIED_BYTES_PER_SECOND = 4e9
-MAX_COST_FRACTION = 0.015
+MAX_COST_FRACTION = 0.005
 RECENT_STEP_COUNT = 16
-# About what a killed worker costs more, on average, without pre-images.
-BUDGET_AFTER_FAULT_SECONDS = 20.0
 
 
 class PreImagePolicy:
-    """With "auto", a host saves its rows while that is nearly free.
+    """With "auto", a host saves its rows while that is nearly free."""
 
-    After a fault that all hosts survived, it also does so at a higher cost, until that cost has
-    reached the loss from one more such fault.
-    """
-
-    def __init__(self, setting: Auto | bool, worker_count: int, follows_fault: bool) -> None:
+    def __init__(self, setting: Auto | bool, worker_count: int) -> None:
         self._setting, self._worker_count = setting, worker_count
-        self._budget_seconds = BUDGET_AFTER_FAULT_SECONDS * follows_fault
         self._step_seconds: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
         self.copy_seconds = 0.0  # The predicted cost in the latest step.
 
@@ -39,7 +32,4 @@ class PreImagePolicy:
     def _accept_cost(self, copy_seconds: float) -> bool:
         if self._setting != "auto" or not self._step_seconds:
             return bool(self._setting)
-        if copy_seconds <= MAX_COST_FRACTION * statistics.median(self._step_seconds):
-            return True
-        self._budget_seconds -= copy_seconds
-        return self._budget_seconds >= 0
+        return copy_seconds <= MAX_COST_FRACTION * statistics.median(self._step_seconds)

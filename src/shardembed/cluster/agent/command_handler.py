@@ -368,7 +368,7 @@ class CommandHandler:
             self.generation.generation_id,
             self.host_index,
             self._plan,
-            trainer.start_history(command.progress, command.follows_survived_fault),
+            trainer.start_history(command.progress),
             self._skipped_samples,
         )
         self._meter = ResourceMeter(self.mesh, host.settings.worker_count)

@@ -167,8 +167,6 @@ class Train(Struct, frozen=True, tag=True):
     progress: TrainingProgress
     starts_with_commit: bool
     commit_history: CommitHistory
-    # Whether a fault ended the previous generation, and every host's memory survived it.
-    follows_survived_fault: bool = False
 
 
 class CommitPart(Struct, frozen=True):

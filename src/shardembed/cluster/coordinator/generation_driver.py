@@ -106,7 +106,7 @@ class GenerationDriver:
         self.deadline_reached = threading.Event()
         self._publisher = ModelPublisher(host, self._run_command)
         self._state = GenerationState()
-        self._follows_survived_fault = self._is_from_local_snapshot = False
+        self._is_from_local_snapshot = False
         self._fence: RunFence | None = None
         if (token := host.settings.run_token) and (
             store := host.checkpointer.locations.shared_store
@@ -293,9 +293,7 @@ class GenerationDriver:
         state = msgspec.structs.replace(self._state, confirmed_manifest=None)
         record = msgspec.msgpack.encode(TrainingRecord(state, placement, cluster_state))
         self._host.training_records.store_record(self.addresses[0], self._get_generation(), record)
-        self._broadcast_command(
-            Train(progress, starts_with_commit, history, self._follows_survived_fault)
-        )
+        self._broadcast_command(Train(progress, starts_with_commit, history))
 
     def _follow_training(
         self, commits: CommitCoordinator, cluster_state: ClusterState
@@ -370,7 +368,6 @@ class GenerationDriver:
         if head and head != self._state.head:
             self._publish_head(head)
         offers = [result.live_state for result in results]
-        self._follows_survived_fault = request.is_recovery and all(offers)
         live_state = None if request.is_full_restore else find_live_state(offers, head)
         if live_state is None and self._trusts_snapshots:
             live_state = find_local_snapshot([result.snapshots for result in results], head)
