@@ -19,6 +19,7 @@ def request_commit(cluster, delay_seconds=0.0):
     for member in members:
         while not member.is_commit_requested:
             assert not any(task.done() for task in tasks)
+        assert member.get_step_delay() == 0
     cluster.take_snapshot()
     assert not any(member.is_commit_requested for member in members)
     return [task.result() for task in tasks]
@@ -77,18 +78,17 @@ def test_rows_of_an_abandoned_commit_are_replaced(cluster, later_commit_count):
     cluster.train()
 
 
-def test_step_waits_for_a_requested_commit(cluster):
+def test_steps_are_delayed_during_a_requested_commit_and_until_the_next_request(cluster):
     cluster.begin_generation([0])
     cluster.train()
-    cluster.update_rows()
+    get_delay = cluster.members[0].checkpointer.get_step_delay
+    assert get_delay() == 0
     request_commit(cluster, delay_seconds=600)
-    cluster.swap_head()
-    step = start_thread("step", cluster.update_rows)
-    with pytest.raises(TimeoutError):
-        step.result(0.2)
-    cluster.coordinator.confirm_commit(cluster.head)
-    step.result()
-    cluster.update_rows()
+    assert get_delay() == 600
+    cluster.finish_commit()
+    assert 0 < get_delay() < 600
+    cluster.commit()
+    assert get_delay() == 0
 
 
 def test_request_of_another_generation_or_a_replaced_commit_is_refused(cluster):

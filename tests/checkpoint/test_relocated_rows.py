@@ -14,7 +14,12 @@ from shardembed.checkpoint.reader import open_commit
 from shardembed.checkpoint.redundancy.remote import RemoteDirectory
 from shardembed.checkpoint.relocation import slot_loader, slot_map
 from shardembed.checkpoint.relocation.slot_assignment import NO_HOLDER, SLOT, fill_slots
-from shardembed.checkpoint.relocation.slot_permutation import NO_SOURCE, order_copies
+from shardembed.checkpoint.relocation.slot_permutation import (
+    NO_SOURCE,
+    list_chains,
+    list_cycles,
+    mark_sources,
+)
 from shardembed.checkpoint.snapshot import tracker
 from shardembed.config.tables import ROW_KEY_BITS
 from shardembed.storage.slots import NO_ROW, SlotChanges
@@ -271,7 +276,10 @@ def test_ordered_copies_apply_chains_and_cycles(seed):
     sources = np.append(rng.permutation(40), NO_SOURCE).astype(np.int32)
     sources[rng.permutation(40)[:seed]] = NO_SOURCE
     is_filled, values = sources != NO_SOURCE, np.arange(41)
-    for target, source in order_copies(sources.copy()):
+    pending = sources.copy()
+    is_source = mark_sources(pending, np.zeros(41, np.int32))
+    chains = [list_chains(pending, is_source, start, start + 1) for start in rng.permutation(41)]
+    for target, source in np.concatenate([*chains, list_cycles(pending)]):
         values[target] = values[source]
     assert (values[is_filled] == sources[is_filled]).all()
 

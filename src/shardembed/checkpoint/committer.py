@@ -1,5 +1,6 @@
 """The commits and local snapshots of one host in one generation."""
 
+import time
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future
 
@@ -73,6 +74,7 @@ class HostCommitter:
         self._written_commit: HostCommit | None = None
         self._requests: dict[int, CommitRequest] = {}  # By sequence.
         self._early_segment = EarlySegment(-1, None)
+        self._confirmation_time = 0.0
         # This host's part of `Segment.live_bytes` in the confirmed commit.
         _, self._committed_live_bytes = tracker.get_live_bytes()
 
@@ -84,6 +86,16 @@ class HostCommitter:
     def request(self) -> CommitRequest | None:
         """The request for the running commit, or else for the next one."""
         return self._requests.get(get_next_sequence(self.view.head))
+
+    def get_step_delay(self) -> float:
+        """Return how long a step should wait: for a requested commit, and then for its sequel."""
+        if request := self.request:
+            return request.step_delay_seconds * self.is_commit_running
+        if previous := self._requests.get(get_next_sequence(self.view.head) - 1):
+            return max(
+                0.0, self._confirmation_time + previous.step_delay_seconds - time.monotonic()
+            )
+        return 0.0
 
     def request_commit(self, request: CommitRequest) -> EarlySegment:
         """Wait until other hosts can read this host's part of the commit."""
@@ -109,9 +121,6 @@ class HostCommitter:
     def prepare_update(self, row_keys: RowKeys) -> None:
         self._decouple_sweep()
         self.tracker.mark_rows(row_keys)
-        if request := self.request:
-            delay_seconds = request.step_delay_seconds
-            self._cancellation.wait_until(lambda: not self.is_commit_running, delay_seconds)
 
     def take_snapshot(
         self, progress: TrainingProgress, context: SnapshotContext | None = None
@@ -201,6 +210,7 @@ class HostCommitter:
         self._committed_live_bytes = dict(commit.live_bytes)
         if commit.segment:
             self._committed_live_bytes[commit.segment.name] = commit.segment.row_bytes
+        self._confirmation_time = time.monotonic()
         self.view, self._written_commit = view, None
         self.is_commit_running = False
         self._cancellation.notify()

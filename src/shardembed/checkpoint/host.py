@@ -233,12 +233,14 @@ class HostCheckpointer:
         host_index: int,
         is_full: bool = False,
         on_allocated: Callable[[PendingSlotMap | None], None] = lambda slot_map: None,
+        on_replicable: Callable[[], None] = lambda: None,
     ) -> int:
         """Make `store` hold this host's shards of `plan` as of the head. Return their digest.
 
         Shards that the host already has keep their unchanged rows, and relocated rows their hosts.
         With `is_full`, neither the memory nor a slot map is trusted. With relocation, all members
-        must call this at the same time. `on_allocated` is called before any row is loaded.
+        must call this at the same time. `on_allocated` is called before any row is loaded, and
+        `on_replicable` once only relocated rows are missing, which have no replicas.
         """
         view, cancellation = self._begin_restore(generation), self.cancellation
         retained_state = self._take_retained_state(get_next_sequence(view.head) - 1)
@@ -251,7 +253,7 @@ class HostCheckpointer:
             slot_map = self._find_slot_map(view, store.slots, reader, cancellation)
         on_allocated(slot_map)
         tracker = self._load_shards(
-            store, view.segments, slot_map, retained_state, reader, cancellation
+            store, view.segments, slot_map, retained_state, reader, cancellation, on_replicable
         )
         self._create_committer(tracker, view, host_index)
         return tracker.digest
@@ -392,6 +394,9 @@ class HostCheckpointer:
         """
         return self._get_committer().take_snapshot(progress, context)
 
+    def get_step_delay(self) -> float:
+        return self._get_committer().get_step_delay()
+
     def request_commit(self, request: CommitRequest) -> EarlySegment:
         return self._get_committer().request_commit(request)
 
@@ -494,6 +499,7 @@ class HostCheckpointer:
         retained_state: RetainedState | None,
         reader: FileReader,
         cancellation: Cancellation,
+        on_replicable: Callable[[], None] = lambda: None,
     ) -> RowTracker:
         """Two trackers together never use more memory than the plan has for one."""
         if previous := self._latest_tracker:
@@ -514,6 +520,7 @@ class HostCheckpointer:
                 reader,
                 cancellation,
                 self._count_activity,
+                on_replicable,
             )
         finally:
             if previous:

@@ -293,6 +293,7 @@ def load_commit(
     reader: FileReader,
     cancellation: Cancellation,
     report_activity: Callable[[], object],
+    on_shards_loaded: Callable[[], None],
 ) -> None:
     """Load the rows of `slot_map` into their slots, and meanwhile all others into their shards."""
     previous = retained_state.tracker if retained_state else None
@@ -309,7 +310,12 @@ def load_commit(
         report_activity,
         slot_loader.slot_ranges if slot_loader else (),
     )
-    loads = [lambda: row_loader.load_segments(segments)]
+
+    def load_shards() -> None:
+        row_loader.load_segments(segments)
+        on_shards_loaded()
+
+    loads = [load_shards]
     if slot_loader and slot_map:
         loads.append(lambda: slot_loader.load_rows(slot_map.task, segments, reader))
 

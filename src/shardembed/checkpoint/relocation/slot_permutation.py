@@ -20,10 +20,12 @@ from shardembed.checkpoint.relocation.slot_translation import (
 )
 from shardembed.checkpoint.snapshot.dirty_rows import SHARD_DTYPE, prefetch_row
 from shardembed.checkpoint.snapshot.tracker import SEEDED_VERSION, RowTracker
-from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.jit.compilation import kernel
 from shardembed.jit.indexing import find_interval
 from shardembed.storage.shards import LocalShard
 from shardembed.system.cancellation import Cancellation
+from shardembed.system.linux import get_core_count
+from shardembed.system.threads import map_in_threads
 
 NO_SOURCE = -1
 
@@ -60,41 +62,61 @@ def find_sources(
                         is_stale[slot] = False
 
 
-@inline_kernel
-def follow_chain(
-    sources: NDArray[np.int32], copies: NDArray[np.int32], count: int, target: int
-) -> int:
-    """Append the copy into `target`, then that into its source, and so on. Return the new count."""
-    while sources[target] != NO_SOURCE:
-        source, sources[target] = sources[target], NO_SOURCE
-        copies[count, 0], copies[count, 1] = target, source
-        target, count = source, count + 1
-    return count
+@kernel
+def mark_sources(sources: NDArray[np.int32], shifts: NDArray[np.int32]) -> NDArray[np.bool_]:
+    """Add its shift to each source, and clear those that equal their target. Flag the others."""
+    is_source = np.zeros(len(sources), np.bool_)
+    for target in range(len(sources)):
+        if sources[target] != NO_SOURCE:
+            source = sources[target] + shifts[sources[target]]
+            sources[target] = source if source != target else NO_SOURCE
+            is_source[source] |= source != target
+    return is_source
 
 
 @kernel
-def order_copies(sources: NDArray[np.int32]) -> NDArray[np.int32]:
-    """Return (target, source) pairs in an order that overwrites no row before it is copied.
+def list_chains(
+    sources: NDArray[np.int32], is_source: NDArray[np.bool_], start: int, stop: int
+) -> NDArray[np.int32]:
+    """Return the (target, source) pairs of the chains that end in `[start, stop)`, and clear them.
 
-    `sources` is indexed by target, has no source twice, and is cleared. Its last index is a
-    temporary row, which breaks each cycle.
+    No pair overwrites the source of a later one. Chains advance together, so that their cache
+    misses overlap.
     """
-    is_source, count = np.zeros(len(sources), np.bool_), 0
-    for target in range(len(sources)):
-        if sources[target] == target:
-            sources[target] = NO_SOURCE
-        elif sources[target] != NO_SOURCE:
-            is_source[sources[target]], count = True, count + 1
+    copies, count = np.empty((2 * (stop - start), 2), np.int32), 0
+    for target in range(start, stop):
+        copies[count, 0] = target
+        count += (sources[target] != NO_SOURCE) & (not is_source[target])
+    index = 0
+    while index < count:
+        if count == len(copies):
+            copies = np.concatenate((copies, copies))
+        target = copies[index, 0]
+        copies[count, 0] = copies[index, 1] = sources[target]
+        sources[target] = NO_SOURCE
+        count += sources[copies[count, 0]] != NO_SOURCE
+        index += 1
+    return copies[:count]
+
+
+@kernel
+def list_cycles(sources: NDArray[np.int32]) -> NDArray[np.int32]:
+    """Like `list_chains`, after it. The last index is a temporary row, which breaks each cycle."""
+    temporary, count = len(sources) - 1, 0
+    for source in sources:
+        count += source != NO_SOURCE
     copies, count = np.empty((count + count // 2, 2), np.int32), 0
-    for target in range(len(sources)):
-        if not is_source[target]:
-            count = follow_chain(sources, copies, count, target)
-    temporary = len(sources) - 1
-    for target in range(len(sources)):
-        if sources[target] != NO_SOURCE:
-            copies[count, 0], copies[count, 1] = temporary, target
-            count = follow_chain(sources, copies, count + 1, target)
-            copies[count - 1, 1] = temporary
+    for first in range(len(sources)):
+        if sources[first] != NO_SOURCE:
+            copies[count, 0], copies[count, 1] = temporary, first
+            target, count = first, count + 1
+            while sources[target] != NO_SOURCE:
+                source, sources[target] = int(sources[target]), NO_SOURCE
+                copies[count, 0], copies[count, 1] = (
+                    target,
+                    temporary if source == first else source,
+                )
+                target, count = source, count + 1
     return copies[:count]
 
 
@@ -147,8 +169,7 @@ class SlotPermutation:
         # One numbering for the slots of both plans: the new ones, then those of dropped shards.
         starts = {tracker.held_shards[index]: start for index, start in new.local_starts.items()}
         records, stop = [tracker.arrays.shards[list(new.local_starts)]], new.local_slot_count
-        self._shifts = np.empty(old.local_slot_count + 1, np.int32)
-        self._shifts[NO_SOURCE] = 0
+        self._shifts = np.empty(old.local_slot_count, np.int32)
         for index, old_start in old.local_starts.items():
             if (local := previous.held_shards[index]) not in starts:
                 starts[local], stop = stop, stop + local.shard.row_count
@@ -167,8 +188,7 @@ class SlotPermutation:
         find_sources(
             self._rows, self._old, new, slot_map.entries, is_stale, self._entry_count, sources
         )
-        sources += self._shifts.take(sources)
-        self._copies = order_copies(sources)
+        self._sources = sources
 
     def move_rows(self, cancellation: Cancellation, report_activity: Callable[[], object]) -> None:
         shards = self._shards
@@ -177,10 +197,20 @@ class SlotPermutation:
         shards["weight_width"][-1], shards["state_width"][-1] = widths
         shards["weight_address"][-1] = temporary.ctypes.data
         shards["state_address"][-1] = temporary[widths[0] :].ctypes.data
-        for block in list_blocks(len(self._copies)):
-            with cancellation.access_rows():
-                copy_rows(shards, shards["row_offset"].copy(), self._copies[block])
-            report_activity()
+        sources, starts = self._sources, shards["row_offset"].copy()
+        is_source = mark_sources(sources, self._shifts)
+
+        def apply_copies(copies: NDArray[np.int32]) -> None:
+            for block in list_blocks(len(copies)):
+                with cancellation.access_rows():
+                    copy_rows(shards, starts, copies[block])
+                report_activity()
+
+        def move_chains(block: slice) -> None:
+            apply_copies(list_chains(sources, is_source, block.start, block.stop))
+
+        map_in_threads(move_chains, list_blocks(len(sources)), get_core_count(), cancellation)
+        apply_copies(list_cycles(sources))
 
 
 def load_permutation_kernels(shards: NDArray[np.void]) -> None:
@@ -190,4 +220,5 @@ def load_permutation_kernels(shards: NDArray[np.void]) -> None:
     )
     state = SlotState(values, np.zeros(0, np.uint64))
     find_sources(rows, state, state, values, values == 0, 0, values)
-    copy_rows(shards, starts, order_copies(np.full(1, NO_SOURCE, np.int32)))
+    list_chains(values, mark_sources(values, values), 0, 0)
+    copy_rows(shards, starts, list_cycles(values))

@@ -47,6 +47,7 @@ from shardembed.training.hooks import CommitFlags, StepReport
 # No commit is requested within this part of the interval before the last step.
 AUTOMATIC_FINAL_FRACTION = 1 / 2
 FIXED_FINAL_FRACTION = 1 / 10
+DELAY_POLL_SECONDS = 0.01
 
 # Receives the index of the commit in this generation and a function that waits for its part.
 CommitSubmitter = Callable[[int, Callable[[], CommitPart]], None]
@@ -120,6 +121,10 @@ class CommitScheduler:
 
     def prepare_update(self, row_keys: RowKeys) -> None:
         self._checkpointer.prepare_update(row_keys)
+        get_delay = self._checkpointer.get_step_delay
+        deadline = time.monotonic() + get_delay()
+        while get_delay() and not self.requires_stop and time.monotonic() < deadline:
+            time.sleep(DELAY_POLL_SECONDS)
 
     def take_snapshot(self, progress: TrainingProgress) -> None:
         is_urgent = self.requires_stop or self._checkpointer.needs_commit

@@ -30,6 +30,7 @@ class EngineStarter:
         self._tasks.append(start_thread("engine", self._run_start, progress, slot_map))
 
     def report_loaded_rows(self) -> None:
+        """Call it once the rows that have replicas are loaded."""
         self._has_rows = True
         self._cancellation.notify()
 

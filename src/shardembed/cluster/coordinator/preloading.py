@@ -22,7 +22,7 @@ from shardembed.system.threads import map_in_threads, start_thread
 # Limits the rounds that fail, and those that only load the periodic commits made meanwhile.
 MAX_PRELOAD_ROUND_COUNT = 3
 # No commit is requested for steps that take less than this time at the normal rate.
-MAX_UNCOMMITTED_SECONDS = 1.5
+MAX_UNCOMMITTED_SECONDS = 0.75
 # Nor is one unless the previous requested commit had this multiple of their number.
 MIN_COMMIT_SHRINK_FACTOR = 1.5
 # Committing a step's rows can take most of a step's time. Steps wait for this multiple of that.
