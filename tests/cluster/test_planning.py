@@ -143,3 +143,20 @@ def test_steps_during_a_commit_count_only_if_it_lasts(
     fields = {"is_commit_running": True}
     windows = measure_windows(inputs, monkeypatch, range(step_count), lambda _: fields)
     assert len(windows) == window_count
+
+
+@pytest.mark.parametrize(("host_count", "expected_counts"), [(256, [256, 64]), (257, [16, 16])])
+def test_large_cluster_measures_a_sample_of_its_hosts(inputs, host_count, expected_counts):
+    host, profile, _ = inputs
+    host = SimpleNamespace(**vars(host), settings=SimpleNamespace(link_bytes_per_second=None))
+    plan_settings = describe_plan_settings(host.job)
+    state, counts = SimpleNamespace(plan_settings=plan_settings, statistics=profile.statistics), []
+
+    def run_command(command, result_type):
+        counts.append(command.host_count)
+        return ["result" if index < command.host_count else None for index in range(host_count)]
+
+    members = [*map(build_heartbeat, map(str, range(host_count)))]
+    hardware = Planning(host).measure_hardware(members, state, True, run_command)
+    assert counts == expected_counts
+    assert hardware.kernel_times == dict.fromkeys(map(str, range(counts[0])), "result")

@@ -27,3 +27,10 @@ def test_only_known_pairs_have_the_short_timeout():
     result = probe_agents(control_rpc, {key: key for key in "012"}, {}, 60, {("2", "1")})
     assert not result.broken_pairs
     assert [request["1"] for request in requests] == [{"0": 60, "2": KNOWN_PAIR_TIMEOUT_SECONDS}]
+
+
+def test_pairs_with_a_dead_agent_are_not_reported():
+    network = InMemoryNetwork(4, is_silent=False)
+    network.blocked_pairs |= {(source, "3") for source in "012"}
+    result = probe_agents(network.control_clients["0"], {key: key for key in "0123"}, {}, 1)
+    assert (result.failed_ids, result.broken_pairs) == ({"3"}, set())

@@ -23,6 +23,7 @@ from shardembed.planner.cluster import LinkDescription
 from shardembed.planner.cost import memory
 from shardembed.storage.row_keys import build_row_keys
 from shardembed.system.arena import Arena
+from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.training.hooks import CommitFlags, StepReport
 from shardembed.training.host_trainer import Activity
 from tests.simulation.network import allocate_shared
@@ -54,6 +55,7 @@ class SharedSteps:
 class SimulatedWorkers:
     def __init__(self, job, worker_count, events):
         self.arena = Arena()
+        self.prefaulted = PrefaultedBlock(self.arena)
         self.pool = types.SimpleNamespace(
             fence_workers=lambda: None,
             close=lambda: None,
@@ -180,6 +182,8 @@ class SimulatedTrainer:
 
     def start_engine(self, progress):
         pass
+
+    prepare_engine = start_engine
 
     def verify_replicas(self, step):
         pass

@@ -14,6 +14,7 @@ def test_large_blocks_keep_their_pages_and_the_rest_is_returned():
     arena = Arena()
     block = PrefaultedBlock(arena)
     block.populate_pages(4 * CHUNK_BYTES + 1, lambda: True)
+    block.populate_pages(4 * CHUNK_BYTES + 1, lambda: True)
     populated_bytes = get_resident_bytes(arena)
     assert 0 < populated_bytes <= 4 * CHUNK_BYTES
     first, small, second = map(block.reserve_block, (CHUNK_BYTES - 64, 100, CHUNK_BYTES - 64))

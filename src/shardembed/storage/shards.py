@@ -77,9 +77,14 @@ class ShardStore:
     After a step, a shard of a relocated table holds any rows of its class. See storage/slots.py.
     """
 
-    def __init__(self, arena: Arena, layouts: tuple[TableLayout, ...]) -> None:
+    def __init__(
+        self,
+        arena: Arena,
+        layouts: tuple[TableLayout, ...],
+        prefaulted: PrefaultedBlock | None = None,
+    ) -> None:
         self.arena = arena
-        self.prefaulted = PrefaultedBlock(arena)  # For the shards of the first plan.
+        self.prefaulted = prefaulted or PrefaultedBlock(arena)  # For the first plan's shards.
         self.layouts = layouts
         self.shards: list[LocalShard] = []
         self.slots: SlotLayout | None = None

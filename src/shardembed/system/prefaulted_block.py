@@ -31,9 +31,12 @@ class PrefaultedBlock:
         return PrefaultedBlock, (self._arena,)
 
     def populate_pages(self, byte_count: int, is_needed: Callable[[], bool]) -> None:
-        """Fault in `byte_count` bytes while `is_needed`. Blocks can take twice as many."""
+        """Fault in `byte_count` bytes while `is_needed`. Blocks can take twice as many.
+
+        Only the first call has an effect.
+        """
         with self._lock:
-            if self._is_closed or byte_count < CHUNK_BYTES:
+            if self._is_closed or self._unused or byte_count < CHUNK_BYTES:
                 return
             offset = self._arena.reserve(2 * byte_count + HUGE_PAGE_BYTES)
             self._unused = range(offset, offset + 2 * byte_count + HUGE_PAGE_BYTES)

@@ -157,7 +157,7 @@ class CommandHandler:
                 return BeginResult(self._offer_live_state(), tuple(offers))
             case MeasureLink(host_count, stream_seconds):
                 return self._measure_link(host_count, stream_seconds)
-            case MeasureKernels(vector_rates):
+            case MeasureKernels(vector_rates, host_count) if self.host_index < host_count:
                 pool = self.prepared.workers.pool
                 with self.prepared.store.prefaulted.pause_population():
                     return measure_kernels(

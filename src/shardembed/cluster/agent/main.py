@@ -7,6 +7,7 @@ from pathlib import Path
 
 from shardembed.cluster.agent.signals import catch_stop_signals
 from shardembed.cluster.agent.state_directory import load_disk_id, lock_directory
+from shardembed.cluster.common.prefaulting import start_prefaulting
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.size_limits import check_min_host_count, check_process_memory
 from shardembed.cluster.common.workers import Workers
@@ -51,6 +52,9 @@ def run_agent(
             if settings.worker_count:
                 workers = Workers(job, settings.worker_count, events)
                 stack.callback(workers.pool.close)
+                # A hypervisor still backs the pages that the previous agent has just freed.
+                if any(directory.glob("commits/*")):
+                    start_prefaulting(workers.prefaulted, job, settings)
 
             with defer_garbage_collection():
                 from shardembed.cluster.agent.supervisor import Supervisor

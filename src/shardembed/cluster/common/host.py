@@ -20,6 +20,7 @@ from shardembed.cluster.common.identity import JobIdentity, build_identity, hash
 from shardembed.cluster.common.job_metadata import MemberRecord
 from shardembed.cluster.common.listings import ListingProvider
 from shardembed.cluster.common.messages import PreloadRequest
+from shardembed.cluster.common.prefaulting import start_prefaulting
 from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.step_recorder import StepRecorder
@@ -54,8 +55,6 @@ from shardembed.training.kernel_loading import load_agent_kernels
 from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
 
-# The processes and the measurements need the rest, also if the tables do not fit.
-MAX_PREFAULTED_FRACTION = 0.65
 COMPILATION_POLL_SECONDS = 0.5
 COMPILATION_WAIT_REASON = "compiling kernels, which later runs on this machine reuse"
 
@@ -158,9 +157,10 @@ class Host:
             self.events.listeners.append(TensorBoardLog(self.directory).write_event)
         layouts = build_table_layouts(job, model.layout.row_count)
         identity = build_identity(job, listing, listings.eval, model.fingerprint, settings.output)
-        store = ShardStore(workers.arena, layouts)
-        if not settings.local_agent_count:  # Those share their cores with the planner.
-            start_thread("prefault", self._prefault_shards, store, description.memory_bytes)
+        listing_provider = self.listing_provider
+        start_prefaulting(
+            workers.prefaulted, job, settings, lambda: listing_provider.coordinator != self.member
+        )
         return PreparedJob(
             workers=workers,
             listing=listing,
@@ -168,7 +168,7 @@ class Host:
             step_count=StepSchedule(job, listing, "train").step_count,
             dense_layout=model.layout,
             layouts=layouts,
-            store=store,
+            store=ShardStore(workers.arena, layouts, workers.prefaulted),
             description=description,
             identity=identity,
             fingerprint=identity.get_fingerprint(),
@@ -243,15 +243,6 @@ class Host:
         self.client.close()
         self.server.close()
         self.clock.close()
-
-    def _prefault_shards(self, store: ShardStore, memory_bytes: int) -> None:
-        """Fault in this host's share of the model while it waits for other hosts and the plan."""
-        model_bytes = sum(each.row_count * each.get_row_bytes(each.width) for each in store.layouts)
-        share = model_bytes / self.settings.min_host_count * (1 + self.job.commit.buffer_fraction)
-        store.prefaulted.populate_pages(
-            int(min(share, MAX_PREFAULTED_FRACTION * memory_bytes)),
-            lambda: self.listing_provider.coordinator != self.member,
-        )
 
     def _wait_for_kernels(self, task: Future[Result]) -> Result:
         while wait([task], COMPILATION_POLL_SECONDS).not_done:

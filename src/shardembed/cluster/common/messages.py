@@ -141,6 +141,7 @@ class MeasureLink(Struct, frozen=True, tag=True):
 class MeasureKernels(Struct, frozen=True, tag=True):
     # Per feature, the vectors per sample that the dense model receives.
     vector_rates: tuple[float, ...]
+    host_count: int  # Only the first hosts take part.
 
 
 class Restore(Struct, frozen=True, tag=True):

@@ -8,6 +8,7 @@ from shardembed.config.job import Job
 from shardembed.errors import WorkerError
 from shardembed.models.layout import ModelDescription
 from shardembed.system.arena import Arena
+from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.telemetry.events import EventLog, WorkerStartedEvent
 from shardembed.workers.pool import WorkerPool
 
@@ -17,6 +18,7 @@ START_ATTEMPT_COUNT = 3
 class Workers:
     def __init__(self, job: Job, worker_count: int, events: EventLog) -> None:
         self.arena = Arena()
+        self.prefaulted = PrefaultedBlock(self.arena)
         self.pool = WorkerPool(
             job, self.arena, worker_count, lambda pid: events.append(WorkerStartedEvent(pid=pid))
         )

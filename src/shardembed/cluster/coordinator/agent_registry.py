@@ -197,6 +197,8 @@ class AgentRegistry:
         expiry_time = self._clock.get_time() - heartbeat_age_seconds
         for contact in map(self._contacts.__getitem__, probe.failed_ids):
             contact.last_time = min(contact.last_time, expiry_time)
+
+    def record_broken_pairs(self, probe: ProbeResult) -> None:
         for pair in probe.broken_pairs:
             self._suspect_pair(*self._get_addresses(pair))
         self.broken_pairs |= set(map(self._get_addresses, probe.broken_pairs))

@@ -33,7 +33,7 @@ from shardembed.planner.cluster import (
     LinkDescription,
 )
 from shardembed.planner.correction import Correction, correct_cluster
-from shardembed.planner.cost.access_profile import AccessProfile
+from shardembed.planner.cost.access_profile import MAX_ALL_PAIRS_HOST_COUNT, AccessProfile
 from shardembed.planner.review import ChangeHistory
 from shardembed.planner.search import PlanResult
 from shardembed.planner.snapshot_buffer import create_fitting_plan, limit_buffer, set_buffer_limit
@@ -49,6 +49,8 @@ from shardembed.system.threads import start_thread
 
 # The hosts of a larger cluster do not all connect to each other only for the measurement.
 LINK_MEASUREMENT_HOST_COUNT = 64
+# A cluster whose route does not depend on the measurements does not wait for its slowest host.
+SAMPLED_HOST_COUNT = 16
 LINK_STREAM_SECONDS = 0.25
 # A job with fewer lookups takes seconds, so a better plan would not repay the measurements.
 MIN_MEASURED_LOOKUP_COUNT = 10**7
@@ -56,7 +58,7 @@ MIN_MEASURED_LOOKUP_COUNT = 10**7
 
 class Hardware(NamedTuple):
     link: LinkDescription | None
-    kernel_times: dict[str, KernelTimes]  # By disk ID. Hosts that joined later have none.
+    kernel_times: dict[str, KernelTimes]  # By disk ID. Hosts that were not measured have none.
     correction: Correction
 
 
@@ -156,12 +158,15 @@ class Planning:
         lookup_count = sum(table.lookup_rate for table in statistics.tables)
         lookup_count *= prepared.step_count * job.training.batch_size
         is_long = lookup_count >= MIN_MEASURED_LOOKUP_COUNT
+        is_sampled = len(members) > MAX_ALL_PAIRS_HOST_COUNT
+        measured_count = SAMPLED_HOST_COUNT if is_sampled else len(members)
         if is_long and (is_restart or not cluster_state):
-            results = run_command(MeasureKernels(list_vector_rates(job, statistics)), KernelTimes)
+            kernel_command = MeasureKernels(list_vector_rates(job, statistics), measured_count)
+            results = run_command(kernel_command, KernelTimes | None)[:measured_count]
             disk_ids = (heartbeat.member.disk_id for heartbeat in members)
-            kernel_times = dict(zip(disk_ids, results, strict=True))
+            kernel_times = dict(zip(disk_ids, results, strict=False))
         if link is None and len(members) > 1:
-            host_count = min(len(members), LINK_MEASUREMENT_HOST_COUNT)
+            host_count = min(measured_count, LINK_MEASUREMENT_HOST_COUNT)
             command = MeasureLink(host_count, LINK_STREAM_SECONDS * is_long)
             link = run_command(command, LinkDescription | None)[0]
         if link and (bytes_per_second := self._host.settings.link_bytes_per_second):

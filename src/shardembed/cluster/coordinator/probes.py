@@ -59,16 +59,20 @@ class Prober:
                 self.broken_pairs.add((source, target))
             else:
                 repeated[source].append(target)
+        self._known_pairs.update(map(frozenset, pairs - self.broken_pairs))
         new_pairs = self._ping_targets(repeated) if repeated else set()
         self.broken_pairs |= new_pairs
-        self._known_pairs.update(map(frozenset, new_pairs))
         return bool(new_pairs)
 
     def build_result(self, ids_by_address: Mapping[str, str]) -> ProbeResult:
         return ProbeResult(
             frozenset(ids_by_address.values()),
             frozenset(ids_by_address[address] for address in self.failed_addresses),
-            frozenset((ids_by_address[a], ids_by_address[b]) for a, b in self.broken_pairs),
+            frozenset(
+                (ids_by_address[source], ids_by_address[target])
+                for source, target in self.broken_pairs
+                if target not in self.failed_addresses  # That says nothing about the link.
+            ),
         )
 
     def _is_known(self, source: str, target: str) -> bool:
@@ -127,7 +131,7 @@ def probe_agents(
     for _ in range(MAX_GRID_ROUND_COUNT - 1):
         excluded_ids = set(find_excluded(prober.build_result(ids_by_address), ()))
         remaining = [a for a in addresses if ids_by_address[a] not in excluded_ids]
-        if remaining == probed:
+        if remaining == probed or prober.failed_addresses:  # Those usually return, or are replaced.
             break
         prober.probe_targets({a: list_grid_targets(remaining, i) for i, a in enumerate(remaining)})
         probed = remaining

@@ -112,6 +112,7 @@ class CoordinatorState:
             case ProbeFinished(probe) if probe is self.probe:
                 self.probe = None
                 self.probe_result = probe.result()
+                self.registry.record_broken_pairs(self.probe_result)
             case GenerationChanged(driver, state) if last_monitor and driver is last_monitor.driver:
                 last_monitor.state = state
                 self._record_commit(last_monitor)

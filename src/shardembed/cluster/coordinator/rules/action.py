@@ -1,5 +1,7 @@
 """What the coordinator does next, as a pure function of what it observes."""
 
+from dataclasses import replace
+
 from shardembed.cluster.coordinator.decisions import (
     Decision,
     End,
@@ -30,7 +32,12 @@ def select_early_probe_ids(observation: Observation, policy: Policy) -> tuple[st
     is_complete = len(connected) >= expected_count and not observation.unconnected_agent_count
     if not (is_complete and len(connected) >= MIN_EARLY_PROBE_COUNT and select_starting(connected)):
         return ()
-    candidates = [agent for agent in connected if agent.worker_count and not agent.is_leaving]
+    # A back-off may end before the workers have started.
+    candidates = [
+        replace(agent, is_backing_off=False) if agent.is_backing_off else agent
+        for agent in connected
+        if agent.worker_count and not agent.is_leaving
+    ]
     return select_members(observation, policy, candidates)
 
 
