@@ -115,7 +115,9 @@ class Placement:
         requester_seconds += compute_dense_seconds(profile) * profile.cpu_speeds
         self.totals[:, 2] = requester_seconds / max(host_means[2], 1e-9)
         capacities = np.ones_like(self.totals)
-        capacities[:, :2] = profile.link_shares[:, None]
+        capacities[:, :2] = (profile.relay_profile if is_on_grid.any() else profile).link_shares[
+            :, None
+        ]
         capacities[:, 2] = profile.worker_counts * profile.cpu_speeds
         capacities[:, 3] = np.maximum(self.free_bytes, 1)
         secondary_weights = (

@@ -233,7 +233,7 @@ class AccessProfile:
 
     @cached_property
     def link_shares(self) -> FloatArray:
-        """The part of the traffic that suits each host's link."""
+        """The part of the traffic that suits each host's link. On the grid, that of its shards."""
         vector_counts = np.minimum(self.vector_counts, self.access_counts[:, REQUESTS])
         dense_count = self.layouts[-1].row_count * self.layouts[-1].width
         fixed_fraction = (
@@ -241,7 +241,10 @@ class AccessProfile:
         )
         rates = self.link_rates / np.median(self.link_rates)
         rates *= np.minimum(rates, 1) ** SLOW_LINK_MARGIN_EXPONENT
-        return divide_by_link_rates(rates, fixed_fraction * self.remote_share)
+        fixed_fractions = np.full(self.host_count, fixed_fraction * self.remote_share)
+        if self.counts_relays:  # Each host receives and sends an equal part as a relay.
+            fixed_fractions = 2 * fixed_fractions + 2 / self.host_count + self.sample_shares
+        return divide_by_link_rates(rates, fixed_fractions)
 
     @cached_property
     def row_counts(self) -> IntArray:

@@ -33,17 +33,19 @@ def round_shares(count: int, shares: NDArray[np.float64]) -> NDArray[np.int64]:
     return counts
 
 
-def divide_by_link_rates(rates: NDArray[np.float64], fixed_fraction: float) -> NDArray[np.float64]:
+def divide_by_link_rates(
+    rates: NDArray[np.float64], fixed_fractions: NDArray[np.float64]
+) -> NDArray[np.float64]:
     """Return the shares of the samples and shards with which all links take the same time.
 
-    A host with the share s sends s * (1 - s) of a step's vectors, and `fixed_fraction` of their
-    size for the dense model.
+    A host with the share s sends s * (1 - s) of a step's vectors, and its element of
+    `fixed_fractions` of their size whatever its share is.
     """
     if rates.max() < MIN_CAPACITY_RATIO * rates.min():
         return np.full(len(rates), 1 / len(rates))
-    low, high = 0.0, (0.25 + fixed_fraction) / rates.min()
+    low, high = 0.0, (0.25 + fixed_fractions.max()) / rates.min()
     for _ in range(BISECTION_COUNT):
         seconds = (low + high) / 2
-        shares = 0.5 - np.sqrt(0.25 - np.clip(seconds * rates - fixed_fraction, 0, 0.25))
+        shares = 0.5 - np.sqrt(0.25 - np.clip(seconds * rates - fixed_fractions, 0, 0.25))
         low, high = (seconds, high) if shares.sum() < 1 else (low, seconds)
     return np.maximum(shares, MIN_SHARE_FRACTION / len(rates))
