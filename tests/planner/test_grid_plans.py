@@ -20,7 +20,7 @@ HOST_COUNT = 996
 
 def build_small_hosts(host_count):
     host = HostDescription(1, int(3.4 * GIB))
-    return ClusterDescription((host,) * host_count, LinkDescription(40e6, 1e-3, 0.5e-3))
+    return ClusterDescription((host,) * host_count, LinkDescription(45e6, 1e-4, 0.25e-3))
 
 
 @functools.cache
@@ -52,6 +52,13 @@ def test_more_than_256_hosts_use_the_grid_although_messages_seem_free():
     cluster = replace(build_small_hosts(257), link=LinkDescription(40e6, 0, 5e-6))
     plan, _ = create_checked_plan(job, statistics, cluster)
     assert {plan.control_route, *(table.route for table in plan.tables)} == {"grid"}
+
+
+def test_256_hosts_use_relays_even_if_column_blocks_do_not_fit():
+    job, statistics = draw_workload("marketplace", 920_000_000, 64 * 254)
+    plan, estimate = create_checked_plan(job, statistics, build_small_hosts(254))
+    assert {(table.route, table.column_block_count) for table in plan.tables} == {("grid", 1)}
+    assert estimate.exchange_bytes_per_sample < 320_000
 
 
 @pytest.mark.parametrize("lost_count", [1, 16])

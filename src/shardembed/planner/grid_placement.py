@@ -9,6 +9,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
+from shardembed.config.job import Route
 from shardembed.planner.cost.access_profile import (
     MAX_ALL_PAIRS_HOST_COUNT,
     REQUESTS,
@@ -17,7 +18,7 @@ from shardembed.planner.cost.access_profile import (
     FloatArray,
     IntArray,
 )
-from shardembed.planner.cost.traffic import get_peer_count
+from shardembed.planner.cost.traffic import get_message_seconds, get_peer_count
 from shardembed.storage.plan import TablePlan
 
 # The column blocks of a table share a row, which saves their block sums a hop, if they take at most
@@ -39,12 +40,13 @@ def list_grid_choices(profile: AccessProfile) -> list[bool]:
         return [True]
     vector_counts = np.minimum(profile.vector_counts, profile.access_counts[:, REQUESTS])
     byte_seconds = VALUE_BYTES * (vector_counts @ profile.widths) / profile.link_rates.sum()
-    message_seconds = profile.cluster.link.message_seconds
+    hop_counts: dict[Route, float] = {"host": 1, "grid": GRID_HOP_COUNT}
     seconds = {
-        False: np.hypot(byte_seconds, message_seconds * get_peer_count(profile, "host")),
-        True: np.hypot(
-            GRID_HOP_COUNT * byte_seconds, message_seconds * get_peer_count(profile, "grid")
-        ),
+        route == "grid": np.hypot(
+            hop_count * byte_seconds,
+            get_message_seconds(profile, route) * get_peer_count(profile, route),
+        )
+        for route, hop_count in hop_counts.items()
     }
     limit = MAX_ROUTE_RATIO * min(seconds.values())
     return [

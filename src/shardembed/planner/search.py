@@ -46,7 +46,8 @@ STRATEGIES = (
 GRID_STRATEGIES = (
     Strategy(max_shard_fraction=0.35, max_pooled_fraction=1.2),
     Strategy(max_shard_fraction=0.5, max_pooled_fraction=1.0),
-    Strategy(max_shard_fraction=0.8),
+    # Column blocks need more memory.
+    Strategy(max_shard_fraction=0.35, allows_column_splits=False, max_pooled_fraction=1.2),
 )
 # The first swaps gain the most, and only the best candidate gets more.
 CANDIDATE_SWAP_COUNT = 20
@@ -153,8 +154,11 @@ def search_options(costs: OptionCosts, is_quick: bool) -> PlanResult | Infeasibl
 
 def search_best_plan(profile: AccessProfile, is_quick: bool = False) -> PlanResult:
     """Call `search_options` for each promising route. Their plans are compared by time alone."""
-    results, errors = [], []
-    for is_for_grid in list_grid_choices(profile):
+    results, errors = list[PlanResult](), []
+    choices = list_grid_choices(profile)
+    for is_for_grid in dict.fromkeys([*choices, False]):
+        if results and is_for_grid not in choices:  # Its smaller shards may fit if no others do.
+            break
         costs = OptionCosts(profile, enumerate_options(profile, (), is_for_grid), is_for_grid)
         check_total_memory(costs)
         if isinstance(outcome := search_options(costs, is_quick), InfeasiblePlanError):

@@ -9,7 +9,7 @@ import numpy as np
 
 from shardembed.planner.cluster import REFERENCE_WIDTH, ModelConstants
 from shardembed.planner.cost.access_profile import LOOKUPS, AccessProfile, FloatArray
-from shardembed.planner.cost.traffic import Phase, TrafficModel
+from shardembed.planner.cost.traffic import Phase, TrafficModel, get_message_seconds
 
 # The indices of `StepCosts.byte_seconds`. Phases that are not listed run ahead of their step.
 REPLIES, GRADIENTS, BLOCK_SUMS, FINAL, BACKGROUND = range(5)
@@ -171,11 +171,12 @@ class TimeModel(TrafficModel):
         profile, link, work = self.profile, self.profile.cluster.link, self.host_work
         constants = profile.cluster.constants
         byte_counts = np.zeros((BACKGROUND + 1, 2, profile.host_count))
-        message_counts, hop_counts = np.zeros((2, BACKGROUND + 1))
+        message_counts, message_seconds, hop_counts = np.zeros((3, BACKGROUND + 1))
         for phase in self.link_phases:
             group = PHASE_GROUPS.get(phase.name, BACKGROUND)
             byte_counts[group] += self.compute_link_bytes(phase, round_count)
-            message_counts[group] += self.count_messages(phase, round_count)
+            message_counts[group] += (count := self.count_messages(phase, round_count))
+            message_seconds[group] += count * get_message_seconds(profile, phase.route)
             if phase.name != "late_moves":  # No reply waits for them.
                 hop_counts[group] += 2 if phase.route == "grid" else 1
         hop_count = max(hop_counts[:FINAL].sum(), hop_counts[FINAL])
@@ -197,7 +198,7 @@ class TimeModel(TrafficModel):
             round_count=round_count,
             message_count=round(message_counts.sum() * profile.host_count),
             byte_seconds=(byte_counts / profile.link_rates).max(axis=(1, 2)),
-            message_seconds=message_counts * link.message_seconds,
+            message_seconds=message_seconds,
             latency_seconds=float(hop_count * link.latency_seconds),
             delay_seconds=float(constants.step_delay_operations * operation_seconds),
             exchange_seconds=(exchange_seconds / parallel_counts).max(),

@@ -39,6 +39,9 @@ FRAME_HEADER_BYTES = 40
 # bytes which a host serves for them by up to this fraction.
 HELD_BYTES_RANGE = 0.75
 LEVELING_STEP_COUNT = 20
+# Links are measured on at most 64 hosts. A small message cost 0.33 ms there, and 0.9 ms on 255.
+# See journal/grid-relays.md.
+MEASURED_PEER_COUNT, MESSAGE_GROWTH_EXPONENT = 64, 0.7
 RELAYED_PHASES = {"ids": "id_bytes", "replies": "reply_bytes", "gradients": "gradient_bytes"}
 
 
@@ -60,6 +63,13 @@ def get_peer_count(profile: AccessProfile, route: Route) -> float:
         return column_count + math.ceil(profile.host_count / column_count) - 2
     frame_count = float(profile.worker_counts.mean()) ** 2 if route == "direct" else 1
     return (profile.host_count - 1) * frame_count
+
+
+def get_message_seconds(profile: AccessProfile, route: Route) -> float:
+    """Return the cost of one message, which grows with the connections that an all-to-all uses."""
+    connection_count = get_peer_count(profile, "grid" if route == "grid" else "host")
+    growth = max(connection_count / MEASURED_PEER_COUNT, 1) ** MESSAGE_GROWTH_EXPONENT
+    return profile.cluster.link.message_seconds * growth
 
 
 def get_hop_count(profile: AccessProfile, route: Route) -> float:
