@@ -73,6 +73,25 @@ def prefetch_range(address: int, byte_count: int) -> None:
 
 
 @inline_kernel
+def prefetch_row_values(address: int, count: int, width: int) -> None:
+    """Prefetch `count` floats that are read in runs of `width`.
+
+    A masked access waits for the cache lines of its unused lanes too. See journal/row-kernels.md.
+    """
+    prefetch_range(address, 4 * count)
+    if width % LANE_COUNT != 0 and count > 1:
+        simd.prefetch(address + 4 * (count + LANE_COUNT - width % LANE_COUNT) - 1)
+
+
+@inline_kernel
+def load_words(address: int, count: int) -> simd.Vector:
+    """Return a vector that begins with up to `count` words. One word needs no other cache line."""
+    if count == 1:
+        return simd.broadcast(simd.load_scalar(address, np.uint32), np.uint32)
+    return simd.load_prefix(address, np.uint32, count)
+
+
+@inline_kernel
 def read_bit_planes(address: int, values: simd.Vector, start: int, bit_count: int) -> simd.Vector:
     for bit in range(start, bit_count):
         values = simd.select(address + 2 * bit, 2 * bit_count, values | (1 << bit), values)

@@ -18,7 +18,7 @@ from shardembed.numerics.codec import (
     get_magnitude_bits,
     load_floats,
     load_scratch,
-    prefetch_range,
+    prefetch_row_values,
 )
 
 SGD, ADAGRAD, ROWWISE_ADAGRAD, ADAM, BUFFER_MEAN = range(5)
@@ -170,8 +170,9 @@ def sum_row_squares(gradient: int, column_count: int) -> np.float32:
 
 @inline_kernel
 def prefetch_row(base: int, rule: Any, row: int, expected_width: int) -> None:
-    prefetch_range(base + rule.weights + 4 * row * rule.column_count, 4 * expected_width)
-    prefetch_range(base + rule.state + 4 * row * rule.state_width, 4 * rule.state_width)
+    width, state_width = rule.column_count, rule.state_width
+    prefetch_row_values(base + rule.weights + 4 * row * width, expected_width, expected_width)
+    prefetch_row_values(base + rule.state + 4 * row * state_width, state_width, width)
 
 
 @inline_kernel

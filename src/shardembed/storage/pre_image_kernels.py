@@ -25,6 +25,7 @@ from shardembed.jit.records import (
     view_record,
 )
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
+from shardembed.numerics.codec import load_words
 
 ROW_MASK = 2**ROW_KEY_BITS - 1
 SKIPPED_KEY = -1
@@ -94,8 +95,7 @@ def open_block(base: int, log_offset: int, keys: NDArray[np.int64], start: int, 
 @inline_kernel
 def save_words(target: int, source: int, count: int) -> int:
     for index in range(0, count, LANE_COUNT):
-        words = simd.load_prefix(source + 4 * index, np.uint32, count - index)
-        simd.store_uncached(target + 4 * index, words)
+        simd.store_uncached(target + 4 * index, load_words(source + 4 * index, count - index))
     return get_padded_bytes(4 * count)
 
 
@@ -140,9 +140,7 @@ def restore_block(base: int, log_offset: int, block_index: int) -> None:
 @inline_kernel
 def keep_words(target: int, source: int, count: int) -> int:
     for index in range(0, count, LANE_COUNT):
-        simd.store(
-            target + 4 * index, simd.load_prefix(source + 4 * index, np.uint32, count - index)
-        )
+        simd.store(target + 4 * index, load_words(source + 4 * index, count - index))
     return get_padded_bytes(4 * count)
 
 

@@ -27,6 +27,9 @@ class ChunkRows(NamedTuple):
 
 @inline_kernel
 def copy_words(target: int, source: int, count: int) -> None:
+    if count == 1:  # A masked access would wait for the next cache line too.
+        simd.store(target, simd.load_scalar(source, np.uint32))
+        return
     for index in range(0, count, LANE_COUNT):
         words = simd.load_prefix(source + 4 * index, np.uint32, count - index)
         simd.store_prefix(target + 4 * index, words, count - index)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from shardembed.checkpoint.format.chunk_kernels import PREFETCH_DISTANCE, copy_words
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
-from shardembed.numerics.codec import prefetch_range
+from shardembed.numerics.codec import prefetch_range, prefetch_row_values
 
 SHARD_DTYPE = np.dtype(
     [
@@ -46,9 +46,10 @@ class SnapshotArrays(NamedTuple):
 
 @inline_kernel
 def prefetch_row(shard: np.void, row: int) -> None:
-    weight_bytes, state_bytes = 4 * shard["weight_width"], 4 * shard["state_width"]
-    prefetch_range(shard["weight_address"] + row * weight_bytes, min(weight_bytes, 1024))
-    prefetch_range(shard["state_address"] + row * state_bytes, min(state_bytes, 1024))
+    width, state_width = shard["weight_width"], shard["state_width"]
+    prefetch_row_values(shard["weight_address"] + 4 * row * width, min(width, 256), width)
+    state = shard["state_address"] + 4 * row * state_width
+    prefetch_row_values(state, min(state_width, 256), state_width)
 
 
 @kernel
