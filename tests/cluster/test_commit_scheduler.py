@@ -103,8 +103,8 @@ def test_automatic_interval_is_short_after_repeated_faults_and_grows_again(tmp_p
         list_intervals(-180, -120, -60, 0),
     )
     assert set(quiet) == {200}
-    assert single[0] == 78  # sqrt(2 * 8 s * (78 s + 300 s))
-    assert repeated[0] == 34  # sqrt(2 * 8 s * (34 s + 180 s + 300 s / 4) / 4)
+    assert single[0] == 74  # sqrt(8 s * (74 s + 600 s))
+    assert repeated[0] == 27  # sqrt(8 s * (27 s + 180 s + 600 s / 4) / 4)
     assert repeated[8] < single[8] < single[-1] == repeated[-1] == 200
 
 

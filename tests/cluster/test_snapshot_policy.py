@@ -27,7 +27,7 @@ from tests.cluster.test_decisions import CLEAN_PROBE, POLICY, observe
 class SimulatedHost:
     """A step takes 1 s. A snapshot or commit runs for one more step, and costs `cost_seconds`."""
 
-    needs_commit = is_commit_running = is_local_snapshot_running = False
+    needs_commit = is_commit_requested = is_commit_running = is_local_snapshot_running = False
     confirmed_head = None
 
     def __init__(self, directory, monkeypatch, cost_seconds, history, pre_image_seconds, **options):
@@ -84,8 +84,8 @@ def test_snapshots_and_pre_images_cost_under_2_percent_without_faults(
 def test_snapshots_are_frequent_after_a_fault_and_become_rare_again(tmp_path, monkeypatch):
     history = CommitHistory(recovery_times=(0,), snapshot_costs=(1,))
     intervals = SimulatedHost(tmp_path, monkeypatch, 1, history, 0.015).list_intervals()
-    assert intervals[0] == pytest.approx((2 * (300 + 52)) ** 0.5, abs=2)
-    assert intervals[-1] == pytest.approx((2 * (300 + 1000)) ** 0.5, abs=2)
+    assert intervals[0] == pytest.approx((2 * (600 + 70)) ** 0.5, abs=2)
+    assert intervals[-1] == pytest.approx((2 * (600 + 1000)) ** 0.5, abs=2)
 
 
 def test_zero_disables_snapshots(tmp_path, monkeypatch):
@@ -105,7 +105,7 @@ def test_restart_from_a_snapshot_counts_as_a_third_of_a_rollback():
         history = merge_histories([CommitHistory(1, 100)], 2, 50, 0, True, is_from_local_snapshot)
         return estimate_seconds_between_rollbacks(history, 0)
 
-    assert (estimate_seconds(False), estimate_seconds(True)) == (300, 900)
+    assert (estimate_seconds(False), estimate_seconds(True)) == (600, 1800)
 
 
 def observe_absent_member(snapshot_seconds, absent_changes, **fields):

@@ -245,7 +245,9 @@ class CommitScheduler:
             self._pre_image_fraction,
             estimate_seconds_between_recoveries(history, time.time()),
         )
-        # A snapshot just before a commit would protect few steps.
+        # A snapshot just before a commit would protect few steps. That commit protects none until
+        # its local files are complete, which takes about as long as it costs.
+        remaining_seconds += smooth_commit_cost(history.costs)
         remaining_seconds = min(remaining_seconds, self._estimate_remaining_seconds())
         is_measured = self._local_meter is None or self._local_meter.is_complete
         return (

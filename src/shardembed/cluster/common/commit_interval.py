@@ -16,7 +16,7 @@ TARGET_COST_FRACTION = 0.04
 # Limits the effect of an unrelated stall during a commit.
 MAX_GROWTH_FACTOR = 4.0
 # The assumed time between faults immediately after a single one. Each further fault weakens it.
-FAULT_PRIOR_SECONDS = 300.0
+FAULT_PRIOR_SECONDS = 600.0
 FAULT_EXPIRY_SECONDS = 3600.0
 # A fault that did not roll back to the commit counts as this part of one that did.
 RECOVERY_WEIGHT = 1 / 3
@@ -125,6 +125,7 @@ def choose_interval(
     seconds = min(seconds, limit, MAX_INTERVAL_SECONDS)
     if math.isinf(seconds_between_faults):
         return seconds
-    # Young's interval minimizes the sum of the commits' cost and the expected replayed steps.
-    optimal_seconds = math.sqrt(2 * cost_seconds * seconds_between_faults)
+    # This minimizes the sum of the commits' cost and the expected replayed steps. It lacks the
+    # factor 2 of Young's interval, because the cost grows with about the interval's square root.
+    optimal_seconds = math.sqrt(cost_seconds * seconds_between_faults)
     return min(seconds, max(optimal_seconds, MIN_INTERVAL_AFTER_FAULT_SECONDS))
