@@ -48,6 +48,7 @@ def reference_digest(job):
         {"hot_rows": 16},
         {"route": "direct"},
         {"route": "grid"},
+        {"route": "grid", "sharding": "row_wise", "scheme": "pooled"},
     ],
     ids=str,
 )

@@ -13,12 +13,15 @@ from shardembed.config.host_grid import HostGrid
 from shardembed.planner.cost import memory
 from shardembed.planner.cost.access_profile import AccessProfile, BoolArray, FloatArray, IntArray
 from shardembed.planner.cost.loads import (
-    ShardLoads,
     build_shard_shapes,
     compute_shard_loads,
     get_shard_hosts,
 )
-from shardembed.planner.cost.relays import compute_owner_loads, compute_relayed_bytes
+from shardembed.planner.cost.relays import (
+    compute_owner_loads,
+    compute_relayed_bytes,
+    select_grid_shards,
+)
 from shardembed.planner.cost.step_time import compute_dense_seconds
 from shardembed.planner.grid_placement import find_host_run, is_pooled_by_relays, iterate_shard_runs
 from shardembed.planner.options import (
@@ -67,14 +70,15 @@ class Placement:
     ) -> None:
         shapes = build_shard_shapes(profile, tables, relocation_pool_row_count)
         is_packed = profile.job.plan.packing is not False
-        loads = owner_loads = compute_shard_loads(profile, shapes, is_packed)
-        is_on_grid = np.array([table.route == "grid" for table in tables])[shapes.table_indices]
+        loads = compute_shard_loads(profile, shapes, is_packed)
+        owner_loads = compute_owner_loads(
+            profile, tables, relocation_pool_row_count, is_packed, loads
+        )
         # Such a shard stays in its row of the grid.
         self.is_grouped = np.array(list(map(is_pooled_by_relays, tables)))[shapes.table_indices]
-        relayed_bytes = np.zeros(len(is_on_grid))
-        if is_on_grid.any():
-            merged = compute_owner_loads(profile, tables, relocation_pool_row_count, is_packed)
-            owner_loads = ShardLoads._make(np.where(is_on_grid, merged, loads))
+        owner_profile, relayed_bytes = profile, np.zeros(len(self.is_grouped))
+        if (is_on_grid := select_grid_shards(tables)).any():
+            owner_profile = profile.relay_profile
             relayed_bytes = compute_relayed_bytes(profile, shapes, self.is_grouped) * is_on_grid
         link_weight = link_weight or compute_link_weight(profile, loads)
         shard_hosts = get_shard_hosts(tables)
@@ -115,9 +119,7 @@ class Placement:
         requester_seconds += compute_dense_seconds(profile) * profile.cpu_speeds
         self.totals[:, 2] = requester_seconds / max(host_means[2], 1e-9)
         capacities = np.ones_like(self.totals)
-        capacities[:, :2] = (profile.relay_profile if is_on_grid.any() else profile).link_shares[
-            :, None
-        ]
+        capacities[:, :2] = owner_profile.link_shares[:, None]
         capacities[:, 2] = profile.worker_counts * profile.cpu_speeds
         capacities[:, 3] = np.maximum(self.free_bytes, 1)
         secondary_weights = (

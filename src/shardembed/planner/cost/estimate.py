@@ -138,13 +138,17 @@ class CostModel(TimeModel):
                 for index in range(len(table.hosts))
             ]
         )
+        request_counts = self.requester_loads.request_counts
+        served_rows, is_local = self.owner_loads.served_row_counts, self.is_read_in_place
+        # A host lists the rows that it reads in place without deduplication.
+        added_requests = (loads.local_request_counts - request_counts) * is_local
+        added_rows = (loads.lookup_counts * is_trained - served_rows) * is_local
         return {
             "lookup_count": profile.access_counts[:, LOOKUPS].sum() * shares,
-            "request_count": self.split_by_direction(self.requester_loads.request_counts)[1]
-            + self.sum_by_host(loads.local_request_counts) * shares
+            "request_count": (request_counts.sum() + self.sum_by_host(added_requests)) * shares
             + dense_requests,
-            "served_row_count": self.split_by_direction(self.owner_loads.served_row_counts)[0]
-            + self.sum_by_host(loads.lookup_counts * is_trained) * shares
+            "served_row_count": self.sum_by_host(served_rows)
+            + self.sum_by_host(added_rows) * shares
             + served_dense_rows,
             "updated_row_count": self.sum_by_host(loads.updated_row_counts * is_first_column),
         }

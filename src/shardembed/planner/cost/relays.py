@@ -81,13 +81,19 @@ def list_row_block_starts(shapes: ShardShapes) -> IntArray:
     return indices - (indices - table_starts) % shapes.column_block_counts
 
 
-def merge_shard_groups(shapes: ShardShapes, shard_rows: IntArray) -> tuple[IntArray, ShardShapes]:
-    """Return the first shard and the shape of each group: a pooled column block in one grid row."""
+def list_group_starts(shapes: ShardShapes, shard_rows: IntArray) -> IntArray:
+    """Return for each shard the first of its group: a pooled column block in one grid row."""
     indices = np.arange(len(shard_rows))
     table_starts = np.searchsorted(shapes.table_indices, shapes.table_indices)
     first_blocks = table_starts + indices - list_row_block_starts(shapes)
     keys = np.where(shapes.is_pooled, first_blocks, indices) + len(indices) * shard_rows
     _, first_shards, groups = np.unique(keys, return_index=True, return_inverse=True)
+    return first_shards[groups]
+
+
+def merge_shard_groups(shapes: ShardShapes, group_starts: IntArray) -> tuple[IntArray, ShardShapes]:
+    """Return the first shard and the shape of each group."""
+    first_shards, groups = np.unique(group_starts, return_inverse=True)
     merged = ShardShapes._make(values[first_shards] for values in shapes)
     for name in ("row_counts", "sharded_counts", "replicated_counts"):
         getattr(merged, name).fill(0)
@@ -95,12 +101,23 @@ def merge_shard_groups(shapes: ShardShapes, shard_rows: IntArray) -> tuple[IntAr
     return first_shards, merged
 
 
+def select_grid_shards(tables: Sequence[TablePlan]) -> BoolArray:
+    return np.repeat([t.route == "grid" for t in tables], [len(table.hosts) for table in tables])
+
+
 def compute_owner_loads(
-    profile: AccessProfile, tables: Sequence[TablePlan], pool_row_count: int, is_packed: bool
+    profile: AccessProfile,
+    tables: Sequence[TablePlan],
+    pool_row_count: int,
+    is_packed: bool,
+    loads: ShardLoads,
 ) -> ShardLoads:
-    """Return the loads of all shards if relays merge the requests for them."""
+    """Return `loads` after relays have merged the requests for the shards on the grid."""
+    if profile.host_count == 1 or not (is_on_grid := select_grid_shards(tables)).any():
+        return loads
     shapes = build_shard_shapes(profile.relay_profile, tables, pool_row_count)
-    return compute_shard_loads(profile.relay_profile, shapes, is_packed)
+    merged = compute_shard_loads(profile.relay_profile, shapes, is_packed)
+    return ShardLoads._make(np.where(is_on_grid, merged, loads))
 
 
 def compute_relayed_bytes(

@@ -103,6 +103,11 @@ def level_held_bytes(
     return leveled
 
 
+def select_mixed_sets(set_starts: IntArray, values: IntArray) -> BoolArray:
+    """Select the shards of the sets with several `values`. A set is named by its first shard."""
+    return np.bincount(set_starts, values != values[set_starts])[set_starts] > 0
+
+
 @dataclass(frozen=True, eq=False)
 class TrafficModel:
     """The traffic of `plan` for any round count. `shapes` and `loads` describe its shards."""
@@ -123,28 +128,39 @@ class TrafficModel:
 
     @cached_property
     def is_relayed(self) -> BoolArray:
-        is_on_grid = np.array([table.route == "grid" for table in self.plan.tables])
-        return is_on_grid[self.shapes.table_indices] & (self.profile.host_count > 1)
+        is_on_grid = relays.select_grid_shards(self.plan.embedding_tables)
+        return is_on_grid & (self.profile.host_count > 1)
+
+    @cached_property
+    def shard_rows(self) -> IntArray:
+        return self.shard_hosts // HostGrid(self.profile.host_count).width
+
+    @cached_property
+    def group_starts(self) -> IntArray:
+        return relays.list_group_starts(self.shapes, self.shard_rows)
+
+    @property
+    def is_read_in_place(self) -> BoolArray:
+        """By its owner, whose requests for a group with other owners go through a relay."""
+        is_shared = select_mixed_sets(self.group_starts, self.shard_hosts)
+        return ~(is_shared & self.is_relayed)
 
     @cached_property
     def owner_loads(self) -> ShardLoads:
-        """The loads that reach the owners. Only `is_relayed` makes them differ from `loads`."""
-        if not self.is_relayed.any():
-            return self.loads
+        """The loads that reach the owners."""
         plan = self.plan
-        merged = relays.compute_owner_loads(
-            self.profile, plan.embedding_tables, plan.relocation_pool_row_count, plan.is_packed
+        settings = (plan.relocation_pool_row_count, plan.is_packed)
+        return relays.compute_owner_loads(
+            self.profile, plan.embedding_tables, *settings, self.loads
         )
-        return ShardLoads._make(np.where(self.is_relayed, merged, self.loads))
 
     @cached_property
     def requester_loads(self) -> ShardLoads:
         """The loads that leave the requesters. The first shard of a group has those of all."""
         if not self.is_relayed.any():
             return self.loads
-        shard_rows = self.shard_hosts // HostGrid(self.profile.host_count).width
-        first_shards, shapes = relays.merge_shard_groups(self.shapes, shard_rows)
-        merged = np.zeros((len(self.loads), len(shard_rows)))
+        first_shards, shapes = relays.merge_shard_groups(self.shapes, self.group_starts)
+        merged = np.zeros((len(self.loads), len(self.shard_hosts)))
         merged[:, first_shards] = compute_shard_loads(self.profile, shapes, self.plan.is_packed)
         return ShardLoads._make(np.where(self.is_relayed, merged, self.loads))
 
@@ -162,9 +178,9 @@ class TrafficModel:
             directions = relays.compute_reply_bytes(
                 owned, pooled, shares, relays.sum_by_column(shares)
             )
-            sent, received = np.add(directions, shared * has_rounds)[
-                :: 1 if name == "replies" else -1
-            ]
+            sent, received = np.add(directions, shared * has_rounds)
+            if name != "replies":
+                sent, received = received, sent
             phases.append(Phase(name, "grid", sent, received, has_rounds, includes_relays=True))
         return phases
 
@@ -245,9 +261,7 @@ class TrafficModel:
         """Those of row blocks whose owners are in several grid rows, if there is no host route."""
         if any(table.route != "grid" for table in self.plan.embedding_tables):
             return 0.0
-        rows = self.shard_hosts // HostGrid(self.profile.host_count).width
-        starts = relays.list_row_block_starts(self.shapes)
-        is_spread = np.bincount(starts, rows != rows[starts])[starts] > 0
+        is_spread = select_mixed_sets(relays.list_row_block_starts(self.shapes), self.shard_rows)
         return float(self.loads.block_sum_bytes @ is_spread)
 
     def list_control_phases(self) -> list[Phase]:
