@@ -145,7 +145,7 @@ def test_steps_during_a_commit_count_only_if_it_lasts(
     assert len(windows) == window_count
 
 
-@pytest.mark.parametrize(("host_count", "expected_counts"), [(256, [256, 64]), (257, [16, 16])])
+@pytest.mark.parametrize(("host_count", "expected_counts"), [(128, [128, 64]), (129, [16, 16])])
 def test_large_cluster_measures_a_sample_of_its_hosts(inputs, host_count, expected_counts):
     host, profile, _ = inputs
     host = SimpleNamespace(**vars(host), settings=SimpleNamespace(link_bytes_per_second=None))

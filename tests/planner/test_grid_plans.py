@@ -47,9 +47,9 @@ def test_each_pooled_column_block_is_in_one_grid_row():
     assert worse.exchange_bytes_per_sample > 1.08 * estimate.exchange_bytes_per_sample
 
 
-def test_more_than_256_hosts_use_the_grid_although_messages_seem_free():
-    job, statistics = draw_workload("demo", 10**6, 64 * 257)
-    cluster = replace(build_small_hosts(257), link=LinkDescription(40e6, 0, 5e-6))
+def test_more_than_128_hosts_use_the_grid_although_messages_seem_free():
+    job, statistics = draw_workload("demo", 10**6, 64 * 129)
+    cluster = replace(build_small_hosts(129), link=LinkDescription(40e6, 0, 5e-6))
     plan, _ = create_checked_plan(job, statistics, cluster)
     assert {plan.control_route, *(table.route for table in plan.tables)} == {"grid"}
 

@@ -9,10 +9,10 @@ from shardembed.cluster.coordinator.observation import ProbeResult
 from shardembed.cluster.coordinator.rules.members import find_excluded
 from shardembed.config.host_grid import HostGrid
 from shardembed.errors import PeerError
+from shardembed.planner.cost.access_profile import MAX_ALL_PAIRS_HOST_COUNT
 
-# Up to this many agents, each probes all others. Up to the next, each pair is probed once.
+# Up to this many agents, each probes all others. In more, each pair is probed at most once.
 MAX_PROBE_TARGET_COUNT = 32
-MAX_ALL_PAIRS_AGENT_COUNT = 256
 # An exclusion gives the remaining hosts another grid, which is probed in the next round.
 MAX_GRID_ROUND_COUNT = 4
 # Allowed for each ping that waits for others. One takes about 1 ms of CPU.
@@ -115,12 +115,12 @@ def probe_agents(
         if len(addresses) <= MAX_PROBE_TARGET_COUNT:
             return addresses
         suspected = [a for a in suspected_addresses.get(address, ()) if a in ids_by_address]
-        if len(addresses) <= MAX_ALL_PAIRS_AGENT_COUNT:
+        if len(addresses) <= MAX_ALL_PAIRS_HOST_COUNT:
             return suspected + list_successors(addresses, index)
         return suspected[:MAX_PROBE_TARGET_COUNT] + list_grid_targets(addresses, index)
 
     has_new_pair = prober.probe_targets({a: choose_targets(i, a) for i, a in enumerate(addresses)})
-    if len(addresses) <= MAX_ALL_PAIRS_AGENT_COUNT:
+    if len(addresses) <= MAX_ALL_PAIRS_HOST_COUNT:
         return prober.build_result(ids_by_address)
     if needs_all_pairs:
         if has_new_pair:

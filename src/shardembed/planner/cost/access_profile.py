@@ -47,7 +47,7 @@ MIN_OVERHEAD_SPEED = 1 / 3
 # With fewer hosts a grid saves less than half of the messages.
 MIN_GRID_HOST_COUNT = 9
 # With more, "auto" never connects all pairs. See journal/launch-time.md.
-MAX_ALL_PAIRS_HOST_COUNT = 256
+MAX_ALL_PAIRS_HOST_COUNT = 128
 # The bytes of a dense parameter and its gradient, relative to those of an embedding value.
 DENSE_VALUE_FACTOR = 1.4
 # A slow link gets less than its share. It stores as many commit stripes as the others, and any
