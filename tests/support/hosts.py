@@ -80,6 +80,9 @@ class RecordingHooks:
                 digest += hash_held_rows(local, np.arange(len(contents)), local, slice(None))
         self.snapshots[progress.step] = digest
 
+    def take_local_snapshot(self, progress):
+        self.take_snapshot(progress)
+
     def hash_slots(self, shard_index):
         slots, entries, digest = self.store.slots, self.get_entries(shard_index), 0
         rows = np.flatnonzero(entries != EMPTY_SLOT)

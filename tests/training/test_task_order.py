@@ -131,6 +131,10 @@ CASES = [
 CASES += [(seed, [2, 1, 2, 1, 1, 1, 1], draw_grid_plans) for seed in (0, 1)]
 
 
+def choose_commit_flags(step, _):
+    return CommitFlags(requests_commit=step % 10 == 2, requests_local_snapshot=step % 10 == 7)
+
+
 @pytest.mark.parametrize(("seed", "worker_counts", "draw_plans"), CASES)
 def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed, worker_counts, draw_plans):
     job, rng = create_job_with_redone_steps(tmp_path, seed), np.random.default_rng(seed)
@@ -155,6 +159,7 @@ def test_delayed_tasks_equal_the_reference(tmp_path, monkeypatch, seed, worker_c
     with hosts.ThreadCluster(job, worker_counts) as cluster:
         for plan in draw_plans(rng, cluster.layouts, seed):
             evaluations.clear()
-            cluster.train(plan, lambda step, _: CommitFlags(requests_commit=step % 5 == 2))
+            cluster.train(plan, choose_commit_flags)
+            assert {3, 8} <= cluster.get_snapshot_digests().keys()
             assert cluster.get_snapshot_digests().items() <= expected_digests.items(), plan
             assert evaluations == expected_evaluations, plan

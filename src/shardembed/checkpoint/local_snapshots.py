@@ -37,6 +37,7 @@ from shardembed.faults import reach_fault_point
 from shardembed.storage.commit_sizes import SNAPSHOT_DIRECTORY_NAME
 from shardembed.storage.plan import Plan
 from shardembed.system.cancellation import Cancellation
+from shardembed.system.durability import create_directory
 
 SNAPSHOT_ADDRESS = "local snapshots"
 RECORD_SUFFIX = ".record"
@@ -152,7 +153,7 @@ class LocalSnapshotStore:
         """Share the full copy of an unconfirmed commit's segment, if it is on this disk."""
         source = self.directory.path.with_name(COMMIT_DIRECTORY_NAME) / segment.name
         try:
-            self.directory.path.mkdir(exist_ok=True)
+            create_directory(self.directory.path)
             (self.directory.path / segment.name).hardlink_to(source)
         except OSError:
             return None
