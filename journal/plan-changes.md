@@ -25,7 +25,7 @@ omit them.
 | Question | Chosen | Other options |
 |---|---|---|
 | How to tell a gain from noise | Search under one window and judge under later ones | A fixed threshold: the best plan for noisy rates always looks good under those rates, and more so with more hosts |
-| How long a gain lasts | 20 times as long as it was observed | Waiting until the loss equals the pause is safe, but takes 100 s for the slow link. The rest of the job justifies any change |
+| How long a gain lasts | 5 times as long as it was observed; [at first 20](#changes-soon-after-a-start) | Waiting until the loss equals the pause is safe, but takes 100 s for the slow link. The rest of the job justifies any change |
 | After a change | It owes its pause until measured steps have repaid it. Each unpaid change quadruples the next observation | |
 | The running plan's time | The lower of its prediction, with the observed micro-batches, and its measurement | The prediction alone promised 30% on 8 machines and delivered about 10%, since steps also [balance themselves](lookahead.md) |
 
@@ -42,7 +42,7 @@ What went wrong:
 - **A search in a thread of the coordinator took 6 to 17 s** on a busy host of 2 cores, with the GIL. It
   now runs in a process of lower priority, and examines fewer variants.
 - **The first window after a start** has 1.7 times the CPU time, from the first step, and causes up to two
-  needless searches. That is not fixed.
+  needless searches. Windows now begin after 20 s.
 
 ## Results
 
@@ -60,6 +60,7 @@ the 105 s before the drop.
 The links together have 92% of their earlier rate. The pause was about 10 s, and was repaid within 90 s.
 The last run is one point short of the target of 85%. A new plan might add 5%, which is under the threshold,
 and commits dominate the rest: the slow host stores as many stripes as the others.
+[load-balancing.md](load-balancing.md#one-link-at-60) has the bound and the later runs.
 
 Quiet runs of `marketplace` with 28 million rows on 8 virtual machines of 2 cores, whose links read 0.5 to 1.3
 times the median:
@@ -76,7 +77,33 @@ On 254 one-core hosts, the review changed from `host` to `grid` after 31 s, and 
 to 0.58. A second change, after a recovery, kept the routes; steps took 0.63 to 0.75 s before it and 0.64
 after it, so it probably did not pay. No change followed in ten minutes.
 
+## Changes soon after a start
+
+Two of three runs on 8 machines changed their plan 29 and 50 s after the start, for pauses of 17 and 15 s.
+One of them did so again 24 s after a recovery, and a fourth run 39 s after one. Whether they paid is unknown,
+but their evidence was wrong:
+
+| Cause | Fix |
+|---|---|
+| A window began before each search and ended after it. So it had the 5 to 13 s in which the search took a core of the coordinator's host, and any commit in that time. Two such windows read 0.41 and 0.53 s per step, between windows of 0.33 to 0.39 | No window includes a search, or the 4 s after it |
+| Windows during commits counted after 30 s, and these commits take up to 40 s | After 120 s. Repairs and loads count as commits |
+| Two windows, or 10 s, justified a pause of 15 s for a gain of 15% | That now takes 40 s. A return to the earlier plan counts the 16 windows that showed the loss, or it would have become slow too |
+
+One quiet run of 30 minutes followed, with `marketplace`, 28 million rows and 8 virtual machines of 2 cores. It
+also logged the link rates, which ranged from about 0.7 to 1.3 times the median. It made 2.87 steps/s, commits
+included, with **four searches and no change of plan**, and named no straggler. The six commits from step 21 to
+2,681 had the reference's digests, which end at step 2,900. So changes cost nothing, and this run does not show
+that one pays.
+
+**The price:** a link that drops to 60% now gets no new plan, because the steps balance it before the
+evidence suffices. An immediate change had been up to 5 points better between commits.
+
+**Still wrong:** the cost model charges moves and shared rows in proportion to a host's share s, not to
+s(1 - s). It predicts 85% for the plan that kept 93% with that link, so it underrates unequal shares.
+
 ## Identical starts, and forced plans
+
+[cost-model.md](cost-model.md#the-choices-of-all-workloads) has a later and complete comparison.
 
 Five starts on the 8 machines chose the same routes and relocation, 72.7 to 73.0 kB per sample, and 2 rounds
 (once 3). Their probes read 109 to 133 MB/s. Over 130 steps they trained 2.40, 2.56, 2.61, 2.49 and 2.56

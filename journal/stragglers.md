@@ -116,3 +116,7 @@ about 7 s, and the removal cost 16 s and 36 replayed steps.
 |---|---|
 | A link that is less than 6 times slower is acted on after 60 s | A measured slowdown of 4 made steps 1.6 times longer. A minute of that costs about as much as a removal |
 | Any transfer between agents counts like a commit | Repairs by copy and preloading use some links only. Each agent counts the bytes of its own connections, so a new kind of transfer needs no flag. The interface's counters were rejected on paper: they would excuse a link that another program fills |
+
+Why those links were slow is still unknown. One more restart after a power loss, with each machine's counters
+recorded, did not repeat it: the link kept its rate, although the host read its commit files at 50 MB/s for
+a minute. The fault scenarios `lose_packets` and `throttle_coordinator_link` still end with a removal.
