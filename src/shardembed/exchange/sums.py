@@ -142,8 +142,8 @@ def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
             simd.prefetch(get_source(sources, ahead)[0])
     address, _ = get_source(sources, min(index + SOURCE_PREFETCH_DISTANCE, sources.end - 1))
     prefetch_range(address, 4 * width)
-    # A narrow vector in a message usually crosses a cache line.
-    simd.prefetch(address + max(4 * width, simd.CACHE_LINE_BYTES) - 1)
+    # The last byte of the last load, which may be unaligned, and waits for its masked lanes too.
+    simd.prefetch(address + (4 * width - 1 | simd.CACHE_LINE_BYTES - 1))
     return get_source(sources, index)
 
 
