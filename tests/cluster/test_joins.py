@@ -58,6 +58,7 @@ def test_generation_that_begins_during_a_preload_lets_it_finish(harness, etcd):
     [
         ("cluster.preload", {"skip_count": 1}),
         ("cluster.snapshot", {"after_rule": "joined"}),
+        ("commit.early_segment", {}),
         ("restore.permuted", {}),
         ("restore.prepared", {"after_rule": "joined"}),
     ],

@@ -185,6 +185,9 @@ class SimulatedTrainer:
 
     prepare_engine = start_engine
 
+    def start_loader(self, listing, progress, skipped_samples):
+        pass
+
     def verify_replicas(self, step):
         pass
 

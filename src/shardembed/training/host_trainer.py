@@ -71,6 +71,7 @@ class HostTrainer:
         self._gather = GatherGraph(plan.host_count, plan.control_route)
         self._engine: Engine | None = None
         self._has_replicas = False
+        self._loader: SampleLoader | None = None
         self._loop: TrainingLoop | None = None
         self._forwarders: list[SampleForwarder] = []
         self._waiting_for = "the first step"
@@ -100,6 +101,27 @@ class HostTrainer:
             self._has_replicas = True
         return engine
 
+    def start_loader(
+        self,
+        listing: Listing,
+        progress: TrainingProgress,
+        skipped_samples: SkippedSampleQueue | None,
+    ) -> SampleLoader:
+        """Begin to decode the samples of `train`. Later calls return the same object."""
+        self._loader = self._loader or SampleLoader(
+            self._job,
+            listing,
+            "train",
+            self._mesh.host_index,
+            self._mesh.host_count,
+            progress.step,
+            self._pool.describe_model().is_interleaved,
+            skipped_samples,
+            thread_count=count_decoding_threads(self._pool.worker_count),
+            host_weights=self._routing.plan.micro_batch_counts,
+        )
+        return self._loader
+
     def start_history(self, progress: TrainingProgress) -> StepHistory:
         """Return the history of the steps of `train`. Later calls return the same object."""
         if self._history is None:
@@ -121,21 +143,10 @@ class HostTrainer:
         If a worker is killed, this host begins no further step, and fails after `wait_for_steps`.
         That receives the number of steps that all hosts can still finish.
         """
-        job, host = self._job, (self._mesh.host_index, self._mesh.host_count)
+        job = self._job
         steps = range(progress.step, StepSchedule(job, listing, "train").step_count)
         history = self.start_history(progress)
-        is_interleaved = self._pool.describe_model().is_interleaved
-        loader = SampleLoader(
-            job,
-            listing,
-            "train",
-            *host,
-            steps.start,
-            is_interleaved,
-            skipped_samples,
-            thread_count=count_decoding_threads(self._pool.worker_count),
-            host_weights=self._routing.plan.micro_batch_counts,
-        )
+        loader = self.start_loader(listing, progress, skipped_samples)
         with contextlib.closing(loader):
             engine = self.start_engine(progress)  # The first step begins once it has samples.
             if progress.is_evaluation_due:
@@ -232,6 +243,8 @@ class HostTrainer:
     def close(self) -> None:
         """Return when no worker or thread of this trainer can write to shared memory."""
         self.abort()
+        if self._loader:
+            self._loader.close()
         for forwarder in self._forwarders:
             forwarder.thread.join()
         if self._engine:

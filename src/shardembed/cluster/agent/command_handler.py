@@ -108,7 +108,7 @@ class CommandHandler:
         self.live_rows: LiveRows | None = None
         self.mesh: Mesh | None = None
         self.trainer: HostTrainer | None = None
-        self.engine_starter = EngineStarter(self._create_trainer, cancellation, on_error)
+        self.engine_starter = EngineStarter(self._prepare_trainer, cancellation, on_error)
         self.completed_work_count = 0
         self.has_started_training = False
         self.has_unfinished_work = False
@@ -275,13 +275,18 @@ class CommandHandler:
 
         self.live_rows = None
         arguments = (self.generation.number, self.prepared.store, command.plan, self.host_index)
-        digest = self._host.checkpointer.restore_shards(*arguments, command.is_full, start_engine)
+        callbacks = (start_engine, self.engine_starter.report_loaded_rows)
+        digest = self._host.checkpointer.restore_shards(*arguments, command.is_full, *callbacks)
         if command.head_progress:
-            self.engine_starter.report_loaded_rows()
             return RestoreResult(digest)
         result = self._load_initial_values(digest)
         self._create_trainer()
         return result
+
+    def _prepare_trainer(self, progress: TrainingProgress) -> HostTrainer:
+        trainer, prepared = self._create_trainer(), self.prepared.sort_files(progress.file_order)
+        trainer.start_loader(prepared.listing, progress, self._skipped_samples)
+        return trainer
 
     def _create_trainer(self) -> HostTrainer:
         prepared = self.prepared

@@ -16,7 +16,7 @@ class EngineStarter:
 
     def __init__(
         self,
-        create_trainer: Callable[[], HostTrainer],
+        create_trainer: Callable[[TrainingProgress], HostTrainer],
         cancellation: Cancellation,
         on_error: Callable[[Exception], None],
     ) -> None:
@@ -40,7 +40,7 @@ class EngineStarter:
 
     def _run_start(self, progress: TrainingProgress, slot_map: PendingSlotMap | None) -> None:
         try:
-            trainer = self._create_trainer()
+            trainer = self._create_trainer(progress)
             trainer.prepare_engine(progress)
             if slot_map:
                 entries = self._cancellation.get_result(slot_map.task).entries

@@ -25,6 +25,8 @@ MAX_PRELOAD_ROUND_COUNT = 3
 MAX_UNCOMMITTED_SECONDS = 0.75
 # Nor is one unless the previous requested commit had this multiple of their number.
 MIN_COMMIT_SHRINK_FACTOR = 1.5
+# The load of a commit whose steps took at most this long may continue during the stop.
+MAX_OVERLAPPED_SECONDS = 3.0
 # Committing a step's rows can take most of a step's time. Steps wait for this multiple of that.
 STEP_DELAY_FACTOR = 3.0
 MAX_STEP_DELAY_SECONDS = 1.0
@@ -53,7 +55,7 @@ class Preloader:
     ) -> bool:
         """Start the next round unless one runs. Return whether training can stop now."""
         if self._task and not self._task.done():
-            return False
+            return self._can_overlap_stop(state, uncommitted_step_count)
         if self._task and not self._task.result():
             self._failure_count += 1
             self._task = self._loaded_sequence = None
@@ -79,6 +81,13 @@ class Preloader:
         self._loaded_sequence = head.sequence
         self._load_round_count += 1
         return False
+
+    def _can_overlap_stop(self, state: GenerationState, step_count: int) -> bool:
+        """Return whether the running round is the last, and ends during the commit of the stop."""
+        head = state.confirmed_head
+        is_confirmed = head is not None and head.sequence == self._loaded_sequence
+        is_short = self._requested_step_count * self._step_seconds <= MAX_OVERLAPPED_SECONDS
+        return is_confirmed and is_short and not self._needs_commit(state, step_count)
 
     def _needs_commit(self, state: GenerationState, step_count: int) -> bool:
         seconds = min(step_count * self._step_seconds, state.transfer_seconds)
