@@ -8,6 +8,8 @@ import math
 from collections.abc import Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 
+from msgspec.structs import replace
+
 from shardembed.checkpoint.assignment import assign_segments
 from shardembed.checkpoint.early_segments import CommitRequest, EarlySegment
 from shardembed.checkpoint.format.records import Segment
@@ -132,6 +134,8 @@ class Preloader:
 
         def call_host(host_index: int) -> bool:
             segments = (*assignments[host_index], *added)
+            if self._is_join:  # It gets its own shards, even if the head has slots for its index.
+                segments = tuple(replace(segment, slot_map=None) for segment in segments)
             request = PreloadRequest(plan, host_index, segments, sequence)
             try:
                 host.control_rpc.call(
