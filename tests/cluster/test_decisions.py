@@ -129,7 +129,11 @@ def test_restart_does_not_wait_for_hosts_that_the_previous_generation_lacked():
 
 def test_late_host_joins_at_a_commit_unless_it_is_a_spare():
     observation = observe("abcde", {"e": {"has_trained": False}}, generation=GenerationView(IDS))
-    assert decide_action(observation, POLICY) == decisions.Preload((*IDS, "e"))
+    assert decide_action(observation, POLICY) == decisions.Probe((*IDS, "e"))
+    preloading = GenerationView(IDS, preloading_ids=(*IDS, "e"))
+    for changes in ({"probe": CLEAN_PROBE}, {"generation": preloading}):
+        decision = decide_action(replace(observation, **changes), POLICY)
+        assert decision == decisions.Preload((*IDS, "e"))
     observation = replace(observation, generation=GenerationView(IDS, preloaded_ids=(*IDS, "e")))
     assert decide_action(observation, POLICY) == decisions.Probe((*IDS, "e"))
     decision = decide_action(replace(observation, probe=CLEAN_PROBE), POLICY)

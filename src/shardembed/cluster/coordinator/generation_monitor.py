@@ -58,12 +58,14 @@ class GenerationMonitor:
 
     def advance_preload(self, agent_ids: tuple[str, ...]) -> None:
         """Start the plan search or the next preload round for `agent_ids`, unless one runs."""
+        if self._preloading_ids != agent_ids:
+            self._preloading_ids, self._preloaded_ids, self._preloader = agent_ids, (), None
         members = self._registry.get_heartbeats(agent_ids)
         search = self.planning.start_search(members)
         if search and not search.done():
             return
         if search and not search.exception():
-            if self._preloader is None or self._preloading_ids != agent_ids:
+            if self._preloader is None:
                 addresses = {
                     host_index: beat.member.address
                     for host_index, beat in enumerate(members)
@@ -71,7 +73,6 @@ class GenerationMonitor:
                 }
                 is_join = len(agent_ids) > len(self.driver.agent_ids)
                 self._preloader = Preloader(self._host, self.driver.addresses, addresses, is_join)
-                self._preloading_ids = agent_ids
             steps = (self._count_uncommitted_steps(), get_step_seconds(self.get_heartbeats()))
             if not self._preloader.advance_rounds(search.result().plan, self.state, *steps):
                 return
@@ -113,6 +114,7 @@ class GenerationMonitor:
             replay_seconds=self._count_uncommitted_steps() * get_step_seconds(heartbeats),
             has_proposal=self.state.phase == "training" and self.planning.has_proposal(),
             age_seconds=self._host.clock.get_time() - self._start_time,
+            preloading_ids=self._preloading_ids,
             preloaded_ids=self._preloaded_ids,
             is_deadline_due=self._is_deadline_due(heartbeats),
         )

@@ -92,7 +92,9 @@ class GenerationView:
     # Whether a review of the running plan has found a better one.
     has_proposal: bool = False
     age_seconds: float = 0.0
-    # The members of a next generation whose joining hosts have loaded their shards.
+    # The members of a next generation whose joining hosts have begun to load their shards,
+    preloading_ids: tuple[str, ...] = ()
+    # and of one for which training can stop.
     preloaded_ids: tuple[str, ...] = ()
 
 

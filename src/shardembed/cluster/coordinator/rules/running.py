@@ -79,8 +79,11 @@ def decide_during_generation(
         agent.age_seconds < policy.timeouts.restart_seconds for agent in select_starting(connected)
     ):
         return Continue()
-    if generation.preloaded_ids != agent_ids:
+    is_preloaded = generation.preloaded_ids == agent_ids
+    if generation.preloading_ids == agent_ids and not is_preloaded:
         return Preload(agent_ids)
+    # The rounds of a preload slow down training, so a probe precedes them too.
+    if check := verify_connectivity(observation, agent_ids, member_ids):
+        return check
     joining = [agent for agent in ready if agent.agent_id in joining_ids]
-    check = verify_connectivity(observation, agent_ids, member_ids)
-    return check or Stop(f"{format_names(joining)} can join")
+    return Stop(f"{format_names(joining)} can join") if is_preloaded else Preload(agent_ids)
