@@ -100,8 +100,7 @@ The first launch compiled the page decoder and three kernels of the calibration,
 Both had Python's bytecode cache: with `PYTHONDONTWRITEBYTECODE` and uncompiled packages, a fifth of a
 host's start is the compilation of sources.
 
-Untried: the search takes 1.3 s for 254 hosts, so most of planning is the two measurements, in which 64
-hosts send 100 MB each. Parsing sources for the kernels' cache keys is 6% of a host's start.
+[launch-time.md](launch-time.md) replaces this design, and the probe of all pairs in a large cluster.
 
 ## Measurements
 
@@ -147,7 +146,7 @@ changed twice before that, at a pause of about 7 s each.
 
 ## Open
 
-- Nothing here has run on 1,000 machines, where the probe of all pairs is also untested.
+- Nothing here has run on 1,000 machines.
 - The exchange of relocated rows in a restore needs all pairs, and waits 120 s for a broken one. A commit
   [avoids such a link](piece-repair.md#a-broken-link).
 - The 5 s between the election and the adoption on 256 hosts were not analyzed.

@@ -19,7 +19,6 @@ import subprocess
 import sys
 import threading
 import time
-import timeit
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -71,10 +70,7 @@ class Host:
 
     def record_resources(self) -> None:
         while True:
-            # The loop shows whether a straggler's processor is slow without the job, too.
-            loop_seconds = min(timeit.repeat("sum(range(50_000))", number=1, repeat=3))
-            resources = read_resources(self._arguments.interface)
-            self.record_event("resources", loop_seconds=loop_seconds, **resources)
+            self.record_event("resources", **read_resources(self._arguments.interface))
             time.sleep(RESOURCE_INTERVAL_SECONDS)
 
     def record_event(self, name: str, **fields: object) -> None:

@@ -27,6 +27,7 @@ WARM_UP_SECONDS = 25
 COMPARED_SECONDS = 60
 # The hosts of one fault record it within this time.
 FAULT_SPREAD_SECONDS = 5
+CLOCK_SKEW_SECONDS = 1
 
 
 def format_verdict(is_met: bool) -> str:
@@ -40,6 +41,7 @@ class Run:
             for event in sorted(map(json.loads, lines), key=lambda event: event["time"]):
                 self._events[event["event"]].append(event)
         self.end_time = (self.select_events("schedule_finished") or [event])[0]["time"]
+        self.end_time -= CLOCK_SKEW_SECONDS
 
     def select_events(self, name: str, start: float = 0, stop: float = np.inf) -> list[dict]:
         return [event for event in self._events[name] if start <= event["time"] < stop]
@@ -66,18 +68,15 @@ class Run:
         steps = [e["step_seconds"] for e in self.select_events("slow_step_finished", start, stop)]
         return max([max(means, default=np.inf) + SLOW_STEP_SECONDS, *steps])
 
-    def compute_sent_rate(self, start: float, stop: float) -> float:
-        """Return the bytes per second of all network interfaces."""
-        by_host = defaultdict(list)
+    def compute_host_rates(self, field: str, start: float, stop: float) -> dict[str, float]:
+        """Return each host's increase per second of a field of `resources` events."""
+        samples = defaultdict(list)
         for event in self.select_events("resources"):
-            by_host[event["host"]].append((event["time"], event["sent_bytes"]))
-        counts = (np.interp([start, stop], *np.array(each).T) for each in by_host.values())
-        return sum(last - first for first, last in counts) / (stop - start)
-
-    def compute_loop_ratio(self, host: str) -> float:
-        events = self.select_events("resources")
-        own_seconds = np.median([e["loop_seconds"] for e in events if e["host"] == host])
-        return own_seconds / np.median([event["loop_seconds"] for event in events])
+            samples[event["host"]].append((event["time"], event[field]))
+        return {
+            host: np.diff(np.interp([start, stop], *np.array(each).T))[0] / (stop - start)
+            for host, each in samples.items()
+        }
 
     def list_faults(self) -> list[list[dict]]:
         faults: list[list[dict]] = []
@@ -151,16 +150,19 @@ def print_quiet_time(run: Run, start: float, stop: float) -> None:
     for event in pauses[:1]:
         print(f"       at {event['time'] - start:.0f} s: {event['reason']}")
     for event in stragglers[:10]:
+        idle = run.compute_host_rates("idle_seconds", event["time"] - 10, event["time"])
         print(
             f"       at {event['time'] - start:.0f} s: {event['name']}, {event['resource']}",
-            f"{event['slowdown']:.1f} times slower. An independent loop takes it",
-            f"{run.compute_loop_ratio(event['name']):.1f} times as long as the median host",
+            f"{event['slowdown']:.1f} times slower. It was {idle[event['name']]:.0%} idle,",
+            f"and the median host {np.median([*idle.values()]):.0%}",
         )
     start += WARM_UP_SECONDS
     sample_rate = run.compute_rate("sample_count", start, stop)
     commit_bytes = sum(e["commit_bytes"] for e in run.select_events("step_committed", start, stop))
     commit_kilobytes = commit_bytes / (stop - start) / sample_rate / 1e3
-    sent_kilobytes = run.compute_sent_rate(start, stop) / sample_rate / 1e3
+    sent_kilobytes = (
+        sum(run.compute_host_rates("sent_bytes", start, stop).values()) / sample_rate / 1e3
+    )
     plan = run.select_events("plan_chosen", stop=stop)[-1]
     print(
         f"       {sample_rate:,.0f} samples/s. kB per sample:",
