@@ -111,8 +111,10 @@ The prior became 300 s, which was not measured by itself. No prior brings a faul
 the 37 s that 75% of the rate allows at one fault per 150 s. The first one replays up to a whole quiet
 interval, which is 25 times the cost of a commit.
 
-A 20 s suspension among the idle steps once made a commit of 19 s appear to cost 0.2 s. Both means now omit
-their longest step.
+A 20 s suspension among the idle steps once made a commit of 19 s appear to cost 0.2 s. Both means then omitted
+their longest step. That hid the cost of a commit that spans two steps. On 25 one-core hosts with steps of
+0.38 s, 24 commits cost 1.08 s each and were estimated at 0.09 s, so they came every 10 s and took a tenth of
+the time. The longest busy step is now omitted only above 10 idle steps. That run was not repeated.
 
 ## Repairs that save steps
 

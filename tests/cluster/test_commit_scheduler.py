@@ -152,6 +152,11 @@ def test_one_stalled_step_does_not_change_the_cost(busy_stall, idle_stall):
     assert estimate_commit_cost(busy, idle, blocked_seconds=0) == 10
 
 
+def test_cost_within_one_step_is_not_taken_for_a_stall():
+    busy, idle = DurationStatistics(2, 2.0, 1.6), DurationStatistics(20, 8.0, 0.4)
+    assert estimate_commit_cost(busy, idle, blocked_seconds=0.05) == pytest.approx(1.2)
+
+
 @pytest.mark.parametrize(
     ("costs", "expected_seconds"), [([], 0), ([2], 2), ([3, 3, 0], 2), ([90, 1, 2, 3], 2)]
 )

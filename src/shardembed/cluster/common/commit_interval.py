@@ -20,6 +20,8 @@ FAULT_PRIOR_SECONDS = 600.0
 FAULT_EXPIRY_SECONDS = 3600.0
 # A fault that did not roll back to the commit counts as this part of one that did.
 RECOVERY_WEIGHT = 1 / 3
+# One step can bear a commit's whole cost. It counts unless it is this many idle steps long.
+MIN_STALL_FACTOR = 10.0
 MIN_IDLE_STEP_COUNT = 5
 SMOOTHED_COMMIT_COUNT = 3
 MAX_FAULT_COUNT = 8
@@ -67,7 +69,10 @@ def estimate_commit_cost(
     """
     if not idle.count:
         return blocked_seconds
-    return max(blocked_seconds, busy.count * (busy.get_trimmed_mean() - idle.get_trimmed_mean()))
+    idle_seconds = idle.get_trimmed_mean()
+    is_stalled = busy.longest > MIN_STALL_FACTOR * idle_seconds
+    busy_seconds = busy.count * busy.get_trimmed_mean() if is_stalled else busy.total
+    return max(blocked_seconds, busy_seconds - busy.count * idle_seconds)
 
 
 def smooth_commit_cost(costs: Sequence[float]) -> float:
