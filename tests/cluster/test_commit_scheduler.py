@@ -119,7 +119,8 @@ def test_next_generation_keeps_the_cost_of_the_last_commit_and_the_interval(tmp_
 def test_only_a_fault_that_loses_steps_counts(step, fault_times):
     """The first host was no member of generation 3, and the last has been restarted."""
     histories = [CommitHistory(2, 500), CommitHistory(3, 100, fault_times=(5,)), CommitHistory()]
-    assert merge_histories(histories, 4, step, 9) == CommitHistory(4, step, fault_times=fault_times)
+    expected = CommitHistory(4, step, fault_times=fault_times, recovery_times=fault_times[1:])
+    assert merge_histories(histories, 4, step, 9) == expected
 
 
 def test_estimate_approaches_the_time_between_repeated_faults():

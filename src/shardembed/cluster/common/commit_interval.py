@@ -109,9 +109,11 @@ def merge_histories(
     """Return the history of all members of `generation`, which starts from `step` at `now`."""
     history = max(histories, key=lambda each: (each.generation, each.step))
     # A commit after a fault can omit a step that some hosts finished.
-    if history.step > step + 1 and not is_from_local_snapshot:
+    has_lost_steps = history.step > step + 1
+    if has_lost_steps and not is_from_local_snapshot:
         history = replace(history, fault_times=(*history.fault_times, now)[-MAX_FAULT_COUNT:])
-    if is_recovery:
+    # `is_recovery` is false if a generation that never trained came between.
+    if is_recovery or has_lost_steps or is_from_local_snapshot:
         history = replace(history, recovery_times=(*history.recovery_times, now)[-MAX_FAULT_COUNT:])
     return replace(history, generation=generation, step=step)
 
