@@ -80,7 +80,7 @@ Each commit of that job caused a step of 2.2 to 2.5 s, also without a fault: a h
 hosts it sends about an eighth of that.
 
 In the simulation of 1,000 agents, on a loaded machine and with steps of 4 s, a successor was elected about
-12 s after the coordinator's loss, and its first commit followed 7 s later. Pauses were 33 s for the power
+12 s after the coordinator's loss, and its first commit followed 7 to 10 s later. Pauses were 33 and 38 s for the power
 loss with broken links, and 22 to 27 s for a destroyed member. An adoption now requests a commit, since the
 next periodic one could be more than 30 s away.
 
