@@ -1,13 +1,14 @@
-# Dense traffic, and relays that add
+# Relays that pool, deduplicate and add
 
 ## Problem
 
-On 996 hosts a `marketplace` sample cost 515 kB in 0.3.0, of which dense gradients and parameters were 75.
-Relays only forwarded, so each crossed two links. On small clusters dense values can be most of the
-traffic. The target of 360 kB on 1,000 hosts **is missed**: the cost model predicts 442 kB, where it
-predicts 484 for the earlier code. No run of that size was repeated. The last section has the rest.
+On 996 one-core hosts a `marketplace` sample cost 515 kB in 0.3.0. Relays only forwarded, so every
+partial sum, repeated row and dense value crossed two links. The targets were 360 kB on 1,000 hosts, and
+1.4 times the rate of 0.3.0 on 256. The cost model now predicts 337 kB, and about 1.25 times the rate,
+so **the second target is probably missed.** [The last part](#relays-as-owners-and-requesters) has the
+current design. The first part is about dense values, which were done first, and whose relay sums it replaced.
 
-## What was built
+## Dense values
 
 | Change | How |
 |---|---|
@@ -44,8 +45,8 @@ slowed down between the two series, so **the times show a gain of 1% to 11%, and
 **Fan-out is in the engine,** not a node of the graph. A node would wait for its whole row before it
 sends anything, and would hide the source of an invalid frame.
 
-**Relay sums reuse the requests.** A relay requests updates only from the owners of its column, so
-owners and clipping are unchanged, and the sums replace the host's own in place. Three cases need care:
+**Relay sums reused the requests.** A relay requested updates only from the owners of its column, so
+owners and clipping were unchanged, and the sums replaced the host's own in place. Three cases needed care:
 
 - A host without samples is still a relay. Its own sums are stale, so it sends absent vectors, which
   the receiver reads as zeros. The last host of an incomplete grid can have no addend at all.
@@ -92,29 +93,122 @@ are detected as before. The error names the hosts whose replicas differ from the
 Sending each owner's range as soon as it is summed was not built. It saves no bytes, and
 [pytorch-products.md](pytorch-products.md) predicts its gain.
 
-## Not built: pooling at relays
+## Relays as owners and requesters
 
-On 996 hosts the planner cuts each of the 20 history tables into 4 column blocks and 12 to 32 row blocks.
-Their 18 bags and 150 lookups per sample then need 99 partial sums, which cross two links each. If the
-row blocks of one column block are all in one grid row, a requester's relay in that row sees them all.
+The first design pooled only tables that were placed in one grid row, beside the forwarding of all others.
+It needed a repair that keeps host indices, and a second set of messages. What was built is simpler: every
+request on the grid goes to the relay in the requester's column, which cuts and merges requests for the
+owners of its row. Pooling, deduplication and dense sums are then one mechanism, and any placement is correct.
 
-| Computed, kB per sample | Forwarding | Pooling at the relay |
+| Question | Answer |
+|---|---|
+| How does one request span shards? | The row blocks of a pooled column block that share a relay are addressed as one shard, with their rows concatenated |
+| What is deduplicated? | Every part with a single row, also that of a pooled bag |
+| Rows that the requester owns | They go through the relay if their group has other owners, so that the relay can finish the sum. That matters with `exchange_bits` |
+| A vector with one source | It is copied, not encoded again. Rounding an unfinished sum there would change the digest |
+| Summaries | 996 frames of 184 bytes per host cost 5.8 kB per sample. Each column now merges its own |
+| Delays for load balancing | Only first hops show their sender's delay, so a host is measured by its row and its column |
+
+### Bytes
+
+Predicted kB per sample, with 64 samples per host and 3,486 MiB for the job. The last five rows use today's model.
+
+| | 997 hosts, 3.8 billion rows | 254 hosts, 920 million rows |
 |---|---|---|
-| Replies | 88 | 52 |
-| Gradients | 75 | 44 |
+| 0.3.0 | 499 | 487 |
+| Dense values | 449 | 448 |
+| Relays, with the host route's cuts and placement | 405 | 393 |
+| The grid's cuts and placement, if relays only forwarded | 417 | 375 |
+| The same, if relays only pooled | 361 | 330 |
+| **The same, with deduplication** | **337** | **310** |
+| After the loss of 1; 17 hosts | 340; 345 | 314; does not fit |
 
-That would give about 375 kB, so the target also needs deduplication at relays (8%), or fewer row blocks.
+The 337 are replies 149, gradients 137, dense values 34, block sums 9.5, IDs 5.8 and samples 2. The job on 254
+hosts has too little memory for column blocks. With `commit.buffer_fraction = 0.0625` it costs 291, against 395.
 
-1. **Placement.** The 80 column blocks are assigned to full grid rows, and their 1,248 shards are balanced
-   within those. Halving a shard and repairing a plan must keep that, or fall back to forwarding. A
-   lost host shifts the grid position of every later host, so a repair would have to keep host indices.
-2. **Requests.** The requester sends one request per bag to the relay, which is in its own column, with
-   table positions instead of local rows. The relay cuts it into requests to the owners of its row. That
-   is one more index node and hop, three steps ahead. Owners are unchanged.
-3. **Replies** already take this path. The relay adds them with `encode_sums`, whose sources may be
-   received vectors. The sum is finished unless the table has hot rows.
-4. **Gradients** must take the reverse path, column first. The relay sends each one to the owners of
-   its bag. Both hops are `add_all_to_all` with `Peers`, as for dense gradients.
-5. **To settle:** a relay's node waits for its whole row in each round, where frames are now forwarded
-   as they arrive; early replies could be absent per owner, but not per bag; and `exchange_bits` must
-   round rows at the owner and the finished sum at the relay.
+**Why 0.3.0 measured 515 where 484 was predicted.** The 484 were for hosts with more memory. With the real limit
+its model gives 499, and the three largest terms of the measured run. It omitted about 14 more, which grow with
+the square of the host count: a frame header per pair of hosts in six exchanges, summaries and the runs of
+requests. Only the parameters still have a frame per pair. We had suspected that repeated input makes
+weights grow and pack worse, but the replies of a two-step input had the same size in steps 0 and 600.
+
+| Check of the model | Predicted | Counted |
+|---|---|---|
+| 25 machines, kB per sample | 229.3 | Engine 226.0 to 226.6; interfaces 226.5 to 229.8 |
+| 25 local hosts, replies: first; second hop | 44.0; 48.8 | 44.0; 48.8 |
+| The same, gradients | 45.4; 41.0 | 44.9; 40.5 |
+| One column of 996 hosts, indexed offline by the real kernels: vectors per sample on each hop | 200.2; 160.0 | 200.2; 159.8 |
+| The same, kB of IDs | 5.8 | 7.1 |
+
+At that size a host has 62 connections and about 430 messages per step. Its routing takes 40 ms to build and
+1.3 MB, and the graph has as many nodes as on 9 hosts. Commits add to the interfaces' bytes.
+
+### Placement
+
+Each row block adds partial sums, but a host must not serve much more than its share. On 997 hosts that, and
+not memory, sets the six row blocks of the small history tables. What failed on the way:
+
+| Attempt, 996 hosts | kB | Busiest owner; busiest row, over the mean |
+|---|---|---|
+| Groups in rows, with the usual limit on a shard's memory | 361 | 1.12; 1.40 |
+| Pooled shards may fill a host | 344 | 1.23; 1.59 |
+| The bytes that a row relays are a resource of the placement | 344 | 1.27; 1.08 |
+| One higher limit on the traffic of all shards | 337 | 1.65; 1.09 |
+| **A high limit for pooled bags, and a low one for the rest** | 337 | 1.13; 1.08 |
+
+Small tables lose the most to deduplication, so a row that has many of them sends far more than it receives.
+
+A group gets consecutive hosts, so it usually stays in one row when a loss shifts the indices. A search takes
+1.6 to 1.8 s of one core instead of 2.5 to 3.0, since the grid has fewer options and strategies. A repair takes
+0.3 s instead of 0.16. **The price is in a recovery without a spare.** A lost column shard of up to 2 GB fits on
+no survivor, so its row block is cut, and the owners of the other columns load theirs again: up to 2.0 GB
+instead of 0.6. A `ShardStore` that keeps parts of a shard would avoid that.
+
+Column blocks need 7% more memory. With a snapshot buffer of 1/8, the job on 997 hosts had 15 MiB per host to
+spare before it fell back to 367 kB. Large clusters therefore go to 1/16 at once, which leaves 120 MiB.
+
+A small message cost 0.33 ms on 64 hosts and 0.9 ms on 255 ([scaling.md](scaling.md)), but links are measured
+on 64. The model now extrapolates with the exponent 0.7, which rests on those two points.
+
+### Time
+
+25 machines of one core, `marketplace` with 20 million rows and batches of 1,600, history tables cut by rows and
+columns, `grid`, no relocation, 50 or 70 steps without commits. The runs alternated. Those with equal steps and
+micro-batches had one digest. One run of 0.3.0 is omitted, since it paused and started a second generation.
+
+| | kB per sample | Mean step of each run, ms | Median |
+|---|---|---|---|
+| 0.3.0 | 281 | 370, 390, 369, 366, 373 | 370 |
+| Dense values only | 251 | 393, 416 | |
+| **Relays** | 226 | 371, 333, 349, 327, 354, 362, 374, 343 | 352 |
+| With two micro-batches in two rounds | 227 | 363, 372 | |
+| With early replies | 227 | 356, 348, 353, 394 | 355 |
+| Summary before the gradients, dense values after them | 226 | 372, 380, 356 | 372 |
+| The same, with dense values sent during the next replies | 226 | 360, 344 | |
+
+So 19% fewer bytes gained 5%. **The step waits for no phase, but for the core of the slowest machine.** It was busy
+for 89% to 98% of every run, and the mean machine for 65%. No order of messages changes that, so the last two rows
+were not kept. Early replies pass through relays, but stay off by default on the grid.
+
+| CPU ms per step, one run each | Tunnel and interrupts | Worker: user; system | Agent | Stolen by other guests |
+|---|---|---|---|---|
+| 0.3.0, typical machine | 152 | 28; 21 | 12 | 24 |
+| Relays, typical machine | 132 | 39; 19 | 13 | 16 |
+| Relays, the three slowest | 151 | 48; 21 | 16 | 68 |
+
+The tunnel costs about 25 ms, 0.12 ms per packet and 3.7 ms per MB. Relaying adds 6 ms to the worker, and late
+block sums and pre-images most of the rest. **For 254 hosts those rates predict 1.25 times the rate of 0.3.0.** The
+cost model, which charges only the bytes and messages, predicts 1.47.
+
+One longer run with default commits took 432 ms per step, and one of 0.3.0 took 392. The cause was
+[an estimate of the commit's cost](commit-interval.md) that was ten times too low. The corrected code was not timed.
+
+### Not built
+
+- **Cold rows.** Three quarters of a host's bytes are proportional to the traffic of its grid row. If the slowest
+  hosts shared a row that holds large, rarely read shards, a step would approach that of the typical machine: up to
+  a quarter less. It needs host speeds under network load, and a change of the members' order.
+- Passing a slow host's only micro-batch to another. That host then delays two of the four hops: the model predicts a
+  step that is 17% longer.
+- Direct connections for the block sums of tables that span rows would save under 5 kB.
+- A grid of 8 columns and 32 rows saves about 4% of the bytes on 256 hosts, and adds a quarter to the messages.

@@ -61,7 +61,7 @@ For 996 hosts the planner chose `host` at 0.1 ms per message and `grid` at 0.27 
 would have opened 500,000 connections. On 254 hosts it predicted `host` to be faster, but a step took
 0.8 s there and 0.57 s on the grid. Above 128 hosts `auto` is now `grid`. On a network with free messages
 that costs a fifth more bytes (310 against 257 kB per sample on 254 hosts), and `plan.route` overrides it.
-Why the model favors `host` is open.
+The model favored `host` because messages cost more on 255 hosts than on the 64 that are measured ([grid-relays.md](grid-relays.md#placement)).
 
 ## Rehearsals
 

@@ -7,13 +7,21 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.config.host_grid import HostGrid
-from shardembed.config.job import CommitConfig
+from shardembed.config.tables import build_table_layouts
 from shardembed.planner import search
 from shardembed.planner.cluster import ClusterDescription, HostDescription, LinkDescription
 from shardembed.planner.cost import relays
 from shardembed.planner.exchange_settings import estimate_plan
 from shardembed.planner.grid_placement import is_pooled_by_relays
-from tests.support.planning import GIB, build_access_profile, create_checked_plan, draw_workload
+from shardembed.planner.snapshot_buffer import create_fitting_plan, limit_buffer
+from tests.support.planning import (
+    DENSE_ROW_COUNT,
+    GIB,
+    build_access_profile,
+    check_plan,
+    create_checked_plan,
+    draw_workload,
+)
 
 HOST_COUNT = 996
 
@@ -26,8 +34,11 @@ def build_small_hosts(host_count):
 @functools.cache
 def plan_large_job():
     job, statistics = draw_workload("marketplace", 3_800_000_000, 64 * HOST_COUNT)
-    job = replace(job, commit=CommitConfig(buffer_fraction=0.0625))
-    return job, statistics, create_checked_plan(job, statistics, build_small_hosts(HOST_COUNT))
+    layouts = build_table_layouts(job, DENSE_ROW_COUNT)
+    result = create_fitting_plan(job, layouts, statistics, build_small_hosts(HOST_COUNT))
+    check_plan(result.plan, layouts, HOST_COUNT)
+    assert result.plan.max_buffer_fraction == 1 / 16
+    return limit_buffer(job, result.plan.max_buffer_fraction), statistics, result
 
 
 def test_each_pooled_column_block_is_in_one_grid_row():

@@ -83,7 +83,7 @@ def run_plan(
         host = msgspec.structs.replace(host, kernel_times=times)
     cluster = descriptions.ClusterDescription((host,) * hosts, link)
     result = search_with_largest_buffer(
-        job, lambda job: search_best_plan(AccessProfile(job, layouts, statistics, cluster))
+        job, hosts, lambda job: search_best_plan(AccessProfile(job, layouts, statistics, cluster))
     )
     job = limit_buffer(job, result.plan.max_buffer_fraction)
     profile = AccessProfile(job, layouts, statistics, cluster)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from shardembed.config.job import Job
 from shardembed.config.tables import TableLayout
 from shardembed.planner.cluster import ClusterDescription
-from shardembed.planner.cost.access_profile import AccessProfile
+from shardembed.planner.cost.access_profile import MAX_ALL_PAIRS_HOST_COUNT, AccessProfile
 from shardembed.planner.search import InfeasiblePlanError, PlanResult, create_plan, derive_plan
 from shardembed.planner.statistics import Statistics
 from shardembed.storage.plan import Plan
@@ -32,11 +32,12 @@ def list_buffer_limits(job: Job, first_limit: float | None) -> list[float | None
 
 
 def search_with_largest_buffer(
-    job: Job, search: Callable[[Job], PlanResult], first_limit: float | None = None
+    job: Job, host_count: int, search: Callable[[Job], PlanResult], first_limit: float | None = None
 ) -> PlanResult:
     """Run `search` under `first_limit`, and under lower ones while the memory does not suffice."""
     *limits, last_limit = list_buffer_limits(job, first_limit)
-    for limit in limits:
+    # The grid needs free memory for column blocks, which save 8% of the bytes on 1,000 hosts.
+    for limit in limits[:1] if host_count > MAX_ALL_PAIRS_HOST_COUNT else limits:
         try:
             return set_buffer_limit(search(limit_buffer(job, limit)), limit)
         except InfeasiblePlanError as error:
@@ -63,6 +64,7 @@ def create_fitting_plan(
                 return set_buffer_limit(repaired, limit)
     return search_with_largest_buffer(
         job,
+        cluster.host_count,
         lambda job: create_plan(job, layouts, statistics, cluster, previous, previous_host_indices),
         first_limit,
     )
