@@ -154,7 +154,7 @@ not memory, sets the six row blocks of the small history tables. What failed on 
 | Pooled shards may fill a host | 344 | 1.23; 1.59 |
 | The bytes that a row relays are a resource of the placement | 344 | 1.27; 1.08 |
 | One higher limit on the traffic of all shards | 337 | 1.65; 1.09 |
-| **A high limit for pooled bags, and a low one for the rest** | 337 | 1.13; 1.08 |
+| **A high limit for pooled bags, and a low one for the rest** | 337 | 1.19; 1.08. The final swaps reach 1.13 |
 
 Small tables lose the most to deduplication, so a row that has many of them sends far more than it receives.
 
