@@ -21,6 +21,7 @@ from shardembed.numerics import gradient_exponents, optimizers
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.planner.cluster import NARROW_WIDTH, REFERENCE_WIDTH, KernelTimes, RowTimes
 from shardembed.storage.pre_image_kernels import PRE_IMAGE_LOG
+from shardembed.system.addresses import ArenaOffset
 from shardembed.system.arena import Arena, Scope
 from shardembed.system.locks import initialize_locks
 from shardembed.training.micro_batches import GradientSums, WorkerContext, compute_gradients
@@ -89,7 +90,9 @@ def build_row_benchmark(
         start_time = time.perf_counter()
         byte_count = sums.encode_sums(*work, arena.address + message, sums.Encoding(is_packed))
         seconds = (time.perf_counter() - start_time) / VECTOR_COUNT
-        sums.locate_vectors(arena.address, message, byte_count, received.widths, references)
+        sums.locate_vectors(
+            arena.address, ArenaOffset(message), byte_count, received.widths, references
+        )
         return seconds
 
     def time_kernels() -> list[float]:

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from shardembed.data.kernels import thrift
+from shardembed.system.addresses import Address
 
 # Field IDs of `FileMetaData` and `SchemaElement` in parquet.thrift.
 FILE_SCHEMA, ELEMENT_NAME, ELEMENT_CHILD_COUNT = 2, 4, 5
@@ -18,13 +19,13 @@ MAX_ELEMENT_COUNT = 127  # Its varint has one byte.
 
 def iterate_columns(footer: bytes) -> Iterator[tuple[str, list[bytes]]]:
     """Yield the name and the schema elements of each top-level column, up to a malformed one."""
-    base = np.frombuffer(footer, np.uint8).ctypes.data
+    base = Address(np.frombuffer(footer, np.uint8).ctypes.data)
     end, fields = base + len(footer), np.empty(thrift.SCRATCH_LENGTH, np.int64)
     thrift.read_struct(base, end, fields)
     count, _, start = thrift.read_list_header(thrift.get_container(fields, FILE_SCHEMA), end)
     start, pending_count = thrift.read_struct(start, end, fields), 0
     for _ in range(count - 1):
-        if (stop := thrift.read_struct(start, end, fields)) > end:
+        if (stop := thrift.read_struct(Address(start), end, fields)) > end:
             return
         if not pending_count:
             if not (address := thrift.get_container(fields, ELEMENT_NAME)):

@@ -17,12 +17,13 @@ from typing_extensions import TypeVar
 
 from shardembed.config.job import Route
 from shardembed.engine.kernels.state import ARGUMENT_COUNT, PRIORITIES_PER_ITERATION, SLOT_COUNT
+from shardembed.system.addresses import Address
 
 # Names a record that a Python task of each iteration passes to task kernels.
 Argument = NewType("Argument", int)
 
 # What the task of a node returns, or what the agent stores as its result.
-Result = TypeVar("Result", covariant=True, default=Any)
+Result = TypeVar("Result", covariant=True, default=object)
 
 # For tasks that take microseconds, and release others.
 URGENT_PRIORITY = -SLOT_COUNT * PRIORITIES_PER_ITERATION
@@ -36,8 +37,8 @@ def advance_priority(priority: int, iteration_count: int) -> int:
 class TaskKernel(NamedTuple):
     """Compiled tasks. `engine.kernels.tasks` has what they can call."""
 
-    run: Callable[[int], int]  # From the address of a WORKER to a task result.
-    count_tasks: Callable[[int], int]  # From the address of an INSTANCE. It must not block.
+    run: Callable[[Address], int]  # From the address of a WORKER to a task result.
+    count_tasks: Callable[[Address], int]  # From the address of an INSTANCE. It must not block.
     settings: NDArray[Any]  # One record in the arena.
     build_error: Callable[[int, int], Exception]  # From the iteration and a failure's detail.
     # Whether small frames stay queued during these tasks, because more follow for the same hosts.

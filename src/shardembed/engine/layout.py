@@ -16,6 +16,7 @@ from shardembed.engine.kernels.heap import SIZE_CLASS_COUNT
 from shardembed.engine.kernels.polling import EPOLL_EVENT, EVENT_COUNT
 from shardembed.engine.kernels.state import SLOT_COUNT
 from shardembed.jit.atomics import LOCK_BYTES
+from shardembed.system.addresses import Address
 from shardembed.system.arena import GrowingBuffer, Scope
 from shardembed.system.locks import initialize_locks
 from shardembed.transport.mesh import Mesh
@@ -27,7 +28,7 @@ class EngineLayout:
     """The arrays of one engine, which belong to `scope`. `base` is the arena in the workers."""
 
     def __init__(
-        self, graphs: Sequence[Graph], mesh: Mesh, worker_count: int, base: int, scope: Scope
+        self, graphs: Sequence[Graph], mesh: Mesh, worker_count: int, base: Address, scope: Scope
     ) -> None:
         self._base, self._scope = base, scope
         self.engine = self.create_zeros(state.ENGINE, 1)

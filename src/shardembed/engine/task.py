@@ -11,7 +11,8 @@ from shardembed.engine.kernels import heap, messages
 from shardembed.engine.kernels.frames import MAX_PAYLOAD_BYTES
 from shardembed.engine.kernels.state import ENGINE, INSTANCE, SLOT, SLOT_COUNT, WORKER
 from shardembed.errors import PeerError, ShardembedError
-from shardembed.system.arena import Address, Arena, GrowingBuffer, Scope
+from shardembed.system.addresses import Address
+from shardembed.system.arena import Arena, GrowingBuffer, Scope
 from shardembed.workers.serialization import deserialize_value, serialize_value
 
 CACHED_RESULT_COUNT = 64

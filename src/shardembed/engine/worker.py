@@ -23,7 +23,7 @@ from shardembed.errors import PeerError, WorkerError
 from shardembed.faults import reach_fault_point
 from shardembed.jit.compilation import load_kernel
 from shardembed.jit.records import get_function_address
-from shardembed.system.arena import Address
+from shardembed.system.addresses import Address
 from shardembed.system.threads import set_niceness
 
 # It runs for microseconds, and the links are idle while it waits for a core.
@@ -90,7 +90,7 @@ def build_connection_error(task: Task, connection: Address, addresses: list[str]
     return PeerError(f"the connection to host {host} at {addresses[host]} failed: {reason}", host)
 
 
-def run_claimed_task(task: Task, node: Node, worker_address: int) -> int:
+def run_claimed_task(task: Task, node: Node, worker_address: Address) -> int:
     reach_fault_point("worker.task_claimed", task=node.name)
     task.set_resumable(False)
     reach_fault_point("worker.task", task=node.name, worker_index=task.context.worker_index)
@@ -115,7 +115,7 @@ def run_engine(context: Any, descriptors: list[int], setup: WorkerSetup) -> None
         record["descriptors"], record["scratch"] = sockets.ctypes.data, context.scratch
         record["start_time"] = time.monotonic_ns()
         if is_replacement:
-            resume_worker(record.ctypes.data)
+            resume_worker(Address(record.ctypes.data))
         return Address(record.ctypes.data)
 
     def run_standby_poller() -> None:

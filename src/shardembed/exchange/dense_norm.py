@@ -10,11 +10,12 @@ from shardembed.exchange.sums import ROW_MASK, SumList, add_sources, open_source
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
 from shardembed.numerics.clipping import add_row_squares
+from shardembed.system.addresses import Address
 
 
 @kernel
 def sum_owned_squares(
-    base: int,
+    base: Address,
     scratch: int,
     sums: SumList,
     references: NDArray[np.int64],

@@ -12,6 +12,7 @@ from shardembed.exchange.request_messages import Incoming, Outgoing
 from shardembed.exchange.requester import create_incoming, create_outgoing
 from shardembed.exchange.routing import Routing
 from shardembed.storage.row_keys import RowKeys
+from shardembed.system.addresses import Address
 from shardembed.system.arena import Scope
 
 # At most 3% of the rows are false positives.
@@ -45,7 +46,7 @@ def check_messages(is_invalid: NDArray[np.bool_], contents: str) -> None:
 
 
 def count_served_rows(
-    base: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64], host_count: int
+    base: Address, offsets: NDArray[np.int64], lengths: NDArray[np.int64], host_count: int
 ) -> tuple[int, int]:
     """Return the counts of requests and rows in the request message of every channel."""
     invalid_channel, request_count, row_count = owner_kernels.count_requests(base, offsets, lengths)

@@ -23,6 +23,7 @@ from shardembed.exchange.requester_kernels import start_request
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import convert_counts_to_starts, find_hash_slot, find_interval
+from shardembed.system.addresses import Address
 
 RELAYED_REPLY = np.dtype([("group", np.int32), ("width", np.int32), ("part_count", np.int32)])
 
@@ -107,7 +108,7 @@ def divide_request(
 
 @kernel
 def list_relayed_requests(
-    base: int,
+    base: Address,
     offsets: NDArray[np.int64],
     groups: ShardGroups,
     hash_slots: NDArray[np.int64],

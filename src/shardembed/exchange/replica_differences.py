@@ -14,6 +14,7 @@ from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.codec import read_int32_block, write_int32_block
+from shardembed.system.addresses import Address
 
 UNPACKED_BIT_COUNT = 32
 
@@ -46,7 +47,7 @@ def get_difference_capacity(copies: NDArray[np.int64]) -> int:
 
 @kernel
 def write_differences(
-    base: int,
+    base: Address,
     sources: NDArray[np.int64],
     copies: NDArray[np.int64],
     replicas: NDArray[np.float32],

@@ -18,6 +18,7 @@ from shardembed.jit.atomics import store_in_order
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import define_record, locate_field, view_record
 from shardembed.numerics.codec import copy_floats
+from shardembed.system.addresses import Address
 
 WIDTH_BITS = 16
 WIDTH_MASK = 2**WIDTH_BITS - 1
@@ -54,7 +55,7 @@ def list_copies(
 
 
 @inline_kernel
-def compute_checksum(address: int, float_index: int, width: int) -> np.uint64:
+def compute_checksum(address: Address, float_index: int, width: int) -> np.uint64:
     """Return the sum of each float's bits times an odd number that its replica index determines."""
     total = np.uint64(0)
     for column in range(width):
@@ -73,7 +74,7 @@ def get_replica_message_size(copies: NDArray[np.int64]) -> int:
 
 @kernel
 def write_replica_message(
-    base: int, sources: NDArray[np.int64], copies: NDArray[np.int64], message: int
+    base: Address, sources: NDArray[np.int64], copies: NDArray[np.int64], message: int
 ) -> None:
     simd.store(base + message, len(copies))
     address = base + message + 8 + 8 * len(copies)
@@ -86,7 +87,7 @@ def write_replica_message(
 
 
 @kernel
-def finish_install(base: int, running_address: int, replicas: NDArray[np.float32]) -> None:
+def finish_install(base: Address, running_address: Address, replicas: NDArray[np.float32]) -> None:
     """Copy the message of a RUNNING_CHECKSUM. After its worker was killed, this may be repeated."""
     running = view_record(running_address, RUNNING_CHECKSUM)
     if not running.message:
@@ -105,7 +106,11 @@ def finish_install(base: int, running_address: int, replicas: NDArray[np.float32
 
 @kernel
 def install_replica_message(
-    base: int, message: int, length: int, running_address: int, replicas: NDArray[np.float32]
+    base: Address,
+    message: int,
+    length: int,
+    running_address: Address,
+    replicas: NDArray[np.float32],
 ) -> bool:
     """Apply the message at an address if it is valid, and return whether it is.
 
@@ -135,7 +140,9 @@ def install_replica_message(
 
 
 @kernel
-def sum_checksums(base: int, sources: NDArray[np.int64], copies: NDArray[np.int64]) -> np.uint64:
+def sum_checksums(
+    base: Address, sources: NDArray[np.int64], copies: NDArray[np.int64]
+) -> np.uint64:
     total = np.uint64(0)
     for index in range(len(copies)):
         float_index, width = copies[index] >> WIDTH_BITS, copies[index] & WIDTH_MASK

@@ -32,6 +32,7 @@ from shardembed.exchange.replica_kernels import (
 from shardembed.exchange.task_arguments import COPY_LIST, view_array
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record, locate_record, view_element, view_record
+from shardembed.system.addresses import Address
 
 # `replicas` and `running_checksum`, which has one record per worker, are arena offsets.
 PUBLICATION = define_record(
@@ -58,7 +59,7 @@ def count_publish_tasks(instance: int) -> int:
 
 
 @kernel
-def publish_replicas(worker_address: int) -> int:
+def publish_replicas(worker_address: Address) -> int:
     """Send the current values of a range of the listed rows to every host, this one too."""
     worker = view_record(worker_address, WORKER)
     instance, engine = worker.instance, get_engine(worker.instance)
@@ -90,7 +91,11 @@ def count_install_tasks(instance: int) -> int:
 
 @inline_kernel
 def install_differences(
-    worker: Record, message: int, length: int, running_address: int, replicas: NDArray[np.float32]
+    worker: Record,
+    message: int,
+    length: int,
+    running_address: Address,
+    replicas: NDArray[np.float32],
 ) -> bool:
     """Decode to a separate block, since only an install of values can be repeated after a kill."""
     engine, byte_count = (
@@ -108,7 +113,7 @@ def install_differences(
 
 
 @kernel
-def install_replicas(worker_address: int) -> int:
+def install_replicas(worker_address: Address) -> int:
     """Apply a range of the received frames. Fail with the host of an invalid one."""
     worker = view_record(worker_address, WORKER)
     instance, base = view_record(worker.instance, INSTANCE), get_engine(worker.instance).base

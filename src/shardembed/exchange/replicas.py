@@ -9,6 +9,7 @@ from shardembed.exchange import replica_kernels
 from shardembed.exchange.replica_kernels import WIDTH_BITS
 from shardembed.exchange.routing import Routing
 from shardembed.storage.row_keys import RowKeys, build_row_keys
+from shardembed.system.addresses import Address
 from shardembed.system.arena import Scope
 
 CHECKSUM_RUN_LENGTH = 2**15
@@ -62,7 +63,8 @@ def are_replicas_intact(routing: Routing) -> bool:
     """Return whether only installs have ever changed the replicas. No worker may be running."""
     base, records = routing.store.arena.address, routing.running_checksum
     for index in range(len(records)):
-        replica_kernels.finish_install(base, records[index:].ctypes.data, routing.replicas)
+        running_address = Address(records[index:].ctypes.data)
+        replica_kernels.finish_install(base, running_address, routing.replicas)
     no_rows = CopyList(np.empty(0, np.int64), np.empty(0, np.int64), 0)
     _, replica_checksum, running_checksum = compute_checksums(routing, no_rows)
     return bool(replica_checksum == running_checksum)

@@ -5,6 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.system.addresses import ArenaOffset
+
 # Rounds are sent in four bits. This value means that a request has no reply, or no gradient.
 NO_ROUND = 15
 NO_KEY = -1
@@ -57,7 +59,7 @@ class MicroBatchLayout(NamedTuple):
     size: int
     rounds: NDArray[np.int64]
     workers: NDArray[np.int64]
-    vector_buffer: int  # An arena offset. The gradient of each vector replaces the vector.
+    vector_buffer: ArenaOffset  # An arena offset. The gradient of each vector replaces the vector.
     float_starts: NDArray[np.int64]  # In that buffer, per micro-batch and feature.
     input_slice_cursors: NDArray[np.int64]
     source_cursors: NDArray[np.int64]

@@ -18,6 +18,7 @@ from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import convert_counts_to_starts
 from shardembed.jit.unsigned_views import view_unsigned
+from shardembed.system.addresses import Address
 
 MESSAGE_HEADER_BYTES = 12
 LAST_ROW_FLAG = 2**31
@@ -63,7 +64,7 @@ def start_groups(cursors: NDArray[np.int64], outgoing: Outgoing) -> None:
 
 @kernel
 def write_request_messages(
-    base: int,
+    base: Address,
     shards: NDArray[Any],
     request_list: RequestList,
     buffer: int,

@@ -100,7 +100,7 @@ class Routing:
         table_indices = np.arange(len(records))
         records["feature_start"] = np.searchsorted(self.features.table_indices, table_indices)
         records["feature_stop"] = np.searchsorted(self.features.table_indices, table_indices + 1)
-        replica_stop, shard_start = self.replica_offset + self.replicas.nbytes, 0
+        replica_stop, shard_start = int(self.replica_offset) + self.replicas.nbytes, 0
         for index, (layout, table) in enumerate(
             zip(self.store.layouts, self.plan.tables, strict=True)
         ):

@@ -20,6 +20,7 @@ from shardembed.exchange.task_arguments import (
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record, view_record
 from shardembed.numerics.optimizers import UPDATE_RULE
+from shardembed.system.addresses import Address
 
 # `rules`, `scales` and `pre_images` are the arena offsets of those arguments of `update_rows`.
 ROW_GROUP = define_record("argument", "group", "rules", "scales", "pre_images")
@@ -51,7 +52,7 @@ def select_task_sums(worker: Record) -> tuple:
 
 
 @kernel
-def update_row_group(worker_address: int) -> int:
+def update_row_group(worker_address: Address) -> int:
     """Fail with the index of a shard whose result is out of range."""
     worker = view_record(worker_address, WORKER)
     instance, settings = worker.instance, get_row_group(worker.instance)
@@ -77,7 +78,7 @@ def update_row_group(worker_address: int) -> int:
 
 
 @kernel
-def install_row_group(worker_address: int) -> int:
+def install_row_group(worker_address: Address) -> int:
     """Copy received rows to their targets, which index the floats of the whole arena."""
     worker = view_record(worker_address, WORKER)
     base, scratch, sums, references, start, stop = select_task_sums(worker)

@@ -41,6 +41,7 @@ from shardembed.numerics.optimizers import (
 )
 from shardembed.numerics.row_rounding import encode_rounded, load_rounded, round_floats
 from shardembed.storage.pre_image_kernels import begin_row, open_block, resume_rows, save_row
+from shardembed.system.addresses import Address, ArenaOffset
 
 HEADER_BITS = 16
 HEADER_MASK = 2**HEADER_BITS - 1
@@ -109,7 +110,7 @@ def get_task_range(
 class Sources(NamedTuple):
     """Addresses for reading the sources of one task, which end before the index `end`."""
 
-    base: int
+    base: Address
     sources: int
     references: int
     end: int
@@ -119,7 +120,7 @@ class Sources(NamedTuple):
 
 @inline_kernel
 def open_sources(
-    base: int, sums: SumList, references: NDArray[np.int64], stop: int, row_bit_count: int = 0
+    base: Address, sums: SumList, references: NDArray[np.int64], stop: int, row_bit_count: int = 0
 ) -> Sources:
     addresses = simd.get_address(sums.sources), simd.get_address(references)
     return Sources(base, addresses[0], addresses[1], int(sums.starts[stop] + 0), row_bit_count + 0)
@@ -149,7 +150,7 @@ def read_source(sources: Sources, index: int, width: int) -> tuple[int, int]:
 
 @inline_kernel
 def read_addend(
-    lanes: simd.Vector, address: int, header: int, column: int, width: int, row_bit_count: int
+    lanes: simd.Vector, address: Address, header: int, column: int, width: int, row_bit_count: int
 ) -> simd.Vector:
     if row_bit_count:
         return simd.convert(load_rounded(lanes, address, column, width, row_bit_count), np.float64)
@@ -259,7 +260,7 @@ def update_sum(
 
 @kernel
 def write_sums(
-    base: int,
+    base: Address,
     scratch: int,
     sums: SumList,
     references: NDArray[np.int64],
@@ -301,7 +302,7 @@ def write_sums(
 
 @kernel
 def encode_sums(
-    base: int,
+    base: Address,
     scratch: int,
     sums: SumList,
     references: NDArray[np.int64],
@@ -330,7 +331,11 @@ def encode_sums(
 
 @kernel
 def locate_vectors(
-    base: int, offset: int, length: int, widths: NDArray[np.int16], references: NDArray[np.int64]
+    base: Address,
+    offset: ArenaOffset,
+    length: int,
+    widths: NDArray[np.int16],
+    references: NDArray[np.int64],
 ) -> bool:
     """Fill in the references to a result of `encode_sums`, and return whether it is valid.
 
@@ -354,7 +359,7 @@ def locate_vectors(
 
 @kernel
 def update_rows(
-    base: int,
+    base: Address,
     scratch: int,
     sums: SumList,
     references: NDArray[np.int64],
@@ -407,7 +412,7 @@ def update_rows(
 
 @kernel
 def write_block_squares(
-    base: int,
+    base: Address,
     scratch: int,
     sums: SumList,
     references: NDArray[np.int64],

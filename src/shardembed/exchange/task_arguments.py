@@ -8,6 +8,7 @@ from shardembed.exchange.sums import OUTPUT_COST, SumList
 from shardembed.jit.addresses import load_word, view_memory
 from shardembed.jit.compilation import inline_kernel
 from shardembed.jit.records import Record, define_record, view_record
+from shardembed.system.addresses import Address, ArenaOffset
 
 # An `Outgoing`, and the `Incoming` whose vectors it reads or that arrives in exchange for it.
 VECTOR_LISTS = define_record(
@@ -22,17 +23,17 @@ UNKNOWN_LENGTH = 2**40
 
 
 @inline_kernel
-def view_array(instance: int, offset: int, dtype: type) -> NDArray:
+def view_array(instance: Address, offset: ArenaOffset, dtype: type) -> NDArray:
     return view_memory(get_engine(instance).base + offset, UNKNOWN_LENGTH, dtype)
 
 
 @inline_kernel
-def get_vector_lists(instance: int, argument: int) -> Record:
+def get_vector_lists(instance: Address, argument: int) -> Record:
     return view_record(locate_argument(instance, argument), VECTOR_LISTS)
 
 
 @inline_kernel
-def view_sums(instance: int, lists: Record) -> SumList:
+def view_sums(instance: Address, lists: Record) -> SumList:
     return SumList(
         view_array(instance, lists.starts, np.int32),
         view_array(instance, lists.sources, np.int64),
@@ -42,7 +43,9 @@ def view_sums(instance: int, lists: Record) -> SumList:
 
 
 @inline_kernel
-def get_group_range(instance: int, group_starts: int, group: int, count: int) -> tuple[int, int]:
+def get_group_range(
+    instance: Address, group_starts: int, group: int, count: int
+) -> tuple[int, int]:
     """Return the range of the vectors in `count` groups from `group`."""
     address = get_engine(instance).base + group_starts + 8 * group
     return load_word(address), load_word(address + 8 * count)

@@ -35,6 +35,7 @@ from shardembed.jit.addresses import load_word
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record, view_record
 from shardembed.numerics.rows import mix_bits
+from shardembed.system.addresses import Address
 
 ALL_TO_ALL = define_record(
     "argument",
@@ -79,7 +80,7 @@ def count_send_tasks(instance: int) -> int:
 
 
 @kernel
-def send_vectors(worker_address: int) -> int:
+def send_vectors(worker_address: Address) -> int:
     worker = view_record(worker_address, WORKER)
     instance, engine = worker.instance, get_engine(worker.instance)
     settings = get_all_to_all(instance)
@@ -122,7 +123,7 @@ def count_single_task(instance: int) -> int:
 
 
 @kernel
-def receive_vectors(worker_address: int) -> int:
+def receive_vectors(worker_address: Address) -> int:
     """Point the references at the received vectors. Fail with the host of an invalid message."""
     instance = view_record(worker_address, WORKER).instance
     settings, engine = get_all_to_all(instance), get_engine(instance)

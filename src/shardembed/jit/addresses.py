@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from shardembed.jit.compilation import inline_kernel
 from shardembed.jit.simd import CACHE_LINE_BYTES, intrinsic, load_scalar
+from shardembed.system.addresses import Address
 
 
 def allocate_aligned(byte_count: int, alignment: int = CACHE_LINE_BYTES) -> NDArray[np.uint8]:
@@ -26,12 +27,12 @@ def convert_to_pointer(typing_context: Any, address: Any) -> Any:
 
 
 @inline_kernel
-def load_word(address: int) -> int:
+def load_word(address: Address) -> int:
     """Return the int64 at `address`, which need not be aligned."""
     return load_scalar(address, np.int64)
 
 
 @inline_kernel
-def view_memory(address: int, length: int | tuple[int, int], dtype: Any) -> NDArray:
+def view_memory(address: Address, length: int | tuple[int, int], dtype: Any) -> NDArray:
     """Return an array at `address`. It does not keep the memory alive."""
     return carray(convert_to_pointer(address), length, dtype)

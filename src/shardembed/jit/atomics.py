@@ -7,6 +7,7 @@ from numba import types
 from shardembed.jit.compilation import inline_kernel
 from shardembed.jit.simd import Lowering, intrinsic
 from shardembed.jit.system_calls import call_sem_post, call_sem_trywait, call_sem_wait
+from shardembed.system.addresses import Address
 
 # A lock is a POSIX semaphore, alone in its cache line.
 LOCK_BYTES = 64
@@ -42,7 +43,7 @@ def store_in_order(typing_context: Any, address: Any, value: Any) -> Lowering:
 
 
 @inline_kernel
-def acquire_lock(address: int) -> None:
+def acquire_lock(address: Address) -> None:
     for _ in range(LOCK_ATTEMPT_COUNT):
         if call_sem_trywait(address) == 0:
             return
@@ -51,5 +52,5 @@ def acquire_lock(address: int) -> None:
 
 
 @inline_kernel
-def release_lock(address: int) -> None:
+def release_lock(address: Address) -> None:
     call_sem_post(address)

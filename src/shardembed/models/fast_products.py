@@ -22,6 +22,7 @@ from shardembed.models.kernels.matrix_product import (
 )
 from shardembed.models.kernels.tiles import HAS_AVX512
 from shardembed.models.vectors import ALIGNMENT_BYTES
+from shardembed.system.addresses import Address
 
 MIN_DIMENSION = 32
 MIN_MULTIPLICATION_COUNT = 2**20
@@ -78,7 +79,7 @@ def multiply_in_kernel(
     output, scratch = left.new_empty(layout.shape[::2]), left.new_empty(SCRATCH_BYTES // 4)
     inputs = (0 if bias is None else bias.data_ptr(), left.data_ptr(), right.data_ptr())
     addresses = (*inputs, output.data_ptr(), scratch.data_ptr())
-    multiply_matrices(addresses, layout.shape, layout.strides, chain_length)
+    multiply_matrices(tuple(map(Address, addresses)), layout.shape, layout.strides, chain_length)
     return output
 
 

@@ -14,6 +14,7 @@ from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.jit import simd
 from shardembed.jit.compilation import inline_kernel, kernel, short_kernel
 from shardembed.jit.simd import LANE_COUNT
+from shardembed.system.addresses import Address
 
 # The same as in torch.nn.utils.clip_grad_norm_.
 CLIPPING_EPSILON = 1e-6
@@ -24,7 +25,7 @@ MIN_LIMB_EXPONENT = -1120
 
 
 @inline_kernel
-def add_row_squares(row_address: int, limbs: NDArray[np.int64]) -> None:
+def add_row_squares(row_address: Address, limbs: NDArray[np.int64]) -> None:
     """Add the sum of squares of a float64 dense row, rounded to LIMB_BITS bits, to `limbs`."""
     squares = simd.broadcast(0, np.float64)
     for column in range(0, DENSE_ROW_WIDTH, LANE_COUNT):

@@ -23,6 +23,7 @@ from shardembed.jit.addresses import allocate_aligned
 from shardembed.jit.column_blocks import BLOCK_LANE_COUNT, expand_block_values, load_block_bytes
 from shardembed.jit.compilation import inline_kernel
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
+from shardembed.system.addresses import Address
 
 # How far ahead a pass over consecutive vectors prefetches. The hardware stops at each 4 KiB page.
 STREAM_PREFETCH_BYTES = 4096
@@ -67,13 +68,13 @@ def get_encoded_size(header: int, width: int) -> int:
 
 
 @inline_kernel
-def prefetch_range(address: int, byte_count: int) -> None:
+def prefetch_range(address: Address, byte_count: int) -> None:
     for offset in range(0, byte_count, CACHE_LINE_BYTES):
         simd.prefetch(address + offset)
 
 
 @inline_kernel
-def prefetch_row_values(address: int, count: int, width: int) -> None:
+def prefetch_row_values(address: Address, count: int, width: int) -> None:
     """Prefetch `count` floats that are read in runs of `width`.
 
     A masked access waits for the cache lines of its unused lanes too. See journal/row-kernels.md.
@@ -84,7 +85,7 @@ def prefetch_row_values(address: int, count: int, width: int) -> None:
 
 
 @inline_kernel
-def load_words(address: int, count: int) -> simd.Vector:
+def load_words(address: Address, count: int) -> simd.Vector:
     """Return a vector that begins with up to `count` words. One word needs no other cache line."""
     if count == 1:
         return simd.broadcast(simd.load_scalar(address, np.uint32), np.uint32)
@@ -92,14 +93,16 @@ def load_words(address: int, count: int) -> simd.Vector:
 
 
 @inline_kernel
-def read_bit_planes(address: int, values: simd.Vector, start: int, bit_count: int) -> simd.Vector:
+def read_bit_planes(
+    address: Address, values: simd.Vector, start: int, bit_count: int
+) -> simd.Vector:
     for bit in range(start, bit_count):
         values = simd.select(address + 2 * bit, 2 * bit_count, values | (1 << bit), values)
     return values
 
 
 @inline_kernel
-def write_bit_planes(address: int, values: simd.Vector, start: int, bit_count: int) -> None:
+def write_bit_planes(address: Address, values: simd.Vector, start: int, bit_count: int) -> None:
     for bit in range(start, bit_count):
         simd.store_masks(address + 2 * bit, values & (1 << bit), 2 * bit_count)
 
@@ -110,17 +113,17 @@ def get_bias(bit_count: int) -> int:
 
 
 @inline_kernel
-def locate_block(address: int, column: int, bit_count: int) -> int:
+def locate_block(address: Address, column: int, bit_count: int) -> int:
     return address + (column >> 3) * bit_count
 
 
 @inline_kernel
-def locate_block_exponent(address: int, column: int, width: int, bit_count: int) -> int:
+def locate_block_exponent(address: Address, column: int, width: int, bit_count: int) -> int:
     return locate_block(address, (width + LANE_COUNT - 1) & -LANE_COUNT, bit_count) + (column >> 5)
 
 
 @inline_kernel
-def read_short_block(lanes: simd.Vector, address: int, bit_count: int) -> simd.Vector:
+def read_short_block(lanes: simd.Vector, address: Address, bit_count: int) -> simd.Vector:
     """Return the values of a packed block of fewer than 24 bits."""
     values, stride = lanes, 2 * bit_count
     if bit_count >= 16:
@@ -131,7 +134,7 @@ def read_short_block(lanes: simd.Vector, address: int, bit_count: int) -> simd.V
 
 
 @inline_kernel
-def write_short_block(address: int, values: simd.Vector, bit_count: int) -> None:
+def write_short_block(address: Address, values: simd.Vector, bit_count: int) -> None:
     """Write a packed block of fewer than 24 bits. The higher bits of `values` are ignored."""
     values += get_bias(bit_count)
     if bit_count >= 16:
@@ -143,7 +146,7 @@ def write_short_block(address: int, values: simd.Vector, bit_count: int) -> None
 
 @inline_kernel
 def read_rounded_block(
-    lanes: simd.Vector, address: int, bit_count: int, column: int, width: int
+    lanes: simd.Vector, address: Address, bit_count: int, column: int, width: int
 ) -> simd.Vector:
     """Return the float32 values from `column` of a vector that has block exponents."""
     integers = read_short_block(lanes, locate_block(address, column, bit_count), bit_count)
@@ -153,7 +156,7 @@ def read_rounded_block(
 
 
 @inline_kernel
-def read_int32_block(lanes: simd.Vector, address: int, bit_count: int) -> simd.Vector:
+def read_int32_block(lanes: simd.Vector, address: Address, bit_count: int) -> simd.Vector:
     """Return the values of a packed block of fewer than 32 bits."""
     if bit_count < MIN_BIT_COUNT:
         return read_short_block(lanes, address, bit_count)
@@ -164,7 +167,7 @@ def read_int32_block(lanes: simd.Vector, address: int, bit_count: int) -> simd.V
 
 
 @inline_kernel
-def write_int32_block(address: int, values: simd.Vector, bit_count: int) -> None:
+def write_int32_block(address: Address, values: simd.Vector, bit_count: int) -> None:
     if bit_count < MIN_BIT_COUNT:
         write_short_block(address, values, bit_count)
         return
@@ -181,7 +184,7 @@ def create_header(bit_count: int, top_exponent: int) -> int:
 
 
 @inline_kernel
-def load_floats(lanes: simd.Vector, address: int, column: int, width: int) -> simd.Vector:
+def load_floats(lanes: simd.Vector, address: Address, column: int, width: int) -> simd.Vector:
     return simd.load_block(lanes, address + 4 * column, np.float32, width - column)
 
 
@@ -192,7 +195,7 @@ def load_scratch(lanes: simd.Vector, scratch: int, column: int) -> simd.Vector:
 
 @inline_kernel
 def read_block(
-    lanes: simd.Vector, address: int, header: int, column: int, width: int
+    lanes: simd.Vector, address: Address, header: int, column: int, width: int
 ) -> simd.Vector:
     """Return the float64 values from `column` of the vector that is encoded at `address`."""
     bit_count = header & BIT_COUNT_MASK
@@ -214,7 +217,7 @@ def read_block(
 
 @inline_kernel
 def add_vector(
-    lanes: simd.Vector, scratch: int, address: int, header: int, width: int, is_first: bool
+    lanes: simd.Vector, scratch: int, address: Address, header: int, width: int, is_first: bool
 ) -> None:
     """Add the vector encoded at `address` to `scratch`, or overwrite `scratch` if `is_first`."""
     for column in range(0, width, simd.count_lanes(lanes)):
@@ -263,7 +266,7 @@ def is_float32_exact(lanes: simd.Vector, scratch: int, width: int) -> bool:
 
 
 @inline_kernel
-def write_float32(lanes: simd.Vector, scratch: int, address: int, width: int) -> None:
+def write_float32(lanes: simd.Vector, scratch: int, address: Address, width: int) -> None:
     for column in range(0, width, simd.count_lanes(lanes)):
         singles = simd.convert(load_scratch(lanes, scratch, column), np.float32)
         simd.store_prefix(address + 4 * column, singles, width - column)
@@ -273,7 +276,7 @@ def write_float32(lanes: simd.Vector, scratch: int, address: int, width: int) ->
 def encode_vector(
     lanes: simd.Vector,
     scratch: int,
-    address: int,
+    address: Address,
     width: int,
     is_packed: bool,
     min_bit_count: int = MIN_BIT_COUNT,
@@ -322,7 +325,7 @@ def get_magnitude_bits(values: simd.Vector) -> simd.Vector:
 
 
 @inline_kernel
-def find_largest_bits(lanes: simd.Vector, address: int, width: int) -> np.int32:
+def find_largest_bits(lanes: simd.Vector, address: Address, width: int) -> np.int32:
     """Return the bits of the largest magnitude of a float32 vector."""
     largest = lanes
     for column in range(0, width, simd.count_lanes(lanes)):
@@ -335,7 +338,7 @@ def find_largest_bits(lanes: simd.Vector, address: int, width: int) -> np.int32:
 def encode_float32(
     lanes: simd.Vector,
     source: int,
-    address: int,
+    address: Address,
     width: int,
     is_packed: bool,
     min_bit_count: int = MIN_BIT_COUNT,
@@ -368,7 +371,9 @@ def encode_float32(
 
 
 @inline_kernel
-def decode_float32(lanes: simd.Vector, address: int, header: int, target: int, width: int) -> bool:
+def decode_float32(
+    lanes: simd.Vector, address: Address, header: int, target: int, width: int
+) -> bool:
     """Decode to float32 without a scratch buffer. Return False if `header` needs one."""
     bit_count, exponent = header & BIT_COUNT_MASK, (header >> EXPONENT_SHIFT) - EXPONENT_BIAS
     if bit_count == FLOAT32_HEADER:

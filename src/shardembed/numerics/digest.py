@@ -15,6 +15,7 @@ from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT, WIDE_LANE_COUNT
 from shardembed.numerics.codec import STREAM_PREFETCH_BYTES, prefetch_range
 from shardembed.numerics.rows import INITIALIZER_CODES, mix_bits, write_initial_rows
+from shardembed.system.addresses import Address
 
 DIGEST_MODULUS = 2**64
 # One odd multiplier per column of a block: for weights, two state slots and row-wise state.
@@ -27,7 +28,7 @@ SEEDED_VALUE_COUNT = 2**12
 
 
 @inline_kernel
-def multiply_block(address: int, count: int, multipliers: int) -> simd.Vector:
+def multiply_block(address: Address, count: int, multipliers: int) -> simd.Vector:
     """Return products of up to one block of values, whose lanes add up to the block's sum."""
     low = simd.convert(simd.load_prefix(address, np.uint32, count), np.uint64)
     products = low * simd.load(multipliers, np.uint64)

@@ -17,6 +17,7 @@ from shardembed.numerics.codec import (
     load_floats,
     prefetch_range,
 )
+from shardembed.system.addresses import Address
 
 # Both a quantization step and its reciprocal are normal float32 values.
 MIN_QUANTIZATION_EXPONENT = -126
@@ -49,7 +50,7 @@ def build_feature_arrays(job: Job) -> FeatureArrays:
 
 @inline_kernel
 def round_vector(
-    lanes: simd.Vector, address: int, width: int, exponent: int, bit_count: int
+    lanes: simd.Vector, address: Address, width: int, exponent: int, bit_count: int
 ) -> float:
     """Round one vector in place and return its largest magnitude before rounding."""
     largest_bits = find_largest_bits(lanes, address, width)
@@ -65,7 +66,7 @@ def round_vector(
 
 
 @inline_kernel
-def round_any_vector(address: int, width: int, exponent: int, bit_count: int) -> float:
+def round_any_vector(address: Address, width: int, exponent: int, bit_count: int) -> float:
     """A masked store would delay the load of the next vector, so short vectors have exact sizes."""
     prefetch_range(address + STREAM_PREFETCH_BYTES, 4 * width)
     if width == WIDE_LANE_COUNT:

@@ -20,6 +20,7 @@ from shardembed.numerics.codec import (
     load_scratch,
     prefetch_row_values,
 )
+from shardembed.system.addresses import Address
 
 SGD, ADAGRAD, ROWWISE_ADAGRAD, ADAM, BUFFER_MEAN = range(5)
 OPTIMIZER_CODES = {
@@ -169,7 +170,7 @@ def sum_row_squares(gradient: int, column_count: int) -> np.float32:
 
 
 @inline_kernel
-def prefetch_row(base: int, rule: Any, row: int, expected_width: int) -> None:
+def prefetch_row(base: Address, rule: Any, row: int, expected_width: int) -> None:
     width, state_width = rule.column_count, rule.state_width
     prefetch_row_values(base + rule.weights + 4 * row * width, expected_width, expected_width)
     prefetch_row_values(base + rule.state + 4 * row * state_width, state_width, width)
@@ -178,7 +179,7 @@ def prefetch_row(base: int, rule: Any, row: int, expected_width: int) -> None:
 @inline_kernel
 def update_row(
     lanes: simd.Vector,
-    base: int,
+    base: Address,
     rule: Any,
     row: int,
     column_count: int,

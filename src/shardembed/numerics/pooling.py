@@ -9,12 +9,13 @@ from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.codec import prefetch_range
 from shardembed.numerics.gradients import FeatureArrays
 from shardembed.numerics.row_rounding import load_rounded, round_floats
+from shardembed.system.addresses import Address
 
 PREFETCH_DISTANCE = 12
 
 
 @inline_kernel
-def load_widened(address: int, column: int, width: int) -> simd.Vector:
+def load_widened(address: Address, column: int, width: int) -> simd.Vector:
     values = simd.load_prefix(address + 4 * column, np.float32, width - column)
     return simd.convert(values, np.float64)
 

@@ -26,13 +26,14 @@ from shardembed.numerics.codec import (
     locate_block_exponent,
     write_short_block,
 )
+from shardembed.system.addresses import Address
 
 FLOAT32_EXPONENT_MASK = 0xFF << 23
 
 
 @inline_kernel
 def compute_shifters(
-    lanes: simd.Vector, address: int, column: int, width: int, bit_count: int
+    lanes: simd.Vector, address: Address, column: int, width: int, bit_count: int
 ) -> simd.Vector:
     """Return `1.5 * 2**23` times the quantization step of each column block.
 
@@ -50,7 +51,7 @@ def compute_shifters(
 
 @inline_kernel
 def load_rounded(
-    lanes: simd.Vector, address: int, column: int, width: int, bit_count: int
+    lanes: simd.Vector, address: Address, column: int, width: int, bit_count: int
 ) -> simd.Vector:
     """Return the values from `column` of a float32 vector, rounded unless `bit_count` is 0."""
     values = load_floats(lanes, address, column, width)
@@ -71,7 +72,7 @@ def round_floats(lanes: simd.Vector, source: int, target: int, width: int, bit_c
 
 @inline_kernel
 def encode_rounded(
-    lanes: simd.Vector, source: int, address: int, width: int, bit_count: int, is_packed: bool
+    lanes: simd.Vector, source: int, address: Address, width: int, bit_count: int, is_packed: bool
 ) -> int:
     """Round the float32 vector at `source`, write it to `address`, and return the header.
 

@@ -26,6 +26,7 @@ from shardembed.jit.records import (
 )
 from shardembed.jit.simd import CACHE_LINE_BYTES, LANE_COUNT
 from shardembed.numerics.codec import load_words
+from shardembed.system.addresses import Address, ArenaOffset
 
 ROW_MASK = 2**ROW_KEY_BITS - 1
 SKIPPED_KEY = -1
@@ -53,12 +54,14 @@ def get_padded_bytes(byte_count: int) -> int:
 
 
 @inline_kernel
-def get_shard(base: int, log: Record, key: int) -> Record:
+def get_shard(base: Address, log: Record, key: int) -> Record:
     return view_element(base + log.shards, key >> ROW_KEY_BITS, LOGGED_SHARD)
 
 
 @inline_kernel
-def open_block(base: int, log_offset: int, keys: NDArray[np.int64], start: int, stop: int) -> int:
+def open_block(
+    base: Address, log_offset: ArenaOffset, keys: NDArray[np.int64], start: int, stop: int
+) -> int:
     """Return the address of a new block for `keys[start:stop]`, or 0 if no row is to be saved.
 
     A row that has moved in this step is skipped, since its previous slot still has it.
@@ -100,7 +103,9 @@ def save_words(target: int, source: int, count: int) -> int:
 
 
 @inline_kernel
-def save_row(base: int, log_offset: int, block_address: int, index: int, saved_bytes: int) -> int:
+def save_row(
+    base: Address, log_offset: ArenaOffset, block_address: Address, index: int, saved_bytes: int
+) -> int:
     """Save row `index` of a block after `saved_bytes` of earlier rows. Return their new size."""
     block = view_record(block_address, BLOCK)
     key = load_word(base + block.keys + 8 * index)
@@ -124,7 +129,7 @@ def restore_words(target: int, source: int, count: int) -> int:
 
 
 @kernel
-def restore_block(base: int, log_offset: int, block_index: int) -> None:
+def restore_block(base: Address, log_offset: ArenaOffset, block_index: int) -> None:
     log = view_record(base + log_offset, PRE_IMAGE_LOG)
     block = view_element(base + log.blocks, block_index, BLOCK)
     source = base + block.values
@@ -145,7 +150,7 @@ def keep_words(target: int, source: int, count: int) -> int:
 
 
 @inline_kernel
-def begin_row(base: int, progress: int, index: int, rule: Any, row: int, width: int) -> None:
+def begin_row(base: Address, progress: int, index: int, rule: Any, row: int, width: int) -> None:
     """Record at the address `progress` that the task is writing its row `index`.
 
     The first word is twice the number of finished rows, plus 1 if the next cache lines have the
@@ -160,7 +165,7 @@ def begin_row(base: int, progress: int, index: int, rule: Any, row: int, width: 
 
 @inline_kernel
 def resume_rows(
-    base: int, progress: int, keys: NDArray[np.int64], start: int, rules: NDArray[Any]
+    base: Address, progress: int, keys: NDArray[np.int64], start: int, rules: NDArray[Any]
 ) -> int:
     """Undo a row that a killed worker was writing. Return the index of the first one to update."""
     index, is_writing = divmod(load_word(progress), 2)

@@ -10,7 +10,8 @@ from shardembed.jit.compilation import load_kernel
 from shardembed.jit.simd import CACHE_LINE_BYTES
 from shardembed.storage.pre_image_kernels import BLOCK, LOGGED_SHARD, PRE_IMAGE_LOG, restore_block
 from shardembed.storage.slots import SlotLayout
-from shardembed.system.arena import ArenaOffset, Scope, round_up
+from shardembed.system.addresses import ArenaOffset
+from shardembed.system.arena import Scope, round_up
 
 NO_STEP = -1
 # A step with more update tasks, of over 1,000 gradients each, cannot be undone.

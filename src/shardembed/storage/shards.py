@@ -12,7 +12,8 @@ from shardembed.numerics.rows import initialize_rows, permute_rows
 from shardembed.storage.plan import Plan, Shard
 from shardembed.storage.pre_images import PreImageLog
 from shardembed.storage.slots import SlotLayout, has_relocation
-from shardembed.system.arena import Arena, ArenaOffset, Scope
+from shardembed.system.addresses import ArenaOffset
+from shardembed.system.arena import Arena, Scope
 from shardembed.system.linux import get_core_count
 from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.system.threads import map_in_threads

@@ -9,19 +9,15 @@ import threading
 import weakref
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import Any, NewType
+from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from shardembed.errors import InvalidJobError
+from shardembed.system.addresses import Address, ArenaOffset
 from shardembed.system.buffers import HUGE_PAGE_BYTES
 from shardembed.system.linux import create_memfd, libc
-
-# Valid only in the process that computed it, because each process maps the arena elsewhere.
-Address = NewType("Address", int)
-# Bytes from the start of a host's arena. Valid in all processes of that host.
-ArenaOffset = NewType("ArenaOffset", int)
 
 # Virtual size. A page uses memory only after its first access.
 ARENA_BYTES = 2**43

@@ -8,7 +8,8 @@ import contextlib
 import threading
 from collections.abc import Callable, Iterator
 
-from shardembed.system.arena import PADDING_BYTES, Arena, ArenaOffset, round_up
+from shardembed.system.addresses import ArenaOffset
+from shardembed.system.arena import PADDING_BYTES, Arena, round_up
 from shardembed.system.buffers import HUGE_PAGE_BYTES
 
 # Other threads wait for at most one chunk. Smaller blocks would waste much of their last huge page.

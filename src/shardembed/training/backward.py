@@ -18,6 +18,7 @@ from shardembed.errors import NumericError
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.gradient_exponents import adapt_exponents
+from shardembed.system.addresses import ArenaOffset
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import CompiledModelNodes
 from shardembed.training.deferred_products import DeferredProducts
@@ -35,10 +36,10 @@ class GradientState(NamedTuple):
     """What the attempts of all steps share."""
 
     indexing: IndexNodes
-    marked: Node  # Its result is the host's `CommitFlags`.
+    marked: Node[CommitFlags]
     dense_layout: DenseLayout
     micro_batch_size: int
-    vector_buffer: int  # The model's inputs, and then their gradients.
+    vector_buffer: ArenaOffset  # The model's inputs, and then their gradients.
     exponents: NDArray[np.int64]  # For the next attempt.
     sums: GradientSums
     compiled_model: CompiledModelNodes | None
@@ -58,8 +59,6 @@ class StepOutcome(NamedTuple):
 
 
 class AttemptNodes:
-    """The result of `decided` is a StepOutcome."""
-
     def __init__(
         self, graph: ExchangeGraph, state: GradientState, started: Node, inputs: list[Dependencies]
     ) -> None:

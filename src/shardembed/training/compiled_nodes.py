@@ -21,6 +21,7 @@ from shardembed.jit.compilation import load_kernel
 from shardembed.models.kernels.network import MASK_BITS
 from shardembed.models.network import Network, NetworkRecords, has_compiled_tasks
 from shardembed.models.specification import ModelSpec
+from shardembed.system.addresses import ArenaOffset
 from shardembed.system.arena import GrowingBuffer
 from shardembed.training import compiled_tasks, merged_tasks, priorities
 from shardembed.training.compiled_tasks import MICRO_BATCH_INPUT, MODEL_SETTINGS, STEP_SAMPLES
@@ -72,7 +73,7 @@ class CompiledModelNodes:
         graph: ExchangeGraph,
         job: Job,
         index: IndexNodes,
-        vector_buffer: int,
+        vector_buffer: ArenaOffset,
         exponents: np.ndarray,
         sums: GradientSums,
     ) -> None:

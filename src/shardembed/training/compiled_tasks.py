@@ -30,6 +30,7 @@ from shardembed.models.kernels.passes import backpropagate_logits, compute_logit
 from shardembed.models.kernels.weight_gradients import add_weight_gradients, count_panel_rows
 from shardembed.numerics.gradient_exponents import round_loss
 from shardembed.numerics.gradients import FeatureArrays, round_vector_gradients
+from shardembed.system.addresses import Address
 from shardembed.training.group_pooling import CHUNK_BYTES, pool_vectors
 
 # In both records, arrays and buffers are arena offsets.
@@ -100,7 +101,7 @@ def view_magnitudes(worker: Record, settings: Record, batch: MicroBatch) -> NDAr
 
 
 @inline_kernel
-def view_features(base: int, settings: Record) -> FeatureArrays:
+def view_features(base: Address, settings: Record) -> FeatureArrays:
     count = settings.feature_count
     return FeatureArrays(
         view_memory(base + settings.table_indices, count, np.int64),
@@ -153,7 +154,7 @@ def count_micro_batches(instance: int) -> int:
 
 
 @kernel
-def train_micro_batch(worker_address: int) -> int:
+def train_micro_batch(worker_address: Address) -> int:
     """Do as `compute_gradients` after pooling, but leave the dense gradients to the next kernel."""
     worker = view_record(worker_address, WORKER)
     instance, base = worker.instance, get_engine(worker.instance).base
@@ -232,7 +233,7 @@ def count_dense_gradient_tasks(instance: int) -> int:
 
 
 @kernel
-def sum_dense_gradients(worker_address: int) -> int:
+def sum_dense_gradients(worker_address: Address) -> int:
     """Overwrite a range of the host's sums with the gradients of all its micro-batches."""
     worker = view_record(worker_address, WORKER)
     instance, task_count = worker.instance, view_record(worker.instance, INSTANCE).task_count

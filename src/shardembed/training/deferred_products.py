@@ -19,6 +19,7 @@ from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.exchange.graph import ExchangeGraph
+from shardembed.exchange.requester import RequesterIndex
 from shardembed.models.kernels.network import BLOCK_ROWS, MASK_BITS, MicroBatch
 from shardembed.models.kernels.weight_gradients import add_weight_gradients
 from shardembed.models.layout import DenseLayout
@@ -57,7 +58,7 @@ class DeferredProducts:
         graph: ExchangeGraph,
         job: Job,
         layout: DenseLayout,
-        requester: Node,
+        requester: Node[RequesterIndex],
         exponents: NDArray[np.int64],
         sums: GradientSums,
     ) -> None:

@@ -13,6 +13,7 @@ from shardembed.engine.task import Task
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
 from shardembed.exchange.requester import RequesterIndex
 from shardembed.exchange.sums import write_sums
+from shardembed.system.addresses import ArenaOffset
 from shardembed.training import priorities
 from shardembed.training.indexing import IndexNodes
 from shardembed.training.merged_groups import count_merged_groups
@@ -47,7 +48,7 @@ class ModelNodes:
         name: str,
         function: ModelFunction,
         index: IndexNodes,
-        vector_buffer: int,
+        vector_buffer: ArenaOffset,
         inputs: list[Dependencies],
         merged_function: MergedFunction | None = None,
     ) -> None:

@@ -16,6 +16,7 @@ from shardembed.jit.system_calls import call_mempcpy
 from shardembed.models.kernels.deepfm import add_group_vectors
 from shardembed.models.kernels.network import MicroBatch, get_block
 from shardembed.numerics.codec import prefetch_range
+from shardembed.system.addresses import Address
 
 CHUNK_BYTES = 3 * 2**17
 # The vectors of a smaller micro-batch stay in the caches until its backward pass.
@@ -47,7 +48,7 @@ def select_sums(sums: SumList, start: int, visits: NDArray[Any]) -> SumList:
 
 @inline_kernel
 def pool_vectors(
-    base: int,
+    base: Address,
     scratch: int,
     sums: SumList,
     references: NDArray[np.int64],

@@ -27,6 +27,7 @@ from shardembed.numerics.gradients import build_feature_arrays, round_vector_gra
 from shardembed.storage.plan import Plan, TablePlan
 from shardembed.storage.pre_images import load_pre_image_kernels
 from shardembed.storage.shards import ShardStore
+from shardembed.system.addresses import Address
 from shardembed.system.arena import Arena, GrowingBuffer, Scope
 
 MINIMAL_JOB = msgspec.convert(
@@ -103,7 +104,7 @@ def load_worker_kernels() -> None:
     load_index_kernels()
     for function in TASK_KERNELS:
         load_kernel(function, 0)
-    no_work = (0, 0, NO_SUMS, NO_INTEGERS, 0, 0)
+    no_work = (Address(0), 0, NO_SUMS, NO_INTEGERS, 0, 0)
     sums.get_task_range(NO_SUMS.starts, 0, 0, 0, 1)
     sums.write_sums(*no_work, 0, 0)
     load_kernel(sums.update_rows, *no_work, NO_RULES, np.ones(2), NO_FLOATS, 0, 0)

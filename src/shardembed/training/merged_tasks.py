@@ -22,6 +22,7 @@ from shardembed.models.kernels.network import (
 )
 from shardembed.models.kernels.passes import backpropagate_logits
 from shardembed.numerics.gradients import round_vector_gradients
+from shardembed.system.addresses import Address
 from shardembed.training.compiled_tasks import (
     MICRO_BATCH_INPUT,
     compute_loss,
@@ -44,7 +45,7 @@ def count_merged_tasks(instance: int) -> int:
 
 
 @kernel
-def train_merged_micro_batches(worker_address: int) -> int:
+def train_merged_micro_batches(worker_address: Address) -> int:
     """Do as `train_micro_batch` for consecutive micro-batches without pooling weights."""
     worker = view_record(worker_address, WORKER)
     instance, base = worker.instance, get_engine(worker.instance).base

@@ -9,12 +9,13 @@ from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.exchange.owner import OwnerIndex
 from shardembed.exchange.sums import SumList, get_task_range
+from shardembed.system.addresses import Address
 
 
 class TaskSums(NamedTuple):
     """The leading arguments of the kernels that sum a range of a list."""
 
-    base: int
+    base: Address
     scratch: int
     sums: SumList
     references: NDArray[np.int64]

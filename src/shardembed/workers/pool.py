@@ -25,6 +25,7 @@ from shardembed.config.job import Job
 from shardembed.errors import WorkerError
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.layout import ModelDescription
+from shardembed.system.addresses import Address
 from shardembed.system.arena import Arena, Scope
 from shardembed.system.linux import open_pidfd, send_pidfd_signal
 from shardembed.workers.calls import WorkerCall, send_call
@@ -54,7 +55,7 @@ class WorkerPool:
         self._call: WorkerCall | None = None
         self._call_request: tuple[int, int, list[int]]
         self._call_scope = Scope(arena)
-        self.arena_address = 0  # In the workers.
+        self.arena_address = Address(0)  # In the workers.
         # The template is killed when the thread that started it exits, so no caller's thread may.
         self._parent_thread = ThreadPoolExecutor(1, "template-parent")
         self._start_template()

@@ -14,6 +14,7 @@ from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics import codec
 from shardembed.numerics.rows import multiply_modulo
+from shardembed.system.addresses import Address
 
 NEGATIVE_ZERO_BITS = 0x80000000
 PREFETCH_DISTANCE = 12
@@ -42,7 +43,7 @@ def get_position_bytes(span: int, row_count: int) -> int:
 
 
 @inline_kernel
-def has_negative_zero(address: int, width: int) -> bool:
+def has_negative_zero(address: Address, width: int) -> bool:
     other_lanes = 0xFFFF
     for column in range(0, width, LANE_COUNT):
         bits = simd.load_prefix(address + 4 * column, np.uint32, width - column)
@@ -72,7 +73,7 @@ def pack_weights(lanes: simd.Vector, source: int, target: int, width: int) -> in
 
 @inline_kernel
 def encode_weights(
-    source: int, width: int, is_packed: bool, header_address: int, target: int
+    source: int, width: int, is_packed: bool, header_address: Address, target: int
 ) -> int:
     """Write one row's weights, and its header if `is_packed`. Return the size of the weights."""
     if not is_packed:

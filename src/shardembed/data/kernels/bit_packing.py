@@ -12,6 +12,7 @@ from shardembed.data.kernels.bags import copy_values
 from shardembed.jit.addresses import load_word, view_memory
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import get_address, load, load_scalar, store, store_prefix
+from shardembed.system.addresses import Address
 
 FEATURE_HEADER_BYTES = 3
 MAX_SHORTEST_LENGTH = 2**16 - 1
@@ -28,7 +29,7 @@ def count_bytes(count: int, width: int) -> int:
 
 
 @inline_kernel
-def pack_values(values: NDArray[np.int64], width: int, address: int) -> int:
+def pack_values(values: NDArray[np.int64], width: int, address: Address) -> int:
     """Write `values` at `width` bits each, and return the address after them."""
     word = bit_count = 0
     cursor = address
@@ -43,13 +44,13 @@ def pack_values(values: NDArray[np.int64], width: int, address: int) -> int:
 
 
 @inline_kernel
-def unpack_value(address: int, index: int, width: int) -> int:
+def unpack_value(address: Address, index: int, width: int) -> int:
     bit = index * width
     return (load_word(address + (bit >> 3)) >> (bit & 7)) & ((1 << width) - 1)
 
 
 @inline_kernel
-def pack_lengths(bounds: NDArray[np.int32], shortest: int, width: int, address: int) -> int:
+def pack_lengths(bounds: NDArray[np.int32], shortest: int, width: int, address: Address) -> int:
     count = len(bounds) - 1
     # Most features have 0 or 1 ID per sample. LLVM vectorizes this loop, unlike the general one.
     block_count = count >> 6 if width == 1 else 0
@@ -73,7 +74,7 @@ def pack_lengths(bounds: NDArray[np.int32], shortest: int, width: int, address: 
 
 
 @inline_kernel
-def write_bit_stops(bits: int, cursor: int, address: int) -> int:
+def write_bit_stops(bits: int, cursor: int, address: Address) -> int:
     """Write the end offsets of 8 bags whose lengths are the bits of a byte. Return the last."""
     sums = get_address(BIT_PREFIX_SUMS) + 32 * bits
     store_prefix(address, load(sums, np.int32) + np.int32(cursor), 8)
@@ -82,7 +83,7 @@ def write_bit_stops(bits: int, cursor: int, address: int) -> int:
 
 @inline_kernel
 def unpack_lengths(
-    address: int, shortest: int, width: int, cursor: int, stops: NDArray[np.int32]
+    address: Address, shortest: int, width: int, cursor: int, stops: NDArray[np.int32]
 ) -> tuple[int, int]:
     """Write each bag's end offset, counting from `cursor`. Return the last, and the most IDs."""
     block_count, first = len(stops) >> 3 if width == 1 and shortest == 0 else 0, cursor

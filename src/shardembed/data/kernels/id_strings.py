@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from shardembed.config.null_markers import NULL_TEXTS
 from shardembed.jit.addresses import view_memory
 from shardembed.jit.compilation import inline_kernel, kernel
+from shardembed.system.addresses import Address
 
 FNV_OFFSET_BASIS = np.uint64(0xCBF29CE484222325)
 FNV_PRIME = np.uint64(0x100000001B3)
@@ -152,8 +153,8 @@ def is_normalized(text: NDArray[np.uint8]) -> bool:
 
 @kernel
 def parse_id_strings(
-    offset_address: int,
-    character_address: int,
+    offset_address: Address,
+    character_address: Address,
     allows_leading_zeros: bool,
     is_verbatim: bool,
     keys: NDArray[np.int64],

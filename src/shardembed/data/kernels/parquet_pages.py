@@ -30,6 +30,7 @@ from shardembed.jit.addresses import load_word
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, define_record
 from shardembed.jit.simd import get_address, store
+from shardembed.system.addresses import Address
 
 FILE_ROW_GROUPS, GROUP_COLUMNS = 4, 1
 CHUNK_FILE_PATH, CHUNK_METADATA = 1, 3
@@ -92,7 +93,7 @@ def read_chunk_table(footer: NDArray[np.uint8], chunks: NDArray) -> bool:
 
 
 @kernel
-def expand_levels(address: int, stop: int, width: int, levels: NDArray[np.uint8]) -> bool:
+def expand_levels(address: Address, stop: int, width: int, levels: NDArray[np.uint8]) -> bool:
     """Fill `levels`, which needs padding, from runs of repeated or packed values of 1 or 2 bits."""
     output = get_address(levels)
     output_end = output + len(levels)
@@ -144,7 +145,7 @@ def read_plain_values(page: Record, value_bytes: int, output: NDArray[np.int64])
 
 @kernel
 def read_dictionary_values(
-    address: int, end: int, dictionary: NDArray[np.int64], output: NDArray[np.int64]
+    address: Address, end: int, dictionary: NDArray[np.int64], output: NDArray[np.int64]
 ) -> bool:
     width = load_word(address) & 255
     address += 1
@@ -227,7 +228,7 @@ def write_stops(
 
 
 @inline_kernel
-def find_prefixed_levels(address: int, end: int, is_present: int) -> tuple[int, int]:
+def find_prefixed_levels(address: Address, end: int, is_present: int) -> tuple[int, int]:
     """Return the bounds of the levels of a version 1 page, which follow their 4-byte size."""
     if not is_present or address > end:
         return address, address
@@ -236,7 +237,7 @@ def find_prefixed_levels(address: int, end: int, is_present: int) -> tuple[int, 
 
 @kernel
 def open_page(
-    address: int,
+    address: Address,
     chunk_end: int,
     codec: int,
     column: Record,
@@ -293,7 +294,7 @@ def open_page(
 
 @kernel
 def decode_chunk(
-    address: int,
+    address: Address,
     chunk: Record,
     column: Record,
     fields: NDArray[np.int64],
@@ -308,7 +309,9 @@ def decode_chunk(
     dictionary = np.empty(0, np.int64)
     row = 0
     while remaining_count > 0:
-        address = open_page(address, chunk_end, chunk.codec, column, fields, page_buffer, page)
+        address = Address(
+            open_page(address, chunk_end, chunk.codec, column, fields, page_buffer, page)
+        )
         if not address or not 0 <= page.count <= remaining_count:
             return False
         if page.type == DICTIONARY_PAGE:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.simd import load_scalar
+from shardembed.system.addresses import Address
 
 STOP, TRUE, FALSE, BYTE, INT16, INT32, INT64, DOUBLE, BINARY, LIST, SET, MAP, STRUCT = range(13)
 MAX_DEPTH = 16
@@ -20,12 +21,12 @@ NEGATIVE = 2**62
 
 
 @inline_kernel
-def load_byte(address: int) -> np.int64:
+def load_byte(address: Address) -> np.int64:
     return np.int64(load_scalar(address, np.uint8))
 
 
 @inline_kernel
-def read_varint(address: int, end: int) -> tuple[int, int]:
+def read_varint(address: Address, end: int) -> tuple[int, int]:
     """Return a value below 2**63 and the address after it, which exceeds `end` on an error."""
     value = shift = 0
     while address < end and shift < 63:
@@ -39,7 +40,7 @@ def read_varint(address: int, end: int) -> tuple[int, int]:
 
 
 @inline_kernel
-def read_list_header(address: int, end: int) -> tuple[int, int, int]:
+def read_list_header(address: Address, end: int) -> tuple[int, int, int]:
     """Return the length, the element type and the address of the first element."""
     if not 0 < address < end:
         return 0, STOP, end + 1
@@ -49,7 +50,7 @@ def read_list_header(address: int, end: int) -> tuple[int, int, int]:
 
 
 @kernel
-def read_struct(address: int, end: int, fields: NDArray[np.int64]) -> int:
+def read_struct(address: Address, end: int, fields: NDArray[np.int64]) -> int:
     """Return the address after the struct at `address`, or one beyond `end` if it is malformed.
 
     `fields[id]` receives the value of an integer or boolean field, and for other types the negated

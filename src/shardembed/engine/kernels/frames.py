@@ -10,6 +10,7 @@ from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, locate_field, locate_record
 from shardembed.jit.simd import LANE_COUNT
 from shardembed.numerics.rows import mix_bits
+from shardembed.system.addresses import Address
 
 FRAME_BYTES = FRAME.itemsize
 HEADER_BYTES = 40
@@ -42,11 +43,11 @@ def locate_payload(frame: Record) -> int:
 @inline_kernel
 def allocate_frame(worker: Record, capacity: int) -> int:
     """Return the address of a frame for `capacity` bytes of payload, or 0 if the heap is full."""
-    return allocate_block(worker.engine, FRAME_BYTES + capacity, 0)
+    return allocate_block(worker.engine, FRAME_BYTES + capacity, Address(0))
 
 
 @kernel
-def hash_words(address: int, byte_count: int) -> np.uint64:
+def hash_words(address: Address, byte_count: int) -> np.uint64:
     """Return a checksum that detects corruption, not forgery. `byte_count` is a multiple of 8.
 
     Each of 16 lanes adds the product of the two halves of every keyed word, and the word itself.

@@ -15,6 +15,7 @@ from shardembed.jit.atomics import acquire_lock, release_lock
 from shardembed.jit.compilation import inline_kernel, short_kernel
 from shardembed.jit.records import Record, define_record, view_record
 from shardembed.jit.system_calls import call_madvise
+from shardembed.system.addresses import Address
 from shardembed.system.arena import MADV_COLLAPSE, MADV_POPULATE_WRITE, PADDING_BYTES
 from shardembed.system.buffers import HUGE_PAGE_BYTES
 
@@ -32,12 +33,12 @@ PAGE_BYTES = mmap.PAGESIZE
 
 
 @inline_kernel
-def get_block_header(address: int) -> Record:
+def get_block_header(address: Address) -> Record:
     return view_record(address - BLOCK_HEADER_BYTES, BLOCK_HEADER)
 
 
 @inline_kernel
-def push_block(block_list: int, address: int) -> None:
+def push_block(block_list: Address, address: Address) -> None:
     get_block_header(address).next = load_word(block_list)
     simd.store(block_list, address)
 
@@ -50,7 +51,7 @@ def get_size_class(last_byte: int) -> tuple[int, int]:
 
 
 @inline_kernel
-def pop_block(block_list: int) -> int:
+def pop_block(block_list: Address) -> int:
     address = load_word(block_list)
     if address:
         simd.store(block_list, get_block_header(address).next)
@@ -58,7 +59,7 @@ def pop_block(block_list: int) -> int:
 
 
 @inline_kernel
-def add_span(engine: Record, address: int, byte_count: int) -> None:
+def add_span(engine: Record, address: Address, byte_count: int) -> None:
     """List it under the largest class that it can hold."""
     header = get_block_header(address)
     header.byte_count, header.is_span = byte_count, 1
@@ -102,7 +103,7 @@ def merge_free_blocks(engine: Record, state: Record) -> None:
 
 
 @short_kernel
-def allocate_block(engine_address: int, byte_count: int, block_list: int) -> int:
+def allocate_block(engine_address: Address, byte_count: int, block_list: Address) -> int:
     """Return a block's address, or 0 if the heap is full. Add it to `block_list` unless 0."""
     engine = view_record(engine_address, ENGINE)
     state = view_record(engine.free_blocks, HEAP_STATE)
@@ -136,20 +137,20 @@ def allocate_block(engine_address: int, byte_count: int, block_list: int) -> int
 
 
 @inline_kernel
-def adopt_block(engine: Record, block_list: int, address: int) -> None:
+def adopt_block(engine: Record, block_list: Address, address: Address) -> None:
     acquire_lock(engine.heap_lock)
     push_block(block_list, address)
     release_lock(engine.heap_lock)
 
 
 @inline_kernel
-def free_block(engine: Record, address: int) -> None:
+def free_block(engine: Record, address: Address) -> None:
     offset = CACHE_LISTS_OFFSET + 8 * get_block_header(address).size_class
     adopt_block(engine, engine.free_blocks + offset, address)
 
 
 @short_kernel
-def free_blocks(engine_address: int, block_list: int) -> None:
+def free_blocks(engine_address: Address, block_list: Address) -> None:
     """Free the blocks of a list that no other worker uses."""
     while load_word(block_list):
         free_block(view_record(engine_address, ENGINE), pop_block(block_list))

@@ -12,13 +12,14 @@ from shardembed.jit.atomics import acquire_lock, add_atomically, release_lock
 from shardembed.jit.compilation import short_kernel
 from shardembed.jit.records import view_record
 from shardembed.jit.system_calls import call_mempcpy
+from shardembed.system.addresses import Address
 
 NO_MESSAGE = -1
 
 
 @short_kernel
 def send_ranges(
-    worker_address: int, node_index: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64]
+    worker_address: Address, node_index: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64]
 ) -> None:
     """Send a copy of one arena range to each host whose length is not NO_MESSAGE."""
     worker = view_record(worker_address, WORKER)
@@ -33,14 +34,14 @@ def send_ranges(
 
 
 @short_kernel
-def promote_messages(worker_address: int, node_index: int, iteration: int) -> None:
+def promote_messages(worker_address: Address, node_index: int, iteration: int) -> None:
     worker = view_record(worker_address, WORKER)
     promote_frames(worker, get_node(view_record(worker.engine, ENGINE), node_index), iteration)
 
 
 @short_kernel
 def list_ranges(
-    instance_address: int, offsets: NDArray[np.int64], lengths: NDArray[np.int64]
+    instance_address: Address, offsets: NDArray[np.int64], lengths: NDArray[np.int64]
 ) -> int:
     """Write the arena range of each source's message. Return a source with two, or -1."""
     address = view_record(instance_address, INSTANCE).frames if len(offsets) else 0
@@ -54,7 +55,7 @@ def list_ranges(
 
 
 @short_kernel
-def raise_arrival_times(instance_address: int, times: NDArray[np.int64]) -> None:
+def raise_arrival_times(instance_address: Address, times: NDArray[np.int64]) -> None:
     """Raise the element of each source to the arrival time of its last frame."""
     address = view_record(instance_address, INSTANCE).frames if len(times) else 0
     while address:
@@ -63,7 +64,7 @@ def raise_arrival_times(instance_address: int, times: NDArray[np.int64]) -> None
 
 
 @short_kernel
-def add_to_field(engine_address: int, address: int, value: int) -> None:
+def add_to_field(engine_address: Address, address: Address, value: int) -> None:
     """Add to a field of a slot or an instance."""
     if value:
         engine = view_record(engine_address, ENGINE)

@@ -3,10 +3,11 @@
 from shardembed.engine.kernels.state import QUEUE, QUEUE_ITEM
 from shardembed.jit.compilation import inline_kernel
 from shardembed.jit.records import view_record
+from shardembed.system.addresses import Address
 
 
 @inline_kernel
-def insert_item(queue_address: int, address: int) -> None:
+def insert_item(queue_address: Address, address: Address) -> None:
     """Insert an item after all whose priority value is not higher."""
     queue, item = view_record(queue_address, QUEUE), view_record(address, QUEUE_ITEM)
     previous, following = 0, queue.first
@@ -24,7 +25,7 @@ def insert_item(queue_address: int, address: int) -> None:
 
 
 @inline_kernel
-def remove_item(queue_address: int, previous: int, address: int) -> None:
+def remove_item(queue_address: Address, previous: int, address: Address) -> None:
     """Remove the item that follows the item `previous`, or the first if `previous` is 0."""
     queue, following = view_record(queue_address, QUEUE), view_record(address, QUEUE_ITEM).next
     if previous:
@@ -36,11 +37,11 @@ def remove_item(queue_address: int, previous: int, address: int) -> None:
 
 
 @inline_kernel
-def get_first_item(queue_address: int) -> int:
+def get_first_item(queue_address: Address) -> int:
     return view_record(queue_address, QUEUE).first
 
 
 @inline_kernel
-def remove_first_item(queue_address: int) -> None:
+def remove_first_item(queue_address: Address) -> None:
     queue = view_record(queue_address, QUEUE)
     queue.first = view_record(queue.first, QUEUE_ITEM).next

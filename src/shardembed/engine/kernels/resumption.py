@@ -16,10 +16,11 @@ from shardembed.engine.kernels.state import CONNECTION, ENGINE, SOCKET_CALL, WOR
 from shardembed.jit import simd
 from shardembed.jit.compilation import kernel
 from shardembed.jit.records import view_record
+from shardembed.system.addresses import Address
 
 
 @kernel
-def resume_worker(worker_address: int) -> int:
+def resume_worker(worker_address: Address) -> int:
     """Finish the open socket call, and serve the events that the killed worker may have taken."""
     worker = view_record(worker_address, WORKER)
     engine = view_record(worker.engine, ENGINE)

@@ -22,6 +22,7 @@ from shardembed.jit.atomics import acquire_lock, release_lock
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, call_function, locate_field, locate_record, view_record
 from shardembed.jit.system_calls import call_eventfd_write
+from shardembed.system.addresses import Address
 
 EDGE_BYTES = EDGE.itemsize
 ITERATION_MASK = 2**32 - 1
@@ -68,7 +69,7 @@ def follow_edges(worker: Record, finished: int) -> None:
 
 
 @kernel
-def release_first_instances(worker_address: int) -> int:
+def release_first_instances(worker_address: Address) -> int:
     worker = view_record(worker_address, WORKER)
     engine = view_record(worker.engine, ENGINE)
     acquire_lock(engine.scheduler_lock)

@@ -27,28 +27,29 @@ from shardembed.jit.atomics import acquire_lock, release_lock
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, locate_field, locate_record, view_record
 from shardembed.jit.system_calls import call_write
+from shardembed.system.addresses import Address
 
 INSTANCE_BYTES = INSTANCE.itemsize
 
 
 @inline_kernel
-def get_engine(instance_address: int) -> Record:
+def get_engine(instance_address: Address) -> Record:
     slot = view_record(view_record(instance_address, INSTANCE).slot, SLOT)
     return view_record(slot.engine, ENGINE)
 
 
 @inline_kernel
-def get_node_index(instance_address: int) -> int:
+def get_node_index(instance_address: Address) -> int:
     return view_record(view_record(instance_address, INSTANCE).node, NODE).index
 
 
 @inline_kernel
-def locate_settings(instance_address: int) -> int:
+def locate_settings(instance_address: Address) -> int:
     return view_record(view_record(instance_address, INSTANCE).node, NODE).settings
 
 
 @inline_kernel
-def locate_argument(instance_address: int, argument: int) -> int:
+def locate_argument(instance_address: Address, argument: int) -> int:
     """Return the address of the record that an earlier task of the iteration has set."""
     slot = view_record(view_record(instance_address, INSTANCE).slot, SLOT)
     return load_word(slot.arguments + 8 * argument)
@@ -67,7 +68,7 @@ def create_frame(worker: Record, capacity: int, frame_index: int, frame_count: i
 
 
 @kernel
-def request_agent(worker_address: int) -> int:
+def request_agent(worker_address: Address) -> int:
     """Pass the task to the agent, whose reply finishes it."""
     worker = view_record(worker_address, WORKER)
     instance = view_record(worker.instance, INSTANCE)
@@ -80,7 +81,7 @@ def request_agent(worker_address: int) -> int:
 
 
 @kernel
-def retire_iteration(worker_address: int) -> int:
+def retire_iteration(worker_address: Address) -> int:
     """Free the memory of an iteration, and give its slot to a later one."""
     worker = view_record(worker_address, WORKER)
     engine, own = view_record(worker.engine, ENGINE), view_record(worker.instance, INSTANCE)

@@ -15,6 +15,7 @@ from shardembed.engine.kernels.timing import end_span
 from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.records import Record, call_function, view_record
 from shardembed.jit.system_calls import call_eventfd_write, call_usleep
+from shardembed.system.addresses import Address
 
 # Why `run_tasks` returns.
 PYTHON_TASK, FAILED_TASK, ENGINE_ENDED = range(3)
@@ -58,7 +59,7 @@ def wait_for_task(worker: Record) -> bool:
 
 
 @kernel
-def run_tasks(worker_address: int) -> int:
+def run_tasks(worker_address: Address) -> int:
     """Finish the claimed task, if there is one, and run tasks until one needs the interpreter."""
     worker = view_record(worker_address, WORKER)
     while True:
@@ -80,7 +81,7 @@ def run_tasks(worker_address: int) -> int:
 
 
 @kernel
-def run_standby_poller(worker_address: int) -> int:
+def run_standby_poller(worker_address: Address) -> int:
     """Serve the sockets whenever all workers are in long tasks, until the engine ends."""
     worker = view_record(worker_address, WORKER)
     engine, microseconds = view_record(worker.engine, ENGINE), MIN_STANDBY_MICROSECONDS

@@ -21,6 +21,7 @@ from shardembed.jit.compilation import inline_kernel, kernel
 from shardembed.jit.indexing import convert_counts_to_starts, find_interval
 from shardembed.numerics.rows import mix_bits
 from shardembed.storage.slots import NO_ROW
+from shardembed.system.addresses import Address
 
 # A row that the previous step does not use moves during that step. Others move late: after it.
 SEND_EARLY, SEND_LATE, RECEIVE_EARLY, RECEIVE_LATE, ACCESS, READ = range(6)
@@ -55,7 +56,7 @@ class LocationArrays(NamedTuple):
 
 
 @inline_kernel
-def read_entry(entries: int, address: int, query: int, query_count: int) -> np.int64:
+def read_entry(entries: int, address: Address, query: int, query_count: int) -> np.int64:
     """Return an entry of the message at `address`, and prefetch a later one from `entries`."""
     ahead = min(query + ENTRY_PREFETCH_DISTANCE, query_count - 1)
     simd.prefetch(entries + 8 * simd.load_scalar(address + 4 * ahead, np.int32))
@@ -64,7 +65,7 @@ def read_entry(entries: int, address: int, query: int, query_count: int) -> np.i
 
 @kernel
 def list_used_rows(
-    base: int,
+    base: Address,
     arrays: LocationArrays,
     offsets: NDArray[np.int64],
     query_starts: NDArray[np.int64],
@@ -104,7 +105,7 @@ def list_used_rows(
 
 @kernel
 def mark_next_users(
-    base: int,
+    base: Address,
     arrays: LocationArrays,
     offsets: NDArray[np.int64],
     lengths: NDArray[np.int64],
@@ -243,7 +244,7 @@ def write_orders(
 
 @kernel
 def write_access_orders(
-    base: int,
+    base: Address,
     host_starts: NDArray[np.int64],
     locations: NDArray[np.int32],
     offsets: NDArray[np.int64],

@@ -23,6 +23,7 @@ from shardembed.jit.indexing import (
 )
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.storage.slots import SlotArrays
+from shardembed.system.addresses import Address
 
 
 class MoveCommands(NamedTuple):
@@ -83,7 +84,7 @@ def decode_order(order: int, host_count: int, manager: int) -> tuple[int, int, i
 
 @kernel
 def read_orders(
-    base: int,
+    base: Address,
     offsets: NDArray[np.int64],
     lengths: NDArray[np.int64],
     shards: NDArray[Any],

@@ -24,6 +24,7 @@ from shardembed.models.kernels.network import (
 from shardembed.models.kernels.tiles import store_non_temporal
 from shardembed.numerics.codec import load_floats, prefetch_range
 from shardembed.numerics.gradients import round_vector
+from shardembed.system.addresses import Address
 
 # One vector, in the order of the visits.
 VISIT = np.dtype([("vector", np.uint32), ("sample", np.uint32), ("group", np.uint32)])
@@ -54,7 +55,9 @@ def start_group_sums(
 
 
 @inline_kernel
-def add_group_vector(width: int, source: int, copy: int, target: int, square_address: int) -> None:
+def add_group_vector(
+    width: int, source: int, copy: int, target: int, square_address: Address
+) -> None:
     square = simd.load(square_address, np.float32)
     for column in range(0, width, LANE_COUNT):
         vector = simd.load_prefix(source + 4 * column, np.float32, width - column)

@@ -18,6 +18,7 @@ from shardembed.models.kernels.tiles import (
     get_tile_lanes,
     prefetch_to_l2,
 )
+from shardembed.system.addresses import Address
 
 BLOCK_ROW_COUNT = 48 * TILE_ROW_COUNT
 MAX_CHAIN_LENGTH = 192
@@ -29,7 +30,7 @@ SCRATCH_BYTES = PANEL_OFFSET + MAX_CHAIN_LENGTH * TILE_ROW_BYTES
 class Matrix(NamedTuple):
     """Strides are in bytes, and one of them is 4."""
 
-    address: int
+    address: Address
     row_stride: int
     column_stride: int
 
@@ -55,7 +56,7 @@ def pack_panel(
 
 
 @inline_kernel
-def prefetch_runs(address: int, stride: int, byte_count: int, start: int, stop: int) -> None:
+def prefetch_runs(address: Address, stride: int, byte_count: int, start: int, stop: int) -> None:
     for run in range(start, stop):
         for offset in range(0, byte_count + 1, CACHE_LINE_BYTES):  # It may be unaligned.
             prefetch_to_l2(address + run * stride + offset)
@@ -113,7 +114,7 @@ def write_block_product(
 
 @kernel
 def multiply_matrices(
-    addresses: tuple[int, int, int, int, int],
+    addresses: tuple[Address, ...],
     shape: tuple[int, int, int],
     strides: tuple[int, ...],
     chain_length: int,

@@ -6,19 +6,20 @@ from shardembed.jit.compilation import inline_kernel
 from shardembed.jit.simd import CACHE_LINE_BYTES
 from shardembed.models.kernels.network import MASK_BITS, PANEL_WIDTH
 from shardembed.models.kernels.tiles import prefetch_to_l2
+from shardembed.system.addresses import Address
 
 
 class PendingRows(NamedTuple):
     """Rows of PANEL_WIDTH floats that have not been prefetched yet."""
 
-    address: int
+    address: Address
     stride: int
     row_count: int
     rows_per_call: int
 
 
 @inline_kernel
-def plan_prefetch(address: int, stride: int, row_count: int, call_count: int) -> PendingRows:
+def plan_prefetch(address: Address, stride: int, row_count: int, call_count: int) -> PendingRows:
     row_count = min(row_count, MASK_BITS)
     return PendingRows(address, stride, row_count, -(-row_count // max(call_count, 1)))
 
