@@ -78,4 +78,58 @@ Python. They are 95 of the attention model's 460 us per sample; `mm` and `addmm`
 Skipping zero factors suits layers after a ReLU, but the cross layers of `dcn_v2` have none. Six outputs
 with at least 43 nonzero factors of 64 each now share one register tile, which reads the panel once. A
 prototype with its own tile code took the weight gradients from 434 to 370 us per sample in paired steps.
-The version that reuses `add_tile_product` has the reference's bits, and was not timed.
+The version that reuses `add_tile_product` has the reference's bits. It takes 340 to 366 us in three
+runs of 2 hosts of 4 workers, without a paired comparison.
+
+## Merged micro-batches of `dcn_v2`
+
+A micro-batch of 64 samples streams and packs 62 MB of weights in each pass. The products of all large layers,
+in us per sample, as medians of 15 paired rounds on one core:
+
+| Rows | Forward | Input gradients |
+|---|---|---|
+| 64 | 249 | 300 |
+| 64, computing the transposed product so that the weights need no packing | 242 | 393 |
+| 128 | 213 | 235 |
+| 256 | 199 | 203 |
+
+A task now runs the module once on up to four micro-batches of a round. Each linear layer uses the chain length
+that was verified for one micro-batch, or else PyTorch's product of each. Losses and parameter gradients keep
+their boundaries. A user's model may mix samples, and a custom loss may pass gradients with other strides, so
+neither is merged.
+
+| | Separate | 1 | 2 | 4 merged |
+|---|---|---|---|---|
+| Both passes, paired, us per sample | 657 | 678 | 560 | 484 |
+
+| 2 hosts of 4 workers, three alternating runs | Separate | Merged |
+|---|---|---|
+| Micro-batches, us per sample | 883; 835; 848 | 703; 731; 705 |
+| Median step, ms | 420; 406; 400 | 389; 390; 375 |
+
+The step gains 4%, less than the 9% of CPU time: with one task per worker, idle time rose from 157 to 198 us.
+The digests were equal. As for `mlp`, the planner does not know that more rounds leave less to merge.
+
+## Sequences without padding
+
+`get_unpadded_sequence` gives a model one row per ID. The row count then changes with every micro-batch, and
+each count is a new layout. The first 512 layouts were compared at once and later ones never, so such a model
+started slowly and then ran in MKL. After the first 128, a layout is now compared at its 32nd use.
+
+Microseconds per sample on one core, paired, for sequences of at most 50 vectors of width 32, 55% padding:
+
+| Model | Policy | Padded | Unpadded: first 50 micro-batches | After 250 | With all layouts compared |
+|---|---|---|---|---|---|
+| One transformer layer | First 512 | 151 to 155 | 398 | 143 | |
+| | **By use** | 162 to 180 | 213 | 157 | 141 |
+| An MLP that scores each ID | First 512 | 96 to 99 | 338 | 80 | |
+| | **By use** | 108 to 126 | 182 | 90 | 77 |
+
+The last column repeats 40 micro-batches. With real lengths, a worker reaches it after some 10,000 (an
+estimate). The transformer gains 13% where we had estimated 30% to 45%, because its attention still needs
+padding. The other model gains 29% to 39%. The losses agree to 1e-7, so a model that adopts this gets another digest.
+
+## The attention model
+
+A profile found nothing of ours to remove. Scattering the vectors and their gradients takes 6 of about 550 us
+per sample. Every `mm` and `addmm` above the size limit runs in our kernel, and fused attention takes 87 us.

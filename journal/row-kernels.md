@@ -76,3 +76,59 @@ Unpaired runs of the same variants differed by up to a factor of 3, and showed n
 
 With gradients that are already plain floats, the updates of long bags took 56 and 63 ns instead of 69
 and 63. Decoding each pooled gradient once would gain less than that, and was not built.
+
+A running job confirms that bound. On `long_bags` with 2 hosts of 4 workers on an idle EPYC of family 26,
+updates took 67.1, 72.1 and 69.3 us per sample with `plan.packing`, and 64.6, 63.6 and 64.4 without, in
+alternating runs. No decoding at all therefore saves 5 of 205 us, before the cost of a separate pass. The
+median steps were 54.0 and 52.5 ms, because the sockets took 3.6 us more for the larger messages.
+
+## Masked accesses wait for their unused lanes
+
+When update tasks began to keep a copy of the row that they write, the updates of one `marketplace` worker
+rose from 28 to between 42 and 48 us per sample. The copy read the row's one float of Adagrad state with a
+masked load of 16 lanes. On this processor such a load also waits for the cache line of the unused lanes,
+which nothing had prefetched.
+
+Nanoseconds per updated row, as medians of 25 paired rounds on one core of a busy EPYC of family 26:
+
+| Copy of the row | 128 values | 16 values |
+|---|---|---|
+| None | 93 | 71 |
+| Only the progress marks | 94 | 75 |
+| Weights, and the state with a masked load | 134 | 180 |
+| **Weights, and the state with a scalar load** | 97 | 72 |
+
+The same applied to the pre-images, to the copies of a snapshot, and to every row whose width is
+not a multiple of 16. One word is now copied as a scalar, and prefetches include the unused lanes:
+
+| Values per row | 4 | 8 | 20 | 24 | 50 | 100 |
+|---|---|---|---|---|---|---|
+| Update, ns: before; after | 187; 98 | 155; 95 | | 138; 110 | | 174; 166 |
+| Pooling, ns: before; after | | 16.6; 16.9 | 25.3; 24.2 | 24.6; 23.7 | 38.8; 33.5 | 34.6; 33.9 |
+
+Those tables had 1 to 2 GB. The narrow tables of `tapered` are small, and gain nothing visible. Updates in a
+job of 2 hosts of 4 workers, in us per sample, in three alternating runs each:
+
+| | Without the copy | With the masked load | Now |
+|---|---|---|---|
+| `tapered` | 20.6; 20.4; 20.1 | 30.5; 30.8; 28.5 | 21.6; 21.8; 20.7 |
+| `long_bags` | 71.3; 67.3; 68.9 | 77.6; 81.3; 74.9 | 77.3; 74.7; 71.5 |
+
+The copy itself costs 4 to 17 ns per row of 128 values. Making it after the gradient's sum, or at another
+offset in its page, changed nothing.
+
+## Two stages per row
+
+An update of a cached row takes 55 to 98 ns at any width. Without the square root and the division it takes
+11 to 24 ns less, so consecutive rows overlap less than we had assumed. A prototype for row-wise Adagrad alone
+computed each row's step size some rows before it wrote that row:
+
+| Rows ahead | Present kernel | 0 | 1 | 2 | 3 |
+|---|---|---|---|---|---|
+| 128 values, one gradient | 91 | 87 | 82 | 75 | 78 |
+| 128 values, 1.4 gradients | 128 | 114 | 116 | 120 | 113 |
+| 16 values, one gradient | 105 | 99 | 94 | 90 | 94 |
+| 16 values, 1.4 gradients | 81 | 77 | 80 | 76 | 71 |
+
+About half of that gain comes from omitting the other optimizers. The rest is 2% of a step, and needs a ring of
+scratch buffers, so it was not kept.

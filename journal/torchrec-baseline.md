@@ -42,3 +42,9 @@ allocated blocks of each memfd.
 | Read `smaps_rollup` at most 2% of the time | Missed the peak: 7.7 GiB reported for 14.6 |
 | Read it every 2 s | Right, but 0.4 to 0.8 s of CPU per sample on the measured cores |
 | **Read `status` every second, and `smaps_rollup` only after 10% growth** | Within 1% of the former: 15.05 against 14.94 GiB for shardembed, 14.59 against 14.55 for TorchRec |
+
+## Split bags
+
+With table-wise sharding, one rank has the 100 IDs per sample of `multihot`'s longest bag. `--split-bag-length 50`
+shards such a table by rows over the ranks of one host, which TorchRec offers only for CUDA but runs on Gloo.
+The losses at step 25 were 0.6209 without it and 0.6206 with it. [throughput.md](throughput.md) has the rates.

@@ -78,3 +78,14 @@ marking of rows. Eleven alternating runs each gave the same bytes:
 
 The machine was noisy: the first five pairs alone had medians of 2.02 and 1.96 s. An uncached export
 was not measured; its disk or link should be the limit.
+
+## Letting the first commit refer to the export
+
+The commit of step 0 writes every trained row again, which takes 1.3 to 2.4 s per GB beside the first steps.
+Its manifest could name the export instead. That was not built, because no default makes it safe:
+
+| Option | Why not |
+|---|---|
+| Refer to the export until compaction has rewritten its rows | A commit must survive the loss of any two hosts, and an export has no redundancy. Publishing also deletes old exports, and a user may move one. Rows that are never updated would depend on it for the whole job |
+| Hard-link its files into the state directories | Works only on one file system, and adds no redundancy |
+| Refer to it, and copy its rows in the background | The same bytes as now. Training already runs beside this commit, and a fault before its end loads the export again |
