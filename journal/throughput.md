@@ -3,6 +3,71 @@
 [task-graph.md](task-graph.md) has the design of 0.3.0's engine. This file has the side-by-side runs behind
 `docs/performance.md`. Rates are committed samples per second.
 
+## Where the time goes in 0.4.0
+
+Microseconds of a core per sample, from traces of steps between commits. The jobs had 2 hosts of 4 workers on
+loopback, 8 million rows and a batch of 2,048, on an idle 8-core EPYC of family 26. One run each, before update
+tasks kept a copy of their row, which adds 1 to 6 us. The probe's rows are from
+[task-graph.md](task-graph.md): 4 hosts of 4 workers, over a bridge.
+
+| | Replies and gradients | Model | Updates | Indexing | Sockets | Other tasks | Agent and idle | Step |
+|---|---|---|---|---|---|---|---|---|
+| `multihot` | 7 | 26 | 21 | 12 | 9 | 4 | 14 | 93 |
+| `long_bags` | 23 | 41 | 68 | 29 | 11 | 7 | 24 | 203 |
+| `attention` | 7 | 558 | 22 | 12 | 9 | 8 | 93 | 709 |
+| `dcn_v2`, merged | 7 | 1,060 | 47 | 20 | 60 | 100 | 226 | 1,520 |
+| `one_worker` | 0 | 45 | 28 | 21 | 0 | 11 | 15 | 120 |
+| `marketplace`, 4 hosts of 2, with the copy | 25 | 55 | 30 | 28 | 43 | 16 | 23 | 220 |
+| The same at 5 Gbit/s, with relocation | 20 | 58 | 29 | 31 | 58 | 61 | 27 | 284 |
+| The probe, `marketplace` without a limit | 25 | 56 | 21 | 30 with decoding | 84 | | 29 | 245 |
+
+- **`marketplace`.** Encoding and the model equal the probe's. The engine spends 9 us more on updates, which
+  check ranges and keep a copy, 16 on tasks that the probe lacks, and about 8 on decoding beyond the probe's
+  allowance for indexing. Relocation adds 42 us of tasks and saves 40 to 60 in the sockets, so at 5 Gbit/s the
+  cores are the limit and the link cannot be 90% busy.
+- **Idle cores.** Workers wait twice in a step: for the other hosts' summaries, and for the first replies.
+  Indexing could fill those gaps, but it is two tasks of a fifth of a step each. They begin in the first gap
+  and then hold their workers. Splitting them, or running them in a process of the lowest priority, could gain up
+  to 10% (a prediction). Neither was built.
+- **`attention`.** The module takes 79% of the step. A micro-batch lasts 35 ms, and the barrier waits for the last.
+- **`long_bags`.** Pooling and updates take 54% of the step. [row-kernels.md](row-kernels.md) has what was tried.
+- **p99.** Steps beside a commit take about twice the median, since commits [are not paced](commit-pacing.md).
+  In three alternating runs of `marketplace` on 4 hosts of 2, p99 was 182, 163 and 166 ms, and 149, 137 and 132 in 0.3.0.
+- **Relocation is a close choice** on those hosts. One start in eleven did without it, and took 83 ms per step
+  instead of 72 to 76. Its calibration was not recorded. Forced runs without it took 75 and 87 ms.
+
+### The first step
+
+It takes 0.5 to 1.4 s, and 2.3 s for `dcn_v2`. The first three steps' `index_requests` take 200 to 490 ms of
+CPU time each instead of 12 to 26, and all three overlap the first step.
+A third to a half of the CPU time is then the kernel's, which suggests the first access to the workers' heap.
+For `dcn_v2`, the micro-batches of step 0 take 10.5 s instead of 1.7: each worker compares its product layouts and
+allocates its tensors. None of this recurs, so it was left.
+
+### The last commit
+
+| Cause | Evidence |
+|---|---|
+| The shared disk | With 4 hosts, a commit of 0.39 GB per host wrote 3.7 GB, at 2.0 to 2.4 GB/s with the disk 73% to 85% busy. The standard case writes 10 GB, and our virtual disks sustain 0.9 to 2.4 GB/s: 4 to 11 s |
+| A periodic commit that still runs | The last commit waits for it. None begins in the last tenth of an interval, which at 25 s is shorter than a commit |
+| With 2 hosts, one stream | The sweep ran for 35% of a 3.2 s commit and waited for the sender for 47%. The sender waits for each block's remote write before it sends the next. With more hosts, the stripes overlap each other |
+
+A tmpfs was slower than the disk: commits took 4 to 5 s instead of 2 to 2.5, with up to 7 of 8 cores in the kernel.
+
+### One worker
+
+Python takes about 11 of 120 us per sample, and no function more than 2. The agent's threads take 15, of which 7
+decode. Two changes were measured together, in four simultaneous pairs on different cores:
+
+| Change | Before, us per sample | After |
+|---|---|---|
+| Poll the embedded store and the agents every 250 ms instead of 20 | 2.2 to 3.2 | 0.4 to 0.5 |
+| A worker keeps its own results instead of unpickling them | 1.2 to 1.4 in `describe_samples` | 0.6 to 0.8 |
+
+The median steps were 39.0, 30.2, 33.3 and 39.9 ms before, and 36.0, 28.9, 35.3 and 36.0 after. Neither was kept.
+The first delays every launch and recovery of a local cluster, for 2% on one core. The second lets a task see
+an object that other workers see as a copy, for 0.5%.
+
 ## 0.4.0 against 0.3.0, without faults
 
 0.4.0 is not measurably slower than 0.3.0 (`3c57426`). Both comparisons alternated the releases on an otherwise
@@ -54,9 +119,7 @@ apart. "Last commit" is the rest of the run, in which no step runs. Periodic com
   rules out first-touch page faults at the start.
 - The last commit took 8 s or more in three runs of 0.4.0 and one of 0.3.0. The other four runs had a slow second
   commit instead. The sum of the two commits has a median of 23 s in both releases.
-- Why a commit is slow was not measured. Steps are only a little slower during a slow periodic commit, and the
-  four hosts write 20 to 25 GB per run to one disk, so the disk is the likely limit. To test that, record the
-  disk's write rate and `fsync` times, or put `--work-directory` on a tmpfs.
+- The four hosts write 20 to 25 GB per run to one disk, which [is the limit](#the-last-commit).
 - The slowest run of each release also had slower compute between commits, about 100 ms per step against mostly
   70 to 95 ms in the others.
 
