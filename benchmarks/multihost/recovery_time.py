@@ -17,9 +17,9 @@ from typing import Annotated
 
 import typer
 
-from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME
 from shardembed.cluster.agent.state_directory import IDENTITY_FILE_NAME
 from shardembed.planner.cluster import parse_bandwidth
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 from tests.fault_injection.disks import PlainDisk
 from tests.fault_injection.record import check_generations, check_restored_steps
 from tests.fault_injection.scenarios import Scenarios

@@ -4,7 +4,7 @@ import psutil
 import pytest
 
 from shardembed.calibration import host as calibration
-from shardembed.calibration.host import describe_host
+from shardembed.calibration.host import count_stored_bytes, describe_host
 from shardembed.calibration.links import measure_link
 from shardembed.errors import InvalidJobError
 from shardembed.planner.cluster import parse_bandwidth, parse_byte_count
@@ -67,3 +67,12 @@ def test_sizes_and_rates_are_parsed():
 def test_an_invalid_rate_is_named(text):
     with pytest.raises(InvalidJobError, match=f"5gbit, got '{text}'"):
         parse_bandwidth(text)
+
+
+def test_stored_bytes_omit_hard_links_and_files_that_are_deleted_meanwhile(tmp_path):
+    for name, size in (("commits", 100), ("snapshots", 20)):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "segment").write_bytes(bytes(size))
+    (tmp_path / "snapshots" / "linked").hardlink_to(tmp_path / "commits" / "segment")
+    (tmp_path / "commits" / "deleted").symlink_to("absent")  # It is listed, but `stat` fails.
+    assert count_stored_bytes(tmp_path) == 120

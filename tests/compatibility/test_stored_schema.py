@@ -70,7 +70,10 @@ def build_schema():
 
 def test_released_fields_keep_their_name_index_and_default():
     schema = build_schema()
-    rules = (*stored_job.RENAMED_SETTINGS, *stored_job.ADDED_SETTINGS, *stored_job.REMOVED_SETTINGS)
+    rules = (*stored_job.RENAMED_SETTINGS, *stored_job.REMOVED_SETTINGS)
+    for key, value in stored_job.ADDED_SETTINGS.items():
+        if value != "unrecorded":  # A record that lacks the setting gets this, not the default.
+            schema[f"job.{key}"]["default"] = value
     for key, expected in json.loads(SCHEMA_PATH.read_text()).items():
         if not any(f"{key}.".startswith(f"job.{rule}.") for rule in rules):
             assert key in schema, f"the stored field {key} was renamed or removed"

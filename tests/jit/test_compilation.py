@@ -1,3 +1,4 @@
+import ast
 import os
 import shutil
 import subprocess
@@ -8,6 +9,7 @@ import pytest
 
 import shardembed
 from shardembed.jit import cache_locks
+from shardembed.jit.compilation import iterate_imported_modules
 
 KERNEL_SOURCE = """
 from shardembed.jit.compilation import kernel
@@ -47,6 +49,14 @@ def test_cache_is_used_until_an_inlined_file_changes(tmp_path, statement):
         return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True).strip()
 
     assert [run_kernel(value) for value in (1, 1, 2)] == ["1 0", "1 1", "2 0"]
+
+
+def test_no_import_of_the_package_is_missing_from_a_cache_key():
+    """A comment with a parenthesis inside an import statement would hide it from the pattern."""
+    for path in Path(shardembed.__file__).parent.rglob("*.py"):
+        source = path.read_bytes()
+        nodes = (n for n in ast.walk(ast.parse(source)) if isinstance(n, ast.ImportFrom))
+        assert {node.module for node in nodes} <= set(iterate_imported_modules(source)), path
 
 
 PARALLEL_SOURCE = """

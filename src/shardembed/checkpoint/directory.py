@@ -17,7 +17,6 @@ from shardembed.system.buffers import acquire_buffer
 from shardembed.system.disk_meter import disk_meter
 from shardembed.system.durability import create_directory, fsync_directory, fsync_file
 
-COMMIT_DIRECTORY_NAME = "commits"
 # Direct I/O needs addresses, offsets and sizes that are multiples of this.
 ALIGNMENT_BYTES = 4096
 

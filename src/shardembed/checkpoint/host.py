@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.checkpoint.committer import HostCommitter
-from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
+from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.early_segments import CommitRequest, EarlySegment
 from shardembed.checkpoint.errors import (
     CommitUnavailableError,
@@ -82,6 +82,7 @@ from shardembed.storage.commit_sizes import (
     MIN_SNAPSHOT_BYTES,
     get_snapshot_budget,
 )
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 from shardembed.storage.plan import Plan
 from shardembed.storage.row_keys import RowKeys, build_row_keys
 from shardembed.storage.shards import LocalShard, ShardStore, count_shard_bytes

@@ -16,7 +16,7 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import replace
 
-from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
+from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CommitWriteError
 from shardembed.checkpoint.files import STORE_ERRORS, TRAILER, Bytes, publish_payload, verify_file
 from shardembed.checkpoint.format.records import (
@@ -34,7 +34,7 @@ from shardembed.checkpoint.redundancy.writer import PieceSender, get_block_bytes
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSample
 from shardembed.faults import reach_fault_point
-from shardembed.storage.commit_sizes import SNAPSHOT_DIRECTORY_NAME
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, SNAPSHOT_DIRECTORY_NAME
 from shardembed.storage.plan import Plan
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.durability import create_directory

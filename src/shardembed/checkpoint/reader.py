@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from shardembed.checkpoint.assignment import PieceIndex
-from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME, CommitDirectory
+from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.files import ManagedFileStore
 from shardembed.checkpoint.format.names import get_job_tag
@@ -34,6 +34,7 @@ from shardembed.checkpoint.redundancy.stripes import (
 )
 from shardembed.config.tables import TableLayout, build_table_layouts
 from shardembed.errors import InvalidInputError
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 
 ALL_SEQUENCES = 2**62
 MAX_LISTED_FILE_COUNT = 3

@@ -82,7 +82,6 @@ def run_agent(
     """
     os.environ.update(AGENT_ENVIRONMENT)
 
-    from shardembed.checkpoint.directory import COMMIT_DIRECTORY_NAME
     from shardembed.cli.console import error_console
     from shardembed.cli.rendering import ProgressDisplay
     from shardembed.cluster.agent import main
@@ -90,6 +89,7 @@ def run_agent(
     from shardembed.config.loader import load_job
     from shardembed.data.dense_vectors import expand_dense_vectors
     from shardembed.outages import retry_during_outage
+    from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 
     def report_outage(reason: str) -> None:
         if not (state_directory / COMMIT_DIRECTORY_NAME).exists():  # Nothing to hand over.

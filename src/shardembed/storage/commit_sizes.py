@@ -1,6 +1,5 @@
 """The limits of a host's commits, which the planner also needs to predict memory and traffic."""
 
-SNAPSHOT_DIRECTORY_NAME = "snapshots"
 # For the rows of the steps that run before the commit has read anything.
 SNAPSHOT_STEP_BYTES = 2**27
 MIN_SNAPSHOT_BYTES = 2**24

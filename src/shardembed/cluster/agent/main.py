@@ -15,6 +15,7 @@ from shardembed.config.job import Job
 from shardembed.errors import ShardembedError
 from shardembed.faults import FAULT_HANDLER_VARIABLE, load_environment_handlers
 from shardembed.metadata.store import MetadataStore
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 from shardembed.system.garbage_collection import defer_garbage_collection
 from shardembed.system.linux import raise_open_file_limit
 from shardembed.telemetry.events import (
@@ -53,7 +54,7 @@ def run_agent(
                 workers = Workers(job, settings.worker_count, events)
                 stack.callback(workers.pool.close)
                 # A hypervisor still backs the pages that the previous agent has just freed.
-                if any(directory.glob("commits/*")):
+                if any(directory.glob(f"{COMMIT_DIRECTORY_NAME}/*")):
                     start_prefaulting(workers.prefaulted, job, settings)
 
             with defer_garbage_collection():
