@@ -131,10 +131,26 @@ longer compacts.
 With at most ten hosts every file loses a piece, so that repair rewrote all rows.
 [piece-repair.md](piece-repair.md) replaces it.
 
-## Next: commits to the local disk only
+## After local snapshots
 
-Replay is over half of what the faults still cost, and a commit is expensive only because of the link:
-the sweep takes 1 to 2 core-seconds. Hosts could write their changed rows locally every minute or less.
-When all disks return, as after a restart or a power loss, they would load that state and commit it with
-full redundancy before training, like a [commit on failure](commit-on-failure.md). Predicted: such a
-fault costs 35 to 55 s instead of 120 to 170 s, for 2% of the quiet rate. It does not help a destroyed host.
+With [local snapshots](local-snapshots.md), only a lost disk replays a commit's interval. Other faults still
+suggest that one may follow, so they count a third. A commit's cost grows with about the square root of its
+interval (3.1 s after 10 s, 6.4 after 40, 8.9 after 85). The optimum is then `sqrt(cost * time between faults)`,
+without Young's factor of 2.
+
+A simulation drew six kinds of fault, one of them a destroyed host, with gaps of 0.5 to 1.5 times the mean.
+
+| Seconds lost per fault | One in an hour | Every 450 s | Every 150 s | Every 60 s |
+|---|---|---|---|---|
+| Young, prior 300 s, other faults do not count | 52 | 47 | 41 | 30 |
+| They count a third | 55 | 48 | 39 | 29 |
+| They count fully | 80 | 53 | 38 | 29 |
+| A third, without the factor of 2 | 82 | 53 | 38 | 29 |
+| **The same with a prior of 600 s** | 71 | 51 | 39 | 29 |
+
+**The mean is flat, and the chosen row is not the best under rare faults:** it loses 16 s more in an hour than the
+second. It was chosen because it shortens the longest replay under repeated faults, and that favors the
+schedule of `run_faults`, whose host is destroyed 120 s after the previous recovery. With the second row, that
+fault came just before a commit, replayed 366 steps and cost 173 s. With the last, it came 9 s after one was
+confirmed, replayed 58 steps and cost 54 s. Those are the two extremes, with one run each. The runs kept 63% and
+82% of their quiet rates.
