@@ -21,13 +21,14 @@ def build_segment(name):
 
 
 class SimulatedJoin:
-    def __init__(self, is_join=True, transfer_seconds=10.0):
+    def __init__(self, is_join=True, transfer_seconds=10.0, steps_per_commit=100):
         self.commit_requests, self.preload_requests, self.is_failing = [], [], False
         self.can_load = threading.Event()
         self.can_load.set()
         host = SimpleNamespace(control_rpc=self, timeouts=SimpleNamespace(wait_seconds=1))
         self.preloader = preloading.Preloader(host, "ab", {2: "c"}, is_join)
         self.transfer_seconds, self.sequence = transfer_seconds, 0
+        self.steps_per_commit = steps_per_commit
 
     def start_calls(self, name, requests, reply_type, timeout):
         ((address, request),) = requests.items()
@@ -46,7 +47,9 @@ class SimulatedJoin:
     def advance_rounds(self, step_count):
         state = SimpleNamespace(
             generation=SimpleNamespace(number=1),
-            confirmed_head=SimpleNamespace(sequence=self.sequence),
+            confirmed_head=SimpleNamespace(
+                sequence=self.sequence, step=self.steps_per_commit * self.sequence
+            ),
             confirmed_manifest="manifest",
             transfer_seconds=self.transfer_seconds,
             is_repairing=False,
@@ -68,6 +71,11 @@ def test_commits_are_requested_until_they_are_small_or_stop_shrinking(step_count
     results = [join.advance_rounds(count) for count in (50, *step_counts)]
     assert results == [False] * len(step_counts) + [True]
     assert [request.sequence for request in join.commit_requests] == [*range(1, len(step_counts))]
+
+
+def test_commit_that_was_running_at_the_first_request_need_not_shrink():
+    join = SimulatedJoin(steps_per_commit=40)
+    assert [join.advance_rounds(count) for count in (30, 65, 60, 50)] == [False] * 3 + [True]
 
 
 @pytest.mark.parametrize("options", [{"is_join": False}, {"transfer_seconds": 0.1}])

@@ -51,6 +51,7 @@ class Preloader:
         self._failure_count = self._load_round_count = 0
         self._step_seconds = 0.0  # Before any step was delayed.
         self._requested_step_count = math.inf  # Of the latest requested commit.
+        self._first_request_step: int | None = None
 
     def advance_rounds(
         self, plan: Plan, state: GenerationState, uncommitted_step_count: int, step_seconds: float
@@ -67,7 +68,7 @@ class Preloader:
         if self._loaded_sequence is not None:
             if self._loaded_sequence > head.sequence:
                 return False
-            if math.isinf(self._requested_step_count):
+            if self._first_request_step is None:
                 self._step_seconds = step_seconds
             if self._needs_commit(state, uncommitted_step_count):
                 self._task = start_thread(
@@ -75,6 +76,8 @@ class Preloader:
                 )
                 self._loaded_sequence = head.sequence + 1
                 self._requested_step_count = uncommitted_step_count
+                if self._first_request_step is None:
+                    self._first_request_step = head.step + uncommitted_step_count
                 return False
             is_current = self._loaded_sequence == head.sequence
             if is_current or self._load_round_count >= MAX_PRELOAD_ROUND_COUNT:
@@ -94,6 +97,9 @@ class Preloader:
     def _needs_commit(self, state: GenerationState, step_count: int) -> bool:
         seconds = min(step_count * self._step_seconds, state.transfer_seconds)
         is_shrinking = MIN_COMMIT_SHRINK_FACTOR * step_count <= self._requested_step_count
+        # The first request may have met a running commit, during which no step was delayed.
+        head, first_step = state.confirmed_head, self._first_request_step or 0
+        is_shrinking |= head is not None and head.step < first_step
         # A stop would leave all hosts idle during a repair.
         is_needed = state.is_repairing or (seconds > MAX_UNCOMMITTED_SECONDS and is_shrinking)
         return self._is_join and is_needed
