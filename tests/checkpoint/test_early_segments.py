@@ -3,6 +3,7 @@
 import pytest
 
 from shardembed.checkpoint import committer
+from shardembed.checkpoint.assignment import drop_absent_pieces
 from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
 from shardembed.checkpoint.early_segments import CommitRequest
 from shardembed.errors import PeerError
@@ -104,3 +105,19 @@ def test_deferred_compaction_has_a_limit(dead_bytes, is_exceeded):
     usages = [SegmentUsage("old", 40, 40 / (40 + dead_bytes), False)]
     assert select_retired_segments(usages, 60) == {"old"}
     assert bool(select_retired_segments(usages, 60, is_deferred=True)) == is_exceeded
+
+
+@pytest.mark.parametrize("is_dropped", [True, False])
+def test_pieces_of_a_deleted_disk_are_not_reported_as_corrupt(cluster, is_dropped):
+    cluster.begin_generation(range(3))
+    cluster.train()
+    host, segments = cluster.hosts[1], cluster.coordinator.manifest.segments
+    host.checkpointer.maintainer.set_referenced_files({}, True)  # As in a new agent.
+    for path in cluster.list_files(host=1):
+        path.unlink()
+    host.checkpointer.discard_rows()
+    if is_dropped:
+        segments = [drop_absent_pieces(item, host.server.address, ()) for item in segments]
+    plan = build_row_wise_plan(cluster.layouts, 1)
+    host.checkpointer.preload_shards(host.store, plan, 0, segments, 0, Cancellation())
+    assert bool(host.checkpointer.get_inventory().corrupt_files) != is_dropped

@@ -2,7 +2,7 @@
 
 import bisect
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -45,6 +45,17 @@ class PieceIndex:
             if piece.name in self._entries
             and self._entries[piece.name][1] != get_piece_size(file, index)
         }
+
+
+def drop_absent_pieces(segment: Segment, address: str, names: Collection[str]) -> Segment:
+    """Return `segment` without `address` as a location of any piece that is not among `names`."""
+    pieces = (
+        piece.move_to([each for each in piece.addresses if each != address])
+        if address in piece.addresses and piece.name not in names
+        else piece
+        for piece in segment.file.pieces
+    )
+    return replace(segment, file=replace(segment.file, pieces=tuple(pieces)))
 
 
 def find_block_range(boundaries: Sequence[int], start: int, stop: int) -> range:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from shardembed.calibration.host import describe_host
+from shardembed.checkpoint.assignment import drop_absent_pieces
 from shardembed.checkpoint.early_segments import CommitRequest
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
@@ -199,11 +200,13 @@ class Host:
         try:
             start_time, store = time.monotonic(), self.get_prepared_job().store
             reach_fault_point("cluster.preload")
+            # A predecessor with another disk had this address. A failed read counts as corruption.
+            location = (self.member.address, self.checkpointer.get_inventory().files)
             self.checkpointer.preload_shards(
                 store,
                 request.plan,
                 request.host_index,
-                request.segments,
+                [drop_absent_pieces(segment, *location) for segment in request.segments],
                 request.sequence,
                 cancellation,
             )
