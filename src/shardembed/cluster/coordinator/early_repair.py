@@ -12,7 +12,7 @@ from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.observation import Observation, Policy
-from shardembed.cluster.coordinator.rules.returning import select_silent_members
+from shardembed.cluster.coordinator.rules.returning import is_spare_ready, select_silent_members
 from shardembed.errors import RecoverableError
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
@@ -26,6 +26,8 @@ def select_repairing_addresses(
 ) -> tuple[str, ...]:
     """Return the members that wait for an unreachable one, if they can protect the files alone."""
     generation, seconds = observation.generation, SILENCE_FRACTION * policy.timeouts.host_seconds
+    if generation and is_spare_ready(observation, generation, policy):
+        return ()  # Its preload needs the same links, and shortens the pause.
     if generation:
         is_unreachable = generation.phase == "training" and generation.is_redundant
         is_unreachable &= any(

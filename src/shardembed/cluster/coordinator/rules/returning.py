@@ -33,14 +33,18 @@ MAX_WAIT_FRACTION = 1 / 2
 RESTART_WAIT_FRACTION = 1 / 2
 
 
+def is_spare_ready(observation: Observation, generation: GenerationView, policy: Policy) -> bool:
+    ready = select_ready(select_connected(observation, policy))
+    spare_count = len({agent.agent_id for agent in ready}.difference(generation.agent_ids))
+    return spare_count > policy.coordinator_host_count
+
+
 def estimate_replacement_seconds(observation: Observation, policy: Policy) -> float:
     """Return the predicted cost of continuing without one member of the training generation."""
     generation = observation.generation
     if generation is None or generation.phase != "training":
         return 0.0
-    ready = select_ready(select_connected(observation, policy))
-    spare_count = len({agent.agent_id for agent in ready}.difference(generation.agent_ids))
-    has_spare = spare_count > policy.coordinator_host_count
+    has_spare = is_spare_ready(observation, generation, policy)
     transfer_count = SPARE_TRANSFER_COUNT if has_spare else MOVE_TRANSFER_COUNT
     return generation.replay_seconds + transfer_count * observation.transfer_seconds
 
