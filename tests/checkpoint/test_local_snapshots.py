@@ -6,6 +6,7 @@ import shutil
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from shardembed.checkpoint import host as host_module
 from shardembed.checkpoint import local_snapshots
@@ -15,13 +16,14 @@ from shardembed.checkpoint.local_snapshots import MAX_ATTEMPT_COUNT, SnapshotCon
 from shardembed.cluster.common.live_state import SnapshotOffer, find_local_snapshot
 from shardembed.config.progress import TrainingProgress
 from shardembed.numerics.digest import format_digest
-from tests.checkpoint.test_relocated_rows import SHAPES, RelocatingCluster
+from tests.checkpoint.test_relocated_rows import SHAPES
+from tests.checkpoint.test_resume import ResumingCluster
 from tests.support.checkpoints import Host, build_job, draw_plan, flip_byte, inject_faults
 
 HOST_NUMBERS = (0, 1, 2)
 
 
-class SnapshotCluster(RelocatingCluster):
+class SnapshotCluster(ResumingCluster):
     def begin_generation(self, numbers, plan, **options):
         self.plan = plan
         super().begin_generation(numbers, plan, **options)
@@ -176,6 +178,38 @@ def test_incomplete_or_obsolete_snapshot_is_not_selected(cluster, damage):
         cluster.restart_hosts(*HOST_NUMBERS)
         assert not cluster.list_snapshot_files()
     assert cluster.find_snapshot() is None
+
+
+@pytest.mark.parametrize("difference", ["base", "generation", "host count"])
+def test_parts_of_different_states_are_not_combined(cluster, difference):
+    cluster.train_locally()
+    offers = [[SnapshotOffer(s.base_id, s.context)] for (s,) in cluster.list_snapshots()]
+    assert find_local_snapshot(offers, cluster.head)
+    (last,) = offers.pop()
+    if difference == "base":
+        offers.append([replace(last, base_id=(cluster.head.step, "another digest"))])
+    elif difference == "generation":
+        offers.append([replace(last, context=replace(last.context, generation_nonce="other"))])
+    assert find_local_snapshot(offers, cluster.head) is None
+
+
+def test_host_whose_rows_may_be_corrupt_deletes_its_snapshots(cluster):
+    cluster.train_locally()
+    cluster.members[1].checkpointer.discard_rows()
+    assert [len(snapshots) for snapshots in cluster.list_snapshots()] == [1, 0, 1]
+    assert not cluster.list_snapshot_files(host=1)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_commit_after_a_resume_from_memory_has_the_rows_of_the_snapshots(cluster, is_running):
+    cluster.train_locally(2)
+    cluster.update_rows()
+    if is_running:
+        cluster.begin_local_snapshot()
+    cluster.resume_generation(cluster.plan, cluster.mark_unfinished_steps(2))
+    cluster.commit()
+    cluster.destroy_hosts(0, 1)
+    cluster.begin_relocation([2], is_full=True)  # This compares all rows.
 
 
 @pytest.mark.parametrize("offset", [50, -30])

@@ -165,7 +165,8 @@ def test_preloaded_host_reads_only_later_commits(cluster, later_commit_count):
     host.checkpointer.preload_shards(host.store, plan, 0, segments, sequence, Cancellation())
     cluster.train(later_commit_count, fraction=0.6)
     read_count = count_chunk_reads(cluster, [1])  # This also compares all rows.
-    assert bool(read_count) == bool(later_commit_count)
+    later_count = sum(item.sequence > sequence for item in cluster.coordinator.manifest.segments)
+    assert read_count > later_count if later_commit_count else read_count == 0
 
 
 def test_restore_releases_the_pages_of_a_tracker_that_is_still_referenced(tmp_path):

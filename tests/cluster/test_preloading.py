@@ -23,6 +23,7 @@ def build_segment(name):
 class SimulatedJoin:
     def __init__(self, is_join=True, transfer_seconds=10.0, steps_per_commit=100):
         self.commit_requests, self.preload_requests, self.is_failing = [], [], False
+        self.is_repairing = False
         self.can_load = threading.Event()
         self.can_load.set()
         host = SimpleNamespace(control_rpc=self, timeouts=SimpleNamespace(wait_seconds=1))
@@ -52,7 +53,7 @@ class SimulatedJoin:
             ),
             confirmed_manifest="manifest",
             transfer_seconds=self.transfer_seconds,
-            is_repairing=False,
+            is_repairing=self.is_repairing,
         )
         can_stop = self.preloader.advance_rounds(None, state, step_count, STEP_SECONDS)
         if self.can_load.is_set() and self.preloader._task:
@@ -111,3 +112,12 @@ def test_host_whose_preloads_fail_joins_without_one():
     join.is_failing = True
     assert [join.advance_rounds(90) for _ in range(4)] == [False, False, False, True]
     assert not join.commit_requests
+
+
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_training_does_not_stop_for_a_join_before_the_files_are_repaired(is_failing):
+    join = SimulatedJoin()
+    join.is_repairing, join.is_failing = True, is_failing
+    assert not any(join.advance_rounds(0) for _ in range(6))
+    join.is_repairing = False
+    assert join.advance_rounds(0)

@@ -13,7 +13,6 @@ import numpy as np
 import psutil
 import pytest
 
-from shardembed.data.listing import list_dataset
 from shardembed.engine.kernels.state import INSTANCE, SLOT_COUNT, SOCKET_CALL
 from shardembed.errors import WorkerError
 from shardembed.exchange.routing import list_routes
@@ -58,15 +57,14 @@ class DrainedRun(CrashingRun):
             trainers = [self.create_trainer(*pair) for pair in enumerate(meshes)]
             histories = [trainer.start_history(self.progress) for trainer in trainers]
             self.has_stalled = False
-            arguments = (list_dataset(self.cluster.job, "train"), self.progress)
             wait_for_steps = functools.partial(self.wait_for_steps, trainers, histories)
             for hooks, trainer in zip(self.hooks, trainers, strict=True):
                 hooks.on_step = lambda step: None
                 stack.callback(trainer.close)
                 stack.callback(trainer.abort)
             futures = [
-                executor.submit(trainer.train, *arguments, wait_for_steps=wait_for_steps)
-                for trainer in trainers
+                executor.submit(self.train, *pair, wait_for_steps=wait_for_steps)
+                for pair in enumerate(trainers)
             ]
             host = self.rng.integers(HOST_COUNT)
             state = self.kill_worker(trainers[host], futures[host], choose_kill)
@@ -103,8 +101,13 @@ class DrainedRun(CrashingRun):
             time.sleep(0.005)
 
 
-@pytest.mark.parametrize("optimizer", ["rowwise_adagrad", "adam"])
-def test_step_is_finished_after_a_kill_in_each_state(tmp_path, monkeypatch, optimizer):
+@pytest.mark.parametrize(
+    ("optimizer", "is_relocating"),
+    [("rowwise_adagrad", True), ("rowwise_adagrad", False), ("adam", False)],
+)
+def test_step_is_finished_after_a_kill_in_each_state(
+    tmp_path, monkeypatch, optimizer, is_relocating
+):
     gc.collect()  # The address space holds only 15 arenas, those of earlier tests included.
     monkeypatch.setattr(split_rows, "MIN_LATE_UPDATE_HOST_COUNT", HOST_COUNT)
     job = create_job(
@@ -125,7 +128,6 @@ def test_step_is_finished_after_a_kill_in_each_state(tmp_path, monkeypatch, opti
 
     with hosts.ThreadCluster(job, worker_counts=[2, 3, 1]) as cluster:
         while min(finished_counts[state] for state in RESUMABLE_STATES) < 3:
-            is_relocating = optimizer != "adam" and rng.random() < 0.5
             run = DrainedRun(cluster, draw_plan(rng, cluster.layouts, is_relocating), None, rng)
             while run.progress.step < STEP_COUNT:
                 histories, state = run.run_generation(choose_kill)

@@ -71,7 +71,7 @@ class CrashingRun:
         resources = (store, cluster.pools[host], mesh, cluster.dense_layout, hooks)
         return HostTrainer(cluster.job, self.plan, host, *resources)
 
-    def train(self, host, trainer):
+    def train(self, host, trainer, **options):
         def evaluate_model(progress):
             listing = list_dataset(self.cluster.job, "eval")
             self.evaluations[progress.step] = trainer.evaluate(listing)
@@ -79,7 +79,7 @@ class CrashingRun:
         listing = list_dataset(self.cluster.job, "train")
         if self.stores[host].slots:
             trainer.load_locations(self.progress, self.hooks[host].entries.copy())
-        return trainer.train(listing, self.progress, evaluate_model=evaluate_model)
+        return trainer.train(listing, self.progress, evaluate_model=evaluate_model, **options)
 
     def run_generation(self, choose_task):
         """Kill a worker in a chosen task after the first step. Return the hosts' histories."""
