@@ -68,6 +68,12 @@ by up to 15 s: the suspension of 20 s in that run appears to cost 14. The last r
 A power loss that really drops unsynced writes hit one of 9 machines, and later all 9 at once. The job
 resumed from the snapshots of steps 364 and 597 instead of the commits of steps 98 and 364.
 
+The run with a fault every minute and a spare kept 41% of its quiet rate over 10 faults. Its two destroyed hosts
+cost 95 and 73 s, and the other faults 2 to 39 s, so snapshots alone cannot reach 55% there.
+
+Nine fault-injection jobs with a snapshot every 50 ms had 137 faults and no violation. About half of those faults were
+power losses during a snapshot or its restore, and at least 27 recoveries loaded one.
+
 ## Wrong guesses
 
 - **The link did not help in either fault that hit a commit.** Both loaded the snapshot before it. The link is
