@@ -131,13 +131,8 @@ or the commit. That was before `"auto"` had its budget, and before a coordinator
 Three more jobs with both had 42 faults and no violation. Without the reload after a crash,
 `test_stray_write_of_a_crashed_worker_does_not_survive` exports a wrong model.
 
-## Next
+## Later
 
-A fast link needs a cheaper way to survive a kill during the updates. None of these is built:
-
-- **Copy in idle time,** before the step is accepted. It needs two logs, and at 5 Gbit/s the cores are
-  idle for only about a tenth of a step.
-- **Let the surviving workers finish the step.** A dead worker is like an arbitrarily slow one, so this
-  is safe. But during the updates the killed worker usually holds a task of that step.
-- **Also rerun that task,** from a pre-image of one row per worker, which would stay in the cache. A
-  worker that was killed inside a lock or a frame would still cost a rollback.
+[killed-workers.md](killed-workers.md) lets a replacement of the worker finish the step, and changes `"auto"`.
+Copying in idle time was not built: it needs two logs, and at 5 Gbit/s the cores are idle for only about a
+tenth of a step.
