@@ -74,5 +74,5 @@ After a killed worker, before [commit on failure](commit-on-failure.md) existed,
 1. Load the tables that do not relocate newest first, and decode each row once. That is
    [built](piece-repair.md#the-rest-of-a-destroyed-hosts-cost), and gained little.
 2. Under a new plan, permute unchanged rows in memory. It would save most of a survivor's 2 s in a join,
-   but the joining host's 3 to 7 s are longer.
+   but the joining host's 3 to 7 s are longer. Built since: [planned-changes.md](planned-changes.md).
 3. Touch a restarted host's memory while its workers start.

@@ -52,7 +52,9 @@ were replay. The run without the change lost 46 s, with 7 s of replay.
 - The coordinator first committed the live state only if every member's heartbeat reported some. Heartbeats
   are up to 0.2 s old, and a test under load lost six steps. One member now suffices, and `Begin` decides.
 
-## A join still pauses for 16 s or more
+## A join paused for 16 s or more
+
+[planned-changes.md](planned-changes.md) has the remedies as they were built.
 
 The target is 3 s. Six joins took 15.6 to 27.0 s from the stop request to the first step, with a median of 17.8.
 

@@ -26,7 +26,7 @@ from shardembed.storage.slots import NO_ROW, SlotLayout
 from shardembed.system.threads import start_thread
 
 NO_HOLDER = -1
-# A version fits 16 bits, since a commit has at most 16 segments with rows per host.
+# A version fits 16 bits, since a commit has at most 20 segments with rows per host.
 STORED_ROW = np.dtype([("entry", "<i4"), ("version", "<u2"), ("holder", "<i2")])
 SLOT = np.dtype([("entry", "<i4"), ("version", "<u2")])
 
