@@ -221,6 +221,7 @@ def test_copies_are_deleted_when_the_lost_host_returns(tmp_path):
         assert list_duplicates(cluster)
         cluster.begin_generation(range(6))
         assert not cluster.needs_commit
+        assert list_duplicates(cluster)  # A view of the same head may predate the copies.
         cluster.train()
         assert not list_duplicates(cluster)
         check_repaired(cluster, range(6))
