@@ -1,8 +1,10 @@
 """Snapshots on the local disk, and restores from them."""
 
 import errno
+import gc
 import itertools
 import shutil
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -19,6 +21,7 @@ from shardembed.numerics.digest import format_digest
 from tests.checkpoint.test_relocated_rows import SHAPES
 from tests.checkpoint.test_resume import ResumingCluster
 from tests.support.checkpoints import Host, build_job, draw_plan, flip_byte, inject_faults
+from tests.support.clusters import wait_until
 
 HOST_NUMBERS = (0, 1, 2)
 
@@ -246,6 +249,24 @@ def test_failed_disk_loses_only_that_snapshot(cluster, point):
     cluster.restore_snapshot()
     assert cluster.step == 6
     cluster.commit()
+
+
+def test_failed_snapshot_closes_its_file(cluster, request):
+    """The space of a deleted file is freed only then, and the next commit needs it."""
+
+    def fill_disk(name, path="", **_):
+        if name == "commit.write" and "snapshots" in str(path):
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    def list_open_files():
+        descriptors = Path("/proc/self/fd").iterdir()
+        return [path for path in descriptors if "/snapshots/" in str(path.resolve())]
+
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    with inject_faults(fill_disk):
+        assert cluster.train_locally() == [None] * 3
+    wait_until(lambda: not list_open_files(), "the closing of the snapshots' files")
 
 
 def test_snapshots_yield_their_disk_space_to_a_commit(cluster, monkeypatch):

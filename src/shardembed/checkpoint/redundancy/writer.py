@@ -83,7 +83,7 @@ class PieceSender:
         return self
 
     def __exit__(self, error_type: type | None, *details: object) -> None:
-        if error_type:
+        if error_type or self._has_stopped:
             self._has_stopped = True
             self._executor.submit(self.writer.discard)
         self._executor.shutdown(wait=False)
