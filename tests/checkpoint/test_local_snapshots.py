@@ -162,18 +162,18 @@ def test_host_that_lacks_the_newest_snapshot_selects_the_previous_one(cluster):
     assert cluster.step == 4
 
 
-@pytest.mark.parametrize("damage", ["truncated", "deleted", "other index", "attempts", "commit"])
-def test_incomplete_or_obsolete_snapshot_is_not_selected(cluster, damage):
+@pytest.mark.parametrize("defect", ["truncated", "deleted", "other index", "attempts", "commit"])
+def test_incomplete_or_obsolete_snapshot_is_not_selected(cluster, defect):
     cluster.train_locally()
     assert cluster.find_snapshot()
     (path,) = cluster.list_snapshot_files("*.full", 1)
-    if damage == "truncated":
+    if defect == "truncated":
         path.write_bytes(path.read_bytes()[:-1])
-    elif damage == "deleted":
+    elif defect == "deleted":
         path.unlink()
-    elif damage == "other index":
+    elif defect == "other index":
         cluster.members.reverse()
-    elif damage == "attempts":
+    elif defect == "attempts":
         for _ in range(MAX_ATTEMPT_COUNT):
             cluster.restore_snapshot()
     else:

@@ -91,12 +91,12 @@ def test_unconfirmed_commit_serves_as_a_snapshot(harness):
     assert summary["skipped_sample_count"] == 5
 
 
-@pytest.mark.parametrize("doubt", ["corrupt file", "other settings"])
-def test_doubtful_snapshot_falls_back_to_the_commit(harness, doubt):
+@pytest.mark.parametrize("defect", ["corrupt file", "other settings"])
+def test_unusable_snapshot_falls_back_to_the_commit(harness, defect):
     harness.write_job(STEP_COUNT, commit=COMMIT, plan=RELOCATION)
     command, options = start_job(harness), ()
     command.kill()
-    if doubt == "corrupt file":
+    if defect == "corrupt file":
         for path in harness.state_directory.glob("host-1/snapshots/*.full"):
             if path.stat().st_size:
                 flip_byte(path, -30)

@@ -80,7 +80,7 @@ class HostCommitter:
 
     @property
     def is_degraded(self) -> bool:
-        return self.view.is_manifest_degraded or bool(self.view.degraded_segments)
+        return self.view.is_degraded
 
     @property
     def request(self) -> CommitRequest | None:
@@ -88,7 +88,7 @@ class HostCommitter:
         return self._requests.get(get_next_sequence(self.view.head))
 
     def get_step_delay(self) -> float:
-        """Return how long a step should wait: for a requested commit, and then for its sequel."""
+        """Return how long a step waits: during a requested commit, and until the next request."""
         if request := self.request:
             return request.step_delay_seconds * self.is_commit_running
         if previous := self._requests.get(get_next_sequence(self.view.head) - 1):

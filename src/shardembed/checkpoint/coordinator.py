@@ -307,7 +307,7 @@ class CommitCoordinator:
                 allows_deletion=allows_deletion,
                 segments=segments,
                 degraded_segments=frozenset(rewritten.intersection(item.name for item in segments)),
-                is_manifest_degraded=bool(degraded),
+                is_degraded=bool(degraded),
                 storage_host_addresses=()
                 if index is None
                 else list_candidates(self._members, index),

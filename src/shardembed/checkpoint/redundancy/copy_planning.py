@@ -15,7 +15,7 @@ from shardembed.checkpoint.redundancy.tolerance import (
 )
 
 
-def get_key(file: StoredFile, piece_index: int) -> tuple[str, int]:
+def get_piece_key(file: StoredFile, piece_index: int) -> tuple[str, int]:
     return file.pieces[piece_index].name, get_piece_size(file, piece_index)
 
 
@@ -78,7 +78,7 @@ class CopyPlanner:
                 self._add_copy(key, min(self._receivers, key=self._received_bytes.__getitem__))
 
     def _list_sources(self, file: StoredFile) -> list[set[str]]:
-        return [set(self._sources.get(get_key(file, i), ())) for i in range(len(file.pieces))]
+        return [set(self._sources.get(get_piece_key(file, i), ())) for i in range(len(file.pieces))]
 
     def _list_holders(self, file: StoredFile) -> list[set[str]]:
         return [addresses - self._leaving_addresses for addresses in self._list_sources(file)]
@@ -123,13 +123,13 @@ class CopyPlanner:
         for index in indices:
             if rebuilder and not sources[index]:
                 self.rebuilds[rebuilder].append(StripeRebuild(file, index))
-                self._sources[get_key(file, index)].append(rebuilder)
+                self._sources[get_piece_key(file, index)].append(rebuilder)
             # Pieces that share a host are lost together.
             loads = self._received_bytes.copy()
             for piece_index, addresses in enumerate(holders):
                 loads.update(dict.fromkeys(addresses, get_piece_size(file, piece_index)))
             holders[index].add(receiver := min(receivers, key=loads.__getitem__))
-            self._add_copy(get_key(file, index), receiver)
+            self._add_copy(get_piece_key(file, index), receiver)
         return True
 
     def _add_copy(self, key: tuple[str, int], receiver: str) -> None:

@@ -131,9 +131,9 @@ class CommitScheduler:
         is_urgent = is_urgent or self._is_commit_requested()
         seconds = self._config.local_snapshot_seconds
         seconds = MIN_SNAPSHOT_INTERVAL_SECONDS if seconds == "auto" else seconds
-        is_valuable = 0 < seconds <= time.monotonic() - self._snapshot_time
+        is_snapshot_due = 0 < seconds <= time.monotonic() - self._snapshot_time
         has_head = self._checkpointer.confirmed_head is not None
-        context = self._build_context(progress) if is_valuable and has_head else None
+        context = self._build_context(progress) if is_snapshot_due and has_head else None
         self.start_commit(progress, progress.step < self._step_count and not is_urgent, context)
 
     def take_local_snapshot(self, progress: TrainingProgress) -> None:

@@ -92,9 +92,9 @@ class GenerationView:
     # Whether a review of the running plan has found a better one.
     has_proposal: bool = False
     age_seconds: float = 0.0
-    # The members of a next generation whose joining hosts have begun to load their shards,
+    # The members of a next generation whose joining hosts have begun to load their shards.
     preloading_ids: tuple[str, ...] = ()
-    # and of one for which training can stop.
+    # The same, once those hosts have loaded enough for training to stop.
     preloaded_ids: tuple[str, ...] = ()
 
 
