@@ -8,6 +8,7 @@ import psutil
 
 INJECTED_BUG_VARIABLE = "FAULT_INJECTION_BUG"
 PREFETCHED_STEP_COUNT = 2
+EPOCH_END_STEP_COUNT = 16
 
 
 def remove_fsync():
@@ -50,6 +51,11 @@ def resume_from_prefetch_position():
         loader, job, listing, split, host_index, host_count, start_step, *rest, **options
     ):
         loader.step_offset = PREFETCHED_STEP_COUNT if start_step else 0
+        # The shifted position of the partial batch would fail every generation before its first
+        # step, instead of changing the model. The next epoch has equal sizes and another order.
+        epoch_step_count = -(-listing.sample_count // job.training.batch_size)
+        if start_step % epoch_step_count >= epoch_step_count - EPOCH_END_STEP_COUNT:
+            loader.step_offset = epoch_step_count * bool(start_step)
         initialize(
             loader,
             job,

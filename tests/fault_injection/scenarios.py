@@ -71,7 +71,17 @@ class Scenarios(FaultInjector):
         host.arm_trigger(point := self.rng.choice(points), "pause")
         if self.wait_for_trigger(host):
             workers = self.testbed.list_workers(host)
-            self.testbed.wait_for_recovery(self.record_fault("hang_worker", host, point=point))
+            fault_time = self.record_fault("hang_worker", host, point=point)
+
+            # A generation that was planned before the stop can start after it, without a rollback.
+            def find_reaction_time():
+                record = self.testbed.record
+                if phases := record.list_events("phase_started", fault_time, phase="planning"):
+                    return phases[0]["time"]
+                return None if any(map(is_stopped, workers)) else fault_time
+
+            reaction_time = self.testbed.wait_until(find_reaction_time, "the next generation")
+            self.testbed.wait_for_recovery(reaction_time)
             # Whether a surviving worker's write changes a digest depends on the memory layout.
             if host in self.testbed.get_members() and any(map(is_stopped, workers)):
                 message = f"a worker of {host.name} that hangs in a task survived the rollback"
