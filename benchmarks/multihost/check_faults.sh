@@ -22,16 +22,30 @@ inject_faults() {
 # Otherwise every agent of every job would compile the kernels at the same time.
 "$python" -m tests.support.warm_kernel_cache > "$directory/kernels.log" 2>&1 || exit
 
-# The short stages together take less time than the random jobs, so they run beside them.
+# The shorter stages run one after another, beside the random jobs.
 {
     run_stage tests pytest -q tests/fault_injection
     inject_faults shared-storage --first-seed 14 --job-count 2 --fault-count 15 \
         --agent-argument='--set=commit.url={directory}/commits'
     inject_faults directed --first-seed 6 --job-count 3 --no-export \
         --scenario=flip_replica_bit{,,,,,,,} --scenario=lose_three_hosts --scenario=partition_pair{,,,}
+    inject_faults snapshots --first-seed 904 --job-count 2 --host-count 4 --no-export \
+        --feature=local_snapshots --scenario=flip_replica_bit_before_restart{,,} \
+        --scenario={restore_stale_snapshots,resume_with_full_disk,lose_power_in_local_snapshot}{,}
+    inject_faults repairs --first-seed 945 --job-count 2 --features \
+        --scenario={lose_two_disks_twice,fail_during_repair,preempt_starting_agents}{,}
+    inject_faults joins --first-seed 966 --job-count 3 --host-count 5 --features \
+        --feature=join_rounds --scenario=fail_during_join{,,,,,,,}
 } &
 inject_faults random --job-count 14 --fault-count 38
 inject_faults features --first-seed 21 --job-count 7 --fault-count 15 --features
+# Ten hosts are an incomplete grid. Seed 37 deduplicates at the relays, and seed 40 pools.
+for seed in 37 40; do
+    inject_faults "grid-$seed" --first-seed "$seed" --job-count 1 --host-count 10 --worker-count 1 \
+        --fault-count 15 --agent-argument=--set=plan.route=grid
+done
+inject_faults killed-workers --first-seed 49 --job-count 7 --host-count 4 --no-export --features \
+    --scenario=kill_workers_rapidly{,,}
 wait
 cat "$directory/results.txt"
-[[ $(grep -c ': passed' "$directory/results.txt") == 5 ]]
+[[ $(grep -c ': passed' "$directory/results.txt") == 11 ]]

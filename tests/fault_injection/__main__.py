@@ -36,6 +36,7 @@ def run_fault_injection(
     injected_bug: Annotated[str, typer.Option(help="A name from injected_bugs.py.")] = "",
     exchange_bits: Annotated[int | None, typer.Option(help="training.exchange_bits")] = None,
     features: Annotated[bool, typer.Option(help="Draw optional features for each job.")] = False,
+    feature: Annotated[list[str] | None, typer.Option(help="Enable it in every job.")] = None,
 ):
     fault_counts, totals = collections.Counter(), collections.Counter()
     context = multiprocessing.get_context("spawn")
@@ -53,7 +54,7 @@ def run_fault_injection(
                 agent_arguments=tuple(agent_argument or ()),
                 injected_bug=injected_bug,
                 exchange_bits=exchange_bits,
-                feature_names=draw_feature_names(seed) if features else (),
+                feature_names=(*(draw_feature_names(seed) if features else ()), *(feature or ())),
             )
             for seed in range(first_seed, first_seed + job_count)
         ]

@@ -98,11 +98,21 @@ def await_restarts(point, **context):
         returning.estimate_snapshot_seconds = lambda connected: SNAPSHOT_SECONDS
 
 
+def request_commits_before_joins(point, **context):
+    """These tables are so small that a join would never request a commit."""
+    if point == "cluster.control_loop":
+        from shardembed.cluster.coordinator import preloading
+
+        preloading.MAX_UNCOMMITTED_SECONDS = 0
+
+
 feature_names = os.environ.get(FEATURES_VARIABLE, "").split(",")
 if "small_socket_buffers" in feature_names:
     tuning.limit_send_buffer = set_small_send_buffer
 if "local_snapshots" in feature_names:
     fault_handlers.append(await_restarts)
+if "join_rounds" in feature_names:
+    fault_handlers.append(request_commits_before_joins)
 if "task_delays" in feature_names:
     fault_handlers.append(delay_task)
 if injected_bug := os.environ.get(INJECTED_BUG_VARIABLE):

@@ -49,6 +49,7 @@ FEATURES = {
     "small_socket_buffers": (),
     "task_delays": (),
     "local_snapshots": ("commit.local_snapshot_seconds=0.05",),
+    "join_rounds": (),
 }
 
 
