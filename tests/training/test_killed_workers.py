@@ -26,11 +26,13 @@ STEP_COUNT = 40
 TABLES = [{"name": name, "num_embeddings": 1500, "embedding_dim": 512} for name in "abc"]
 # Only a kill while the worker holds a lock can stall a step in one of these states.
 RESUMABLE_STATES = ("writing a row", "encoding vectors", "sending", "receiving")
+# It is frequent only among the small messages of relocation.
+SECOND_FRAME_STATE = "encoding a second frame"
 STALL_SECONDS = 1
 
 
 def describe_worker(trainer, worker_index):
-    """Return one of RESUMABLE_STATES, or None."""
+    """Return one of RESUMABLE_STATES, SECOND_FRAME_STATE or None."""
     layout, arena = trainer._engine._layout, trainer._pool.arena
     worker, base = layout.workers[worker_index][0], trainer._pool.arena_address
     call = arena.get_array(worker["socket_call"] - base, SOCKET_CALL, 1)[0]
@@ -43,7 +45,10 @@ def describe_worker(trainer, worker_index):
     progress = arena.get_array(worker["task_progress"] - base, np.int64, 1)[0]
     if name.startswith("update_") and progress % 2:
         return "writing a row"
-    return "encoding vectors" if name.startswith("send_") and progress else None
+    if not (name.startswith("send_") and progress):
+        return None
+    # An even task begins with the first of the two peers, so it has sent that one its frame.
+    return "encoding vectors" if worker["task"] % 2 else SECOND_FRAME_STATE
 
 
 class DrainedRun(CrashingRun):
@@ -122,18 +127,19 @@ def test_step_is_finished_after_a_kill_in_each_state(
     )
     expected_digests, rng = hosts.list_reference_digests(job), np.random.default_rng(0)
     finished_counts, stalled_counts = Counter(), Counter()
+    states = [*RESUMABLE_STATES, SECOND_FRAME_STATE] if is_relocating else RESUMABLE_STATES
 
     def choose_kill(state):
         return rng.random() < (0.003 if state is None else finished_counts[state] < 3)
 
     with hosts.ThreadCluster(job, worker_counts=[2, 3, 1]) as cluster:
-        while min(finished_counts[state] for state in RESUMABLE_STATES) < 3:
+        while min(finished_counts[state] for state in states) < 3:
             run = DrainedRun(cluster, draw_plan(rng, cluster.layouts, is_relocating), None, rng)
             while run.progress.step < STEP_COUNT:
                 histories, state = run.run_generation(choose_kill)
                 digest = run.undo_steps(histories)
                 (stalled_counts if run.has_stalled else finished_counts)[state] += 1
-                assert max(stalled_counts[state] for state in RESUMABLE_STATES) < 3
+                assert max(stalled_counts[state] for state in states) < 3
                 if digest is None:
                     assert run.has_stalled
                     break
