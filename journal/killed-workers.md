@@ -51,6 +51,29 @@ only the log can undo that. Those faults are rare, and a local snapshot now limi
 copies only below 0.5% of a step instead of 1.5%, which leaves more time for snapshots. The budget after a fault
 is deleted: it would have cost 3.7% for nine minutes after each kill.
 
+## Three faults on one machine
+
+[The docs](../docs/fault-testing.md#recovery-time) have the command. Revision `ff3089b`, default settings, three
+runs of each link speed. The first 24 bits of all 53 commits' digests were compared with the reference's, and are equal.
+
+| | 1 Gbit/s | Goal | 5 Gbit/s | Goal |
+|---|---|---|---|---|
+| Quiet steps/s | 2.45, 2.47, 2.36 | | 4.54, 4.69, 4.23 | |
+| Killed worker: seconds lost | 22, **14**, 6 | 15 | 30, **8**, 4 | 10 |
+| Its pause | 29, 15, 21 | | 29, 7, 14 | |
+| Suspended for 10 s: seconds lost | 9, **9**, 9 | 20 | **8**, 9, -2 | 18 |
+| Restarted agent: seconds lost | 40, 43, 32 | | 39, 41, 26 | |
+| Its replayed steps | 39, 41, 39 | | 132, 73, 82 | |
+| Seconds lost without them, at the quiet rate | **24**, 26, 16 | 35 | **10**, 25, 7 | 20 |
+
+All six medians meet their goals, but the killed worker's margins are within the noise. A suspension cannot cost
+less than its 10 s, so the method understates losses: the quiet period includes the frequent commits of a job's start.
+
+- Both jobs had their faults at the same moments, so they wrote their commits to one disk at once. The two pauses
+  of 29 s were in the same run. That the disk caused them is a guess.
+- At 5 Gbit/s this machine made 4.5 steps/s, where that of [commit-on-failure.md](commit-on-failure.md) made 7.
+- At 5 Gbit/s two of the three restarts used no local snapshot, and replayed from the commit.
+
 ## Next
 
 - Kill a stopped or hung worker instead of ending the generation, so that its replacement finishes the step.
