@@ -25,7 +25,11 @@ from shardembed.cluster.coordinator.rules.members import (
     select_members,
     verify_connectivity,
 )
-from shardembed.cluster.coordinator.rules.returning import is_restart_awaited, select_returned
+from shardembed.cluster.coordinator.rules.returning import (
+    defer_joins,
+    is_restart_awaited,
+    select_returned,
+)
 from shardembed.errors import RESUMABLE_EXIT_STATUS
 
 # On a cluster that no other host can join, an attempt that failed this often cannot succeed.
@@ -139,7 +143,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         if not retry_state.is_retry_due:
             return Wait(retry_state.message)
 
-    agent_ids = select_members(observation, policy, ready)
+    agent_ids = defer_joins(observation, policy, ready, select_members(observation, policy, ready))
     if observation.coordinator_id not in agent_ids and any(
         agent.delays_commits for agent in ready if agent.agent_id == observation.coordinator_id
     ):

@@ -18,7 +18,7 @@ from shardembed.cluster.coordinator.observation import (
     select_connected,
     select_ready,
 )
-from shardembed.cluster.coordinator.rules.members import select_members
+from shardembed.cluster.coordinator.rules.members import keep_host_indices, select_members
 
 # Continuing without a host transfers about one host's rows for the restore, for the repair, and
 # for the repair after it has joined again. A spare makes the last one unnecessary.
@@ -128,6 +128,19 @@ def is_restart_awaited(
     seconds = min(estimate_snapshot_seconds(connected), policy.timeouts.restart_seconds)
     is_leaving = any(agent.is_leaving for agent in connected)
     return not is_leaving and observation.absence_seconds < RESTART_WAIT_FRACTION * seconds
+
+
+def defer_joins(
+    observation: Observation, policy: Policy, ready: Sequence[AgentView], agent_ids: tuple[str, ...]
+) -> tuple[str, ...]:
+    """Return `agent_ids` without the new hosts, if they would invalidate the local snapshots."""
+    selected_ids = set(agent_ids)
+    members = [a for a in ready if a.is_commit_member and a.agent_id in selected_ids]
+    is_complete = len(members) == observation.committed_host_count >= policy.required_host_count
+    join_seconds = observation.transfer_seconds + policy.timeouts.probe_seconds
+    if is_complete and estimate_snapshot_seconds(members) > join_seconds:
+        return tuple(agent.agent_id for agent in keep_host_indices(members))
+    return agent_ids
 
 
 def select_returned(
