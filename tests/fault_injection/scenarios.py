@@ -11,7 +11,13 @@ import time
 
 from tests.fault_injection.injector import FaultInjector
 from tests.fault_injection.record import Violation
-from tests.fault_injection.testbed import ViolationError, is_running, is_stopped, send_signal
+from tests.fault_injection.testbed import (
+    LIVENESS_TIMEOUT_SECONDS,
+    ViolationError,
+    is_running,
+    is_stopped,
+    send_signal,
+)
 
 SLOW_HOST_SECONDS = 15
 SLOW_HOST_SLICE_SECONDS = 0.02
@@ -82,6 +88,9 @@ class Scenarios(FaultInjector):
 
             reaction_time = self.testbed.wait_until(find_reaction_time, "the next generation")
             self.testbed.wait_for_recovery(reaction_time)
+            if (seconds := time.time() - fault_time) > LIVENESS_TIMEOUT_SECONDS:
+                message = f"the recovery from a hung worker of {host.name} took {seconds:.0f} s"
+                raise ViolationError(Violation("P5", message))
             # Whether a surviving worker's write changes a digest depends on the memory layout.
             if host in self.testbed.get_members() and any(map(is_stopped, workers)):
                 message = f"a worker of {host.name} that hangs in a task survived the rollback"
