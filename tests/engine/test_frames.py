@@ -57,10 +57,11 @@ def corrupt_stream(generator, stream):
     return mutation
 
 
-def test_corrupted_stream_never_delivers_wrong_bytes():
-    generator = random.Random(2)
+@pytest.mark.parametrize("seed", range(2, 10))
+def test_corrupted_stream_never_delivers_wrong_bytes(seed):
+    generator = random.Random(seed)
     with start_host() as host:
-        for generation in map(str, range(2000)):
+        for generation in map(str, range(250)):
             (payloads, stream), graph = draw_stream(generator, 0, generation), MessageGraph()
             mutation = corrupt_stream(generator, stream)
             with connect_to_host(graph, *host, generation) as (engine, peer):
