@@ -84,3 +84,63 @@ Two fixes had no test, and now have one: `NA` as a group in `models/test_grouped
 
 `compatibility/stored-schema.json` had not been extended for 0.3.0, so that release's new fields were
 not pinned. It now has those of both releases.
+
+## From local snapshots to the grid's relays
+
+The same review covered the later changes, and `benchmarks/multihost/check_faults.sh`:
+
+```sh
+git diff d4de167 --diff-filter=MDR -- tests
+```
+
+### Weakened or broken, and restored
+
+| Test | What was lost | Repair |
+|---|---|---|
+| `compatibility/test_stored_schema.py` | An entry in `ADDED_SETTINGS` exempted its field from every check. `plan.early_replies` got one when its default changed | The field must exist, and the entry's value must be the released default |
+| `checkpoint/test_restore.py`, preload | After later commits any read sufficed, even that of one index | More reads than later segments. Without later commits there is none, which is stricter than before |
+| `training/test_killed_workers.py` | It did not load row locations after `HostTrainer` stopped taking them as an argument. Timing decided whether a relocating plan was drawn, and 2 of 4 runs on 2 cores failed | It shares `train` with `test_undo.py`, and relocation is a case of its own |
+| `fault_injection/scenarios.py`, hung worker | It now rightly waits for a generation that was planned after the stop, but each of its two waits had the full 150 s | The total is limited to 150 s |
+
+### Changed with the behavior, and accepted
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `planner/test_review.py` | The plan changes at 80 or 85 s, not 75. The retry may take 1,200 s, not 900 | A gain is expected to last 5 times as long as it was observed, not 20. The times are still exact, and so is the retry's lower bound |
+| `cluster/test_planning.py` | 120 and 131 steps replace 30 and 41 | They bracket the new `MAX_COMMIT_SKIP_SECONDS` as tightly |
+| `support/plan_reviews.py` | No warm-up | The test forces a proposal. `cluster/test_planning.py` has the warm-up's exact windows |
+| `cluster/test_control_plane.py` | 64 pings per host instead of 32, and 35,200 in total | A deliberately higher bound: 1,000 hosts probe their grid instead of a sample. The maximum is 54, the median 31 and the total 34,476 |
+| `cluster/test_decisions.py` | A probe precedes the preload | Both later decisions are still asserted |
+| `cluster/test_commit_scheduler.py` | Other intervals after faults | The values are still exact |
+| `checkpoint/test_retention.py` | An inventory that omits all files takes two commits to repair, not one | The first tries copies. It must now delete nothing, and the final assertion stayed |
+| `training/test_pre_image_policy.py` | The limit is 0.5% of a step, and the budget after a fault is gone | Cases at 0.42% and 1.25% bracket it. The step of a killed worker is finished instead |
+| `training/test_task_order.py` | Every second snapshot is a local one | The same steps are compared, and two are now required |
+| `cluster/test_memory_warmer.py` | Deleted | `system/test_prefaulted_block.py` has the same bounds for its replacement |
+| `planner/test_grid_plans.py` | The planner chooses the buffer that the test used to set | The value is asserted |
+| `simulation/faults.py` | Random schedules omit the new `neighbor-links` | The seeded schedules stay the same |
+| `fault_injection/injected_bugs.py` | Near the end of an epoch, the shifted position is an epoch later | The bug must still be found as a wrong model. Before, it could hit the partial batch and stall instead |
+| `engine/test_frames.py` | Eight seeds with 250 streams each, instead of one with 2,000 | The count is the same, and workers can share it |
+
+### Mutations
+
+Each of 28 mutations ran against the test files of its feature. 20 failed a test at once.
+
+| Feature | Failed a test | Failed none | Now |
+|---|---|---|---|
+| Local snapshots | A commit keeps local segments; no digest check | Parts with another base, of another generation, or of another host count are combined; `discard_rows` keeps the snapshots; a resume from memory keeps local segments | `checkpoint/test_local_snapshots.py` fails on each |
+| Repair | No checksum of a rebuilt stripe's source; needed copies dropped; the wrong stripe; failed copies repeated; copies on non-members counted | Copies are not retained until the next commit | `checkpoint/test_repair.py` fails |
+| Joins and restores | A later segment taken as loaded; rows copied from freed shards; versions not compared; column shards loaded newest first | Seeded slots are reset before the permutation | No test can fail: a seeded row's slot is never a source |
+| Finished step | The row being written is not restored; a socket call is repeated; the gate stays open; a task that is not resumable runs again | A replacement sends a task's first frame again | `training/test_killed_workers.py` requires kills in that state |
+| Grid relays | A relay rounds a partial sum, in two ways; an owner reads its part of a group in place; no wait for earlier rounds; the wrong gradient round | | |
+
+Three mutations of the finished step first seemed to be found, by the one test that was failing anyway.
+Two of them passed it once it was repaired. A mutation says nothing unless the test passes without it.
+
+`cluster/test_preloading.py` also got a case for a join during a repair, which no test had.
+
+### Defects that the reading found
+
+| Defect | Test |
+|---|---|
+| A local snapshot that failed with `ENOSPC` deleted its file but left it open until a garbage collection, so the disk stayed full for the next commit | `checkpoint/test_local_snapshots.py` |
+| `describe_host` ended a starting agent if a listed commit file or snapshot was deleted before its size was read | `calibration/test_calibration.py` |
