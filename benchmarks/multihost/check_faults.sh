@@ -31,6 +31,7 @@ inject_faults() {
         --scenario=flip_replica_bit{,,,,,,,} --scenario=lose_three_hosts --scenario=partition_pair{,,,}
     inject_faults snapshots --first-seed 904 --job-count 2 --host-count 4 --no-export \
         --feature=local_snapshots --scenario=flip_replica_bit_before_restart{,,} \
+        --scenario=restart_with_new_host \
         --scenario={restore_stale_snapshots,resume_with_full_disk,lose_power_in_local_snapshot}{,}
     inject_faults repairs --first-seed 945 --job-count 2 --features \
         --scenario={lose_two_disks_twice,fail_during_repair,preempt_starting_agents}{,}

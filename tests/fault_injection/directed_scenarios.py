@@ -1,5 +1,6 @@
 """Sequences of faults that aim at one mechanism. They run only with `--scenario`."""
 
+import collections
 import contextlib
 import itertools
 import shutil
@@ -149,6 +150,31 @@ class DirectedScenarios(Scenarios):
             )
         testbed.start_agents(testbed.hosts)
         testbed.wait_for_members(testbed.hosts, fault_time)
+
+    def restart_with_new_host(self):
+        """The members return with their local snapshots, and one more host starts with them."""
+        testbed, record = self.testbed, self.testbed.record
+        testbed.wait_for_members(testbed.hosts)
+        new, *members = self.rng.sample(testbed.hosts, len(testbed.hosts))
+        fault_time = self.terminate_hosts("preemption", [new])
+        self.delete_disks_at_exit([new])
+        start_time = testbed.wait_for_recovery(fault_time, [new])["time"]
+
+        def find_snapshot_step():
+            events = record.list_events("local_snapshot_ended", start_time, is_stored=True)
+            counts = collections.Counter(event["step"] for event in events)
+            step = max((step for step in counts if counts[step] == len(members)), default=0)
+            return step if step > record.get_committed_step() else None
+
+        snapshot_step = testbed.wait_until(find_snapshot_step, "a local snapshot")
+        fault_time = self.kill_hosts("power_loss_on_all", members)
+        for host in members:
+            host.disk.lose_power()
+        testbed.start_agents(testbed.hosts)
+        testbed.wait_for_members(testbed.hosts, fault_time)
+        if (start := record.list_generations(fault_time)[0][0])["step"] < snapshot_step:
+            message = f"all members had a local snapshot of step {snapshot_step} before {start}"
+            raise ViolationError(Violation("local snapshots", message))
 
     def flip_replica_bit_before_restart(self):
         """A local snapshot must not contain a step that read a corrupt replica."""
