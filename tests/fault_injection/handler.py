@@ -5,6 +5,8 @@ the action. The first process of the host that reaches the point claims the file
 """
 
 import errno
+import functools
+import inspect
 import os
 import resource
 import signal
@@ -95,7 +97,10 @@ def await_restarts(point, **context):
     if point == "cluster.control_loop":
         from shardembed.cluster.coordinator.rules import returning
 
-        returning.estimate_snapshot_seconds = lambda connected: SNAPSHOT_SECONDS
+        estimate = inspect.unwrap(returning.estimate_snapshot_seconds)
+        returning.estimate_snapshot_seconds = functools.wraps(estimate)(
+            lambda connected: SNAPSHOT_SECONDS if estimate(connected) else 0.0
+        )
 
 
 def request_commits_before_joins(point, **context):
