@@ -138,14 +138,18 @@ def test_job_goes_back_for_a_snapshot_only_while_all_members_still_have_it():
     assert not isinstance(decide_action(observation, POLICY), decisions.Pause)
 
 
-@pytest.mark.parametrize(("snapshot_seconds", "expected_names"), [(100, "cab"), (0.5, "abcd")])
+@pytest.mark.parametrize(
+    ("snapshot_seconds", "has_restart", "expected_names"),
+    [(100, True, "cab"), (0.5, True, "abcd"), (100, False, "abcd")],
+)
 def test_new_host_joins_after_the_members_have_resumed_from_their_snapshots(
-    snapshot_seconds, expected_names
+    snapshot_seconds, has_restart, expected_names
 ):
     observation = observe_absent_member(snapshot_seconds, {"is_commit_member": False})
     indices = (1, 2, 0, None)
     agents = tuple(
-        replace(a, commit_index=i) for a, i in zip(observation.agents, indices, strict=True)
+        replace(a, commit_index=i, has_trained=not (has_restart and i == 2))
+        for a, i in zip(observation.agents, indices, strict=True)
     )
     decision = decide_action(replace(observation, agents=agents, committed_host_count=3), POLICY)
     assert decision.agent_ids == tuple(expected_names) and isinstance(decision, decisions.Start)

@@ -138,7 +138,9 @@ def defer_joins(
     members = [a for a in ready if a.is_commit_member and a.agent_id in selected_ids]
     is_complete = len(members) == observation.committed_host_count >= policy.required_host_count
     join_seconds = observation.transfer_seconds + policy.timeouts.probe_seconds
-    if is_complete and estimate_snapshot_seconds(members) > join_seconds:
+    # After the stop for a join, heartbeats still report the snapshots that its commit has replaced.
+    has_restart = not all(agent.has_trained for agent in members)
+    if is_complete and has_restart and estimate_snapshot_seconds(members) > join_seconds:
         return tuple(agent.agent_id for agent in keep_host_indices(members))
     return agent_ids
 
