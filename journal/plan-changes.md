@@ -29,6 +29,12 @@ omit them.
 | After a change | It owes its pause until measured steps have repaid it. Each unpaid change quadruples the next observation | |
 | The running plan's time | The lower of its prediction, with the observed micro-batches, and its measurement | The prediction alone promised 30% on 8 machines and delivered about 10%, since steps also [balance themselves](lookahead.md) |
 
+That lower limit once kept a host with a 17 times slower CPU at work for a whole job. On an overloaded
+machine a small job's tasks took 164 times their prediction, so the corrected wake-up delays alone were 0.9 s,
+against a measured step of 0.5 s, and no plan could gain. Omitting only those delays did not help, because the
+costs of messages and of the agent had grown alike. If the prediction is over twice the measurement, all three
+now get only the measured time that nothing else explains. The errors of real jobs were at most 27%.
+
 The explanations and the trials are gone. The three files did not shrink (570 lines, from 410), because
 they now also measure links and replace the stops for host speeds.
 

@@ -5,6 +5,7 @@ import functools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from shardembed.data.workloads import SyntheticTable
 from shardembed.planner.correction import Conditions, Correction, correct_cluster
@@ -172,3 +173,16 @@ def test_forced_settings_are_kept():
     plan = job.result.plan
     assert job.change_times and plan.round_count == 5
     assert {(table.route, len(table.hosts)) for table in plan.embedding_tables} == {("grid", 1)}
+
+
+def test_a_gain_is_found_although_the_predicted_delays_exceed_the_measured_step():
+    job = SimulatedJob()
+    cluster = job.profile.cluster
+    factor = 20 * job.first.estimate.step_seconds / job.first.estimate.overhead_seconds
+    operation_count = factor * cluster.constants.step_delay_operations
+    constants = replace(cluster.constants, step_delay_operations=operation_count)
+    profile = dataclasses.replace(job.profile, cluster=replace(cluster, constants=constants))
+    job.review = PlanReview(profile, job.first, Correction(), job.history)
+    slow_seconds = job.run_seconds(5, HEALTHY_LINKS * [1, 1, 1, 1, 0.3])
+    assert predict_step_seconds(profile, job.first.plan) > slow_seconds
+    assert job.run_seconds(100, HEALTHY_LINKS * [1, 1, 1, 1, 0.3]) < 0.7 * slow_seconds

@@ -61,6 +61,17 @@ def correct_cluster(cluster: ClusterDescription, correction: Correction) -> Clus
     )
 
 
+def remove_overheads(cluster: ClusterDescription) -> ClusterDescription:
+    """Return a corrected `cluster` without the CPU time of messages, wake-ups and agents."""
+    hosts = tuple(
+        replace(host, kernel_times=replace(host.kernel_times, operation_seconds=1e-12))
+        if host.kernel_times
+        else host
+        for host in cluster.hosts
+    )
+    return replace(cluster, hosts=hosts)
+
+
 def predict_task_seconds(
     profile: AccessProfile, plan: Plan, micro_batch_counts: tuple[int, ...]
 ) -> FloatArray:

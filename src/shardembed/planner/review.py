@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardembed.planner.correction import Conditions, Correction, correct_cluster
+from shardembed.planner.correction import Conditions, Correction, correct_cluster, remove_overheads
 from shardembed.planner.cost.access_profile import AccessProfile
 from shardembed.planner.exchange_settings import PlanResult, estimate_plan
 from shardembed.planner.feasibility import InfeasiblePlanError
@@ -22,6 +22,8 @@ from shardembed.storage.plan import Plan
 # Smaller gains are within the errors of the cost model.
 MIN_RELATIVE_GAIN = 0.08
 MIN_VALIDATION_WINDOW_COUNT = 2
+# Beyond this error, the corrected overheads are wrong, and get the time that nothing else explains.
+MAX_OVERESTIMATE_FACTOR = 2.0
 GENERATION_CHANGE_SECONDS = 2.0
 # The time saved must be this multiple of the pause.
 MIN_PAYOFF_FACTOR = 2.0
@@ -178,8 +180,12 @@ class PlanReview:
 
         The steps also balance hosts by themselves, so they may be faster than predicted.
         """
-        running_seconds = min(self._predict_running(profile, window), window.step_seconds)
-        return predict_step_seconds(profile, plan) / running_seconds
+        running_seconds = self._predict_running(profile, window)
+        if running_seconds <= MAX_OVERESTIMATE_FACTOR * window.step_seconds:
+            return predict_step_seconds(profile, plan) / min(running_seconds, window.step_seconds)
+        profile = dataclasses.replace(profile, cluster=remove_overheads(profile.cluster))
+        overhead_seconds = max(window.step_seconds - self._predict_running(profile, window), 0.0)
+        return (predict_step_seconds(profile, plan) + overhead_seconds) / window.step_seconds
 
     def _settle_change(self, change: Change, profile: AccessProfile, window: Window) -> None:
         """Credit the time that is both measured and explained by the change."""
