@@ -119,6 +119,7 @@ git diff d4de167 --diff-filter=MDR -- tests
 | `planner/test_grid_plans.py` | The planner chooses the buffer that the test used to set | The value is asserted |
 | `simulation/faults.py` | Random schedules omit the new `neighbor-links` | The seeded schedules stay the same |
 | `fault_injection/injected_bugs.py` | Near the end of an epoch, the shifted position is an epoch later | The bug must still be found as a wrong model. Before, it could hit the partial batch and stall instead |
+| `fault_injection/handler.py` | A restart is awaited only if the members have local snapshots | The constant estimate also deferred every join. Where snapshots exist, it is unchanged |
 | `engine/test_frames.py` | Eight seeds with 250 streams each, instead of one with 2,000 | The count is the same, and workers can share it |
 
 ### Mutations
@@ -133,8 +134,12 @@ Each of 28 mutations ran against the test files of its feature. 20 failed a test
 | Finished step | The row being written is not restored; a socket call is repeated; the gate stays open; a task that is not resumable runs again | A replacement sends a task's first frame again | `training/test_killed_workers.py` requires kills in that state |
 | Grid relays | A relay rounds a partial sum, in two ways; an owner reads its part of a group in place; no wait for earlier rounds; the wrong gradient round | | |
 
-Three mutations of the finished step first seemed to be found, by the one test that was failing anyway.
+Four mutations of the finished step first seemed to be found, by a test that was failing anyway.
 Two of them passed it once it was repaired. A mutation says nothing unless the test passes without it.
+
+Three more mutations concern later fixes. Deferring a join without a restart and trusting overestimated
+delays each failed a test. Counting unexplained time as a gain failed none, and now fails
+`planner/test_review.py`.
 
 `cluster/test_preloading.py` also got a case for a join during a repair, which no test had.
 

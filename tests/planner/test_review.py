@@ -175,14 +175,27 @@ def test_forced_settings_are_kept():
     assert {(table.route, len(table.hosts)) for table in plan.embedding_tables} == {("grid", 1)}
 
 
-def test_a_gain_is_found_although_the_predicted_delays_exceed_the_measured_step():
-    job = SimulatedJob()
+def add_delays(job, step_count):
+    """Return the job's profile with delays of about `step_count` times its step time."""
     cluster = job.profile.cluster
-    factor = 20 * job.first.estimate.step_seconds / job.first.estimate.overhead_seconds
+    factor = step_count * job.first.estimate.step_seconds / job.first.estimate.overhead_seconds
     operation_count = factor * cluster.constants.step_delay_operations
     constants = replace(cluster.constants, step_delay_operations=operation_count)
-    profile = dataclasses.replace(job.profile, cluster=replace(cluster, constants=constants))
+    return dataclasses.replace(job.profile, cluster=replace(cluster, constants=constants))
+
+
+def test_a_gain_is_found_although_the_predicted_delays_exceed_the_measured_step():
+    job = SimulatedJob()
+    profile = add_delays(job, 20)
     job.review = PlanReview(profile, job.first, Correction(), job.history)
     slow_seconds = job.run_seconds(5, HEALTHY_LINKS * [1, 1, 1, 1, 0.3])
     assert predict_step_seconds(profile, job.first.plan) > slow_seconds
     assert job.run_seconds(100, HEALTHY_LINKS * [1, 1, 1, 1, 0.3]) < 0.7 * slow_seconds
+
+
+def test_time_that_only_delays_explain_is_not_counted_as_a_gain():
+    job = SimulatedJob()
+    job.review = PlanReview(add_delays(job, 2000), job.first, Correction(), job.history)
+    job.profile = add_delays(job, 200)
+    job.run_seconds(300, HEALTHY_LINKS * [1, 1, 1, 1, 0.3])
+    assert job.change_times == []
