@@ -31,9 +31,12 @@ omit them.
 
 That lower limit once kept a host with a 17 times slower CPU at work for a whole job. On an overloaded
 machine a small job's tasks took 164 times their prediction, so the corrected wake-up delays alone were 0.9 s,
-against a measured step of 0.5 s, and no plan could gain. Omitting only those delays did not help, because the
-costs of messages and of the agent had grown alike. If the prediction is over twice the measurement, all three
-now get only the measured time that nothing else explains. The errors of real jobs were at most 27%.
+against a measured step of 0.5 s, and no plan could gain. Two fixes failed under the same load: omitting only those
+delays, and giving all overheads the measured time that nothing else explains. Recorded windows showed why: the
+running plan was predicted at 4.7 s with overheads and 0.06 s without, and took 0.6 s, so no absolute time was
+usable. If the prediction is over twice the measurement, the plans' predictions without overheads are now
+compared with each other. Unexplained time still counts for both plans, unless a CPU has a penalty. The test then
+passed on four cores beside eight busy loops, at 228 to 411 times the predicted task time. The errors of real jobs were at most 27%, so their decisions do not change.
 
 The explanations and the trials are gone. The three files did not shrink (570 lines, from 410), because
 they now also measure links and replace the stops for host speeds.

@@ -199,3 +199,15 @@ def test_time_that_only_delays_explain_is_not_counted_as_a_gain():
     job.profile = add_delays(job, 200)
     job.run_seconds(300, HEALTHY_LINKS * [1, 1, 1, 1, 0.3])
     assert job.change_times == []
+
+
+def test_a_slow_cpu_loses_work_although_the_model_explains_little_of_the_step():
+    job = SimulatedJob()
+    review = PlanReview(add_delays(job, 2000), job.first, Correction(), job.history)
+    conditions = Conditions(Correction(), np.array([1, 1, 1, 1, 0.02]), HEALTHY_LINKS)
+    counts = (13, 13, 13, 13, 12)
+    window = Window(
+        WINDOW_SECONDS, 200 * job.first.estimate.step_seconds, conditions, 10**7, 0, counts
+    )
+    result = next(filter(None, (review.add_window(window) for _ in range(20))))
+    assert result.plan.micro_batch_counts[-1] < 2

@@ -22,7 +22,7 @@ from shardembed.storage.plan import Plan
 # Smaller gains are within the errors of the cost model.
 MIN_RELATIVE_GAIN = 0.08
 MIN_VALIDATION_WINDOW_COUNT = 2
-# Beyond this error, the corrected overheads are wrong, and get the time that nothing else explains.
+# Beyond this error, the corrected overheads are wrong, and plans are compared without them.
 MAX_OVERESTIMATE_FACTOR = 2.0
 GENERATION_CHANGE_SECONDS = 2.0
 # The time saved must be this multiple of the pause.
@@ -184,8 +184,12 @@ class PlanReview:
         if running_seconds <= MAX_OVERESTIMATE_FACTOR * window.step_seconds:
             return predict_step_seconds(profile, plan) / min(running_seconds, window.step_seconds)
         profile = dataclasses.replace(profile, cluster=remove_overheads(profile.cluster))
-        overhead_seconds = max(window.step_seconds - self._predict_running(profile, window), 0.0)
-        return (predict_step_seconds(profile, plan) + overhead_seconds) / window.step_seconds
+        running_seconds = self._predict_running(profile, window)
+        # Unexplained time is common to all plans, unless the steps wait for a penalized CPU.
+        has_slow_cpu = window.conditions.speed_factors.min() < 1
+        common_seconds = 0.0 if has_slow_cpu else max(window.step_seconds - running_seconds, 0.0)
+        seconds = predict_step_seconds(profile, plan)
+        return (seconds + common_seconds) / (running_seconds + common_seconds)
 
     def _settle_change(self, change: Change, profile: AccessProfile, window: Window) -> None:
         """Credit the time that is both measured and explained by the change."""
