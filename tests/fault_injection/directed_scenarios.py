@@ -175,6 +175,9 @@ class DirectedScenarios(Scenarios):
         if (start := record.list_generations(fault_time)[0][0])["step"] < snapshot_step:
             message = f"all members had a local snapshot of step {snapshot_step} before {start}"
             raise ViolationError(Violation("local snapshots", message))
+        stops = record.list_events("stop_requested", fault_time, reason=f"{new.name} can join")
+        if (count := len(stops)) > 1:
+            raise ViolationError(Violation("joins", f"{count} stops for the join of {new.name}"))
 
     def flip_replica_bit_before_restart(self):
         """A local snapshot must not contain a step that read a corrupt replica."""
