@@ -3,8 +3,8 @@
 ## Problem
 
 Release 0.3.0 handled every fault as the loss of a machine. The goal was to keep 75% of the quiet rate
-under six faults 150 s apart, and 55% under one fault a minute with a spare. **Both are missed: 50% and
-36%.** The rate under the six faults is 2.5 times 0.3.0's.
+under six faults 150 s apart, and 55% under one fault a minute with a spare. **The medians of three runs are
+75.2% and 47%: the first is met with no margin, and the second is missed.** The first version kept 50% and 36%.
 
 ## Method
 
@@ -13,7 +13,7 @@ under six faults 150 s apart, and 55% under one fault a minute with a spare. **B
 the page cache but loses no write, and its destroyed host drops all TCP packets. Every commit of the
 runs of 0.4.0 below has the digest of 0.3.0's reference.
 
-## Runs
+## The first version
 
 Seconds lost per fault, at the run's own quiet rate. Each letter is one group of machines.
 
@@ -42,7 +42,7 @@ With one fault a minute and a spare, `7a2fd34` made 0.99 steps/s against 2.75, i
 Each kind came three times: a worker cost 9 to 13 s, a power loss 61 to 71, SIGTERM 20 to 37, a suspension
 11 to 26, and a destroyed host 63 to 79.
 
-## What remains
+### What remained
 
 The three faults that leave all memory intact cost 77 s together, against 376 to 443 s in 0.3.0. The three
 that lose a host's memory cost 375 s, more than 0.3.0's 219 to 335, and about 260 s of that is replay. The power
@@ -50,5 +50,45 @@ loss got worse: 0.3.0 was already committing often after the killed worker, whil
 fault and replays a whole quiet interval.
 
 75% allows 225 s for all six. That needs less replay, not shorter pauses.
-[commit-interval.md](commit-interval.md) describes commits to the local disk only, which would cover the
-two restarts. They are not built.
+[commit-interval.md](commit-interval.md) describes the idea that became local snapshots.
+
+## With local snapshots
+
+Revision `e57a850` adds [local snapshots](local-snapshots.md), [the repair by copies](piece-repair.md),
+[the finished step](killed-workers.md) and [shorter joins](planned-changes.md). All seven runs below ran at
+once, each on machines of its own. The quiet periods were 370, 410 and 450 s, so that the faults met different
+phases of the commit interval. The quiet rate after the first epoch was within 3% of that of the whole period.
+
+| Run | Quiet steps/s | Under faults | Kept | Worker | Power | SIGTERM | Suspension | Coordinator | Destroyed |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 2.71 | 0.24 | 9% | 242 | 144 | 111 | 83 | 147 | 94 |
+| 1 | 2.82 | 2.12 | **75.2%** | 4 | 72 | 23 | 17 | 42 | 66 |
+| 2 | 3.05 | 1.68 | 55.1% | 12 | 88 | 47 | 38 | 68 | 150 |
+| 3 | 2.95 | 2.27 | 76.7% | 0 | 44 | 25 | 25 | 48 | 67 |
+
+That run of 0.3.0 also removed a host for a slow link, and is its worst. Against the median of its four runs,
+0.52 steps/s, the rate is 4.1 times as high.
+
+**The median depends on luck.** In runs 1 and 3 the host was destroyed 4 and 6 s after a commit had been
+confirmed, and replayed 36 and 42 steps. In run 2 it replayed 300. With a replay of 170 steps, half way between
+those, runs 1 and 3 would keep about 70% (computed). Two earlier single runs kept 63% and 82% for the same reason.
+
+| One fault a minute, with a spare | Quiet steps/s | Kept | Worker | Power | SIGTERM | Suspension | Destroyed |
+|---|---|---|---|---|---|---|---|
+| 1 | 2.68 | **46.6%** | 8, 17, 18 | 30, 32, 27 | 21, 16, 24 | 26, 24, 25 | 94, 58, 60 |
+| 2 | 2.87 | 47.8% | 15, 20, 25 | 31, 37, 35 | 26, 23, 21 | 28, 30, 28 | 36, 56, 58 |
+| 3 | 2.82 | 43.1% | 10, 7, 28 | 30, 32, 41 | 29, 19, 26 | 27, 31, 27 | 94, 59, 54 |
+
+55% allows 135 s for five faults, and they take about 160. Replay is now a small part of that, except for a
+destroyed host. The pauses in run 2 were:
+
+| Fault | Pause, s | Its largest part | Not built |
+|---|---|---|---|
+| Worker | 17 to 23 | The commit of the live state, which P5 requires before training resumes | A replacement worker that continues the generation would need no commit |
+| Power | 22 to 30 | 8 to 12 s until the agent is ready, then the load and the commit | A load by the survivors during that wait |
+| SIGTERM | 12 to 15, after the commit | 8 to 9 s before the restore begins | A preload of the spare during the commit |
+| Destroyed | 8 to 10, after 11 to 15 of waiting | The wait, and a replay of 27 to 89 steps | A restore during the wait |
+
+This revision could also restart without a joining host after the stop for its join, because heartbeats still
+reported the snapshots that the stop's commit had replaced. A join is now deferred only after a member's restart.
+The runs were not repeated with that fix.
