@@ -3,6 +3,68 @@
 [task-graph.md](task-graph.md) has the design of 0.3.0's engine. This file has the side-by-side runs behind
 `docs/performance.md`. Rates are committed samples per second.
 
+## 0.4.0 against TorchRec and 0.2.0
+
+Seed 140871, on 32-core virtual machines. Two cases ran at once, each on 16 cores, and they shared one disk.
+Within a case the order was 0.4.0, 0.2.0 (`e35607b`), TorchRec. Both releases ran the same steps, and the last
+32 bits of every digest were those of 0.3.0's reference, except on `attention`. Its reference ran on another
+processor family, and both releases agreed with each other. `docs/performance.md` has the rates.
+
+Running two cases at once was a mistake: these figures are lower bounds, and cannot show that a target is met
+or missed on an idle machine. `mlp`, `mixed`, `narrow` and `tapered` are from the first series below. The others are of
+revision `e9e464c`, also on family 25, and their third round was cut short. The three `one_worker` rounds ran at once.
+
+| Case | 0.2.0, each run | Over TorchRec (target) | Over 0.2.0 (target) | Idle | p99 over p50 | Launch, s |
+|---|---|---|---|---|---|---|
+| `marketplace` | 23,793; 20,668; 21,329 | 2.46 (3) | 1.21 (1.4) | 11%, 13% | 1.8, 2.3 | 11.8, 6.8 |
+| `multihot` | 50,593; 41,006 | 1.46 (2.5) | 0.98 (1.7) | 22%, 27% | 6.1, 5.0 | 7.7, 7.4 |
+| `mixed` | 52,847; 49,774 | 2.17 (2) | 1.62 | 13%, 15% | 1.9, 2.1 | 5.6, 6.5 |
+| `narrow` | 68,189; 73,210 | 3.43 (2) | 1.87 | 19%, 18% | 2.5, 2.3 | 8.0, 5.7 |
+| `tapered` | 51,250; 47,208 | 2.30 (2) | 1.69 | 19%, 15% | 2.2, 2.0 | 6.7, 6.5 |
+| `mlp` | 2,732; 3,083 | 2.41 (2.5) | 1.92 (1.6) | 19%, 16% | 3.1, 1.7 | 39, 8.3 |
+| `dcn_v2` | 2,311; 2,718; 2,746 | 0.86 (1.5) | 1.22 (1.3) | 18% to 20% | 2.0 to 2.3 | 14.7, 7.8, 7.8 |
+| `attention` | 7,714; 9,633 | 0.97 (1.5) | 1.14 (1.3) | 12%, 27% | 2.0, 2.1 | 6.8, 6.3 |
+| `one_worker` | 3,193; 3,200; 3,214 | 1.28 (1.8) | 1.25 (1.4) | 3% to 4% | 2.7 to 5.2 | 16 to 27 |
+| `one_host` | 36,027; 38,585; 37,658 | | 1.27 (1.5) | 21% to 27% | 2.4 | 10 to 14 |
+
+The gap to the probe, in microseconds of a core per sample, from the two complete rounds. The probe ran on
+another machine, at 33,000 to 37,000 and 91,000 to 121,000 samples/s, and has no case for the other rows.
+
+| Case | Probe | Median step | Slower steps, mostly beside commits | Last commit | Total | Target |
+|---|---|---|---|---|---|---|
+| `marketplace` | 460 | 550 | 30 | 44 | 624 | 508 |
+| `multihot` | 150 | 231 | 58 | 53 | 342 | 208 |
+| `mlp` | | 2,277 | 255 | 412 | 2,944 | 2,760 |
+| `dcn_v2` | | 4,451 | 426 | 152 | 5,029 | 2,777 |
+| `attention` | | 1,192 | 225 | 235 | 1,652 | 1,052 |
+| `one_worker` | | 172 | 36 | 32 | 240 | 177 |
+| `one_host` | | 277 | 41 | 28 | 347 | 256 |
+
+`dcn_v2`, `one_worker` and `one_host` have three rounds. The next section divides the median step.
+
+- `marketplace` is 18% below 0.3.0's rate on an idle machine of this family, and 13% below the better run of the
+  first series. The neighbor and a regression cannot be told apart here. Alone on 4 hosts of 2 workers, revision
+  `ac327eb` trained at 21,003, 24,085 and 23,717 samples/s, alternately with 0.3.0 at 23,635, 23,656 and 24,415.
+- By median step, `multihot` is 2.2 times TorchRec and `one_worker` 1.8 times.
+- `dcn_v2` has TorchRec's step time. This machine probably lacks AVX-512, and then both use MKL's products.
+  Merging micro-batches cannot gain there, and its cost there was not measured.
+
+### The first series
+
+Revision `4358061`, on an EPYC of family 25. It was planned for three rounds and finished two, and the
+hypervisor withheld 10% to 19% of the cores' time in the first runs of `marketplace`, `mlp` and `narrow`.
+`marketplace` trained at 22,411 and 29,635 samples/s, 0.2.0 at 22,228 and 22,743, and TorchRec at 9,811 and 10,612.
+
+**Two jobs that commit every 15 s saturate the disk.** These runs measure that, and settle nothing. An earlier
+run had been killed at a timeout, and its files may also have filled the disk: `low_skew` failed on invalid JSON.
+
+| Case | 0.4.0 | Before its last commit | Median step, ms | 0.2.0 | TorchRec |
+|---|---|---|---|---|---|
+| `multihot`, alone | 60,840 | 67,379 | 46 | | |
+| `multihot` | 35,090 | 48,170 | 68 | 32,095 | 29,485, with split bags |
+| `marketplace_unlimited` | 16,032 | 24,190 | 125 | 16,651 | 11,599 |
+| `uniform` | 7,059 | 12,642 | 221 | 10,441 | 10,224 |
+
 ## Where the time goes in 0.4.0
 
 Microseconds of a core per sample, from traces of steps between commits. The jobs had 2 hosts of 4 workers on
@@ -23,7 +85,7 @@ tasks kept a copy of their row, which adds 1 to 6 us. The probe's rows are from
 
 - **`marketplace`.** Encoding and the model equal the probe's. The engine spends 9 us more on updates, which
   check ranges and keep a copy, 16 on tasks that the probe lacks, and about 8 on decoding beyond the probe's
-  allowance for indexing. Relocation adds 42 us of tasks and saves 40 to 60 in the sockets, so at 5 Gbit/s the
+  allowance for indexing. Relocation adds 45 us of tasks and saves 40 to 60 in the sockets, so at 5 Gbit/s the
   cores are the limit and the link cannot be 90% busy.
 - **Idle cores.** Workers wait twice in a step: for the other hosts' summaries, and for the first replies.
   Indexing could fill those gaps, but it is two tasks of a fifth of a step each. They begin in the first gap
