@@ -36,7 +36,9 @@ delays, and giving all overheads the measured time that nothing else explains. R
 running plan was predicted at 4.7 s with overheads and 0.06 s without, and took 0.6 s, so no absolute time was
 usable. If the prediction is over twice the measurement, the plans' predictions without overheads are now
 compared with each other. Unexplained time still counts for both plans, unless a CPU has a penalty. The test then
-passed on four cores beside eight busy loops, at 228 to 411 times the predicted task time. The errors of real jobs were at most 27%, so their decisions do not change.
+passed on four cores beside eight busy loops, at 228 to 411 times the predicted task time. At 126 times it
+changed too late, because the prediction was below that limit. A penalized CPU is therefore judged without
+overheads whenever they are over half of the prediction. The errors of real jobs were at most 27%, so their other decisions do not change.
 
 The explanations and the trials are gone. The three files did not shrink (570 lines, from 410), because
 they now also measure links and replace the stops for host speeds.

@@ -181,15 +181,18 @@ class PlanReview:
         The steps also balance hosts by themselves, so they may be faster than predicted.
         """
         running_seconds = self._predict_running(profile, window)
-        if running_seconds <= MAX_OVERESTIMATE_FACTOR * window.step_seconds:
-            return predict_step_seconds(profile, plan) / min(running_seconds, window.step_seconds)
-        profile = dataclasses.replace(profile, cluster=remove_overheads(profile.cluster))
-        running_seconds = self._predict_running(profile, window)
-        # Unexplained time is common to all plans, unless the steps wait for a penalized CPU.
+        is_overestimated = running_seconds > MAX_OVERESTIMATE_FACTOR * window.step_seconds
         has_slow_cpu = window.conditions.speed_factors.min() < 1
-        common_seconds = 0.0 if has_slow_cpu else max(window.step_seconds - running_seconds, 0.0)
-        seconds = predict_step_seconds(profile, plan)
-        return (seconds + common_seconds) / (running_seconds + common_seconds)
+        if is_overestimated or has_slow_cpu:
+            bare = dataclasses.replace(profile, cluster=remove_overheads(profile.cluster))
+            bare_seconds = self._predict_running(bare, window)
+            # The steps wait for a penalized CPU, even if the prediction is mostly overheads.
+            if has_slow_cpu and running_seconds > MAX_OVERESTIMATE_FACTOR * bare_seconds:
+                return predict_step_seconds(bare, plan) / bare_seconds
+            if is_overestimated:  # Unexplained time is common to all plans.
+                common_seconds = max(window.step_seconds - bare_seconds, 0.0)
+                return (predict_step_seconds(bare, plan) + common_seconds) / window.step_seconds
+        return predict_step_seconds(profile, plan) / min(running_seconds, window.step_seconds)
 
     def _settle_change(self, change: Change, profile: AccessProfile, window: Window) -> None:
         """Credit the time that is both measured and explained by the change."""
