@@ -149,3 +149,9 @@ delays each failed a test. Counting unexplained time as a gain failed none, and 
 |---|---|
 | A local snapshot that failed with `ENOSPC` deleted its file but left it open until a garbage collection, so the disk stayed full for the next commit | `checkpoint/test_local_snapshots.py` |
 | `describe_host` ended a starting agent if a listed commit file or snapshot was deleted before its size was read | `calibration/test_calibration.py` |
+
+## The injected bug in the undo
+
+`test_injected_bug_is_caught[no_undo]` failed once, because its job rolled back and never reached the undo. It
+relied on `commit.pre_images = "auto"` choosing to copy, and that limit fell from 1.5% to 0.5% of a step. The case
+now turns pre-images on. Its seed, scenario and expected violation are unchanged.

@@ -58,5 +58,7 @@ def test_short_fault_injection_has_no_violation(tmp_path):
 )
 def test_injected_bug_is_caught(tmp_path, injected_bug, scenario_name, expected_promises):
     options = ("--no-export", "--injected-bug", injected_bug)
+    if injected_bug == "no_undo":  # Without pre-images, no step is undone.
+        options += ("--feature", "pre_images")
     result = run_fault_injection(tmp_path, 0, 3, [scenario_name], *options)
     assert expected_promises & {promise for promise, _ in result["violations"]}

@@ -50,6 +50,7 @@ FEATURES = {
     "task_delays": (),
     "local_snapshots": ("commit.local_snapshot_seconds=0.05",),
     "join_rounds": (),
+    "pre_images": ("commit.pre_images=true",),
 }
 
 
@@ -63,7 +64,8 @@ class Reference(NamedTuple):
 
 def draw_feature_names(seed):
     rng = random.Random(f"features-{seed}")
-    return tuple(name for name in FEATURES if rng.random() < 0.5)
+    names = tuple(name for name in FEATURES if rng.random() < 0.5)
+    return tuple(name for name in names if name != "pre_images" or "no_pre_images" not in names)
 
 
 def draw_job_options(seed, rng):
