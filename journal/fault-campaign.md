@@ -349,13 +349,96 @@ In the first pass, `fail_during_commit_on_failure` never reached its second faul
 it had `no_pre_images` and rolled back. Only the counts by kind showed that, hence the last row. The
 scripts of the added schedules and of the separate machines are not kept.
 
+## Release 0.4.0: local snapshots, repair by copies and joins
+
+Local snapshots, the finished step after a killed worker, repair by copies, joins in rounds and the sums
+at the grid's relays came after `7a2fd34`. A model that had written none of them read the recovery code,
+but not that of the relays, and ran two passes. The second was on `61d5249`. No run violated P1 to P5.
+
+The further promises were: the same disks resume from their newest common snapshot; a corrupt, stale or
+missing snapshot only costs a replay; no snapshot contains a step that read a corrupt replica; the first
+commit after a loss survives any two more; and an agent that gets SIGTERM while it starts hands over its files.
+
+| | Finding | How it showed | State |
+|---|---|---|---|
+| 14 | If one more host was ready at a restart, the job waited for the member with the snapshot, then planned for all hosts and so discarded every snapshot | On separate machines: ten members had step 443, and eleven started at 417. No check failed; it showed in a timeline | Fixed: the members resume first. `restart_with_new_host` fails without the fix |
+| 15 | That fix also deferred a join for which training had just stopped, because heartbeats still named the snapshot that the stop's commit had replaced | 7 wasted stops in a row with the handler's estimate of 20 s per snapshot, and one without it | Fixed: only a restart defers a join. The scenario counts the stops |
+
+By design, a new host still displaces a snapshot that saves less time than its join would take.
+
+### Checks that were wrong
+
+| Report | Cause | Replacement |
+|---|---|---|
+| Fencing, seed 904: a hung worker survived | A join that was planned before the worker stopped started after it, and was taken for the rollback. The check ran after 2.8 s, before the host timeout | It waits for a generation that is planned after the stop |
+| The injected prefetch bug was caught as P5, not P4 | The job resumed at step 98 of 101, so the shifted reader met the partial batch and every generation failed | Near an epoch's end, it shifts by an epoch |
+| P5: no join within 150 s, after the fix of finding 14 | The handler valued snapshots at 20 s even if none existed | It values only those that exist. That exposed finding 15 |
+
+### Separate machines
+
+Eleven virtual machines of 1 core ran three jobs of 36 MB of weights, and a twelfth ran etcd and
+SeaweedFS. Each job drew a fault every 19 or 21 s, without waiting for the previous recovery.
+
+| Job | Settings |
+|---|---|
+| Pooled | Row shards on the grid with 7 to 11 hosts, Adam, parity, 2 workers |
+| Relocation | 8 members, 2 spares and a dedicated coordinator, `exchange_bits = 12`, `pre_images = true` |
+| S3 | `commit.url`, the grid with deduplication, hot rows, early replies, `exchange_bits = 16`, a spare |
+
+All took a local snapshot every second. The handler made every join request commits, except on `7567083`,
+and made the first two jobs wait for restarts. Beside them, a short job on five machines exported to S3
+every 110 s, with a fault in its final evaluation or export. S3 was suspended or refused connections for
+25 s in every 120 s.
+
+| | `7567083`, `0d2e3a0` | `61d5249` |
+|---|---|---|
+| Drawn faults, with second faults | 230 | 196 |
+| Power loss on one machine, on three, and on all | 2, 0, 3 | 1, 1, 3 |
+| S3 outages | 12 | 11 |
+| Generations; resumed from local snapshots | 171; 18 | 163; 25 |
+| Stragglers acted on | 1 | 5 |
+| Commits, all with the reference's digest and sample count | 242 | 291 |
+| Exports with the reference's digest | 13 | 12, which also passed `verify` |
+| Longest time between two commits | 171 s | 118 s |
+
+The second pass had 30 restarts of 1 to 11 agents, of which 8 had corrupt and 7 stale snapshot files, and
+5 more faults during the resume. Five times, two disks were lost and two more right after the first commit.
+The S3 job lost all disks five times. The longest gaps are overlapping faults: a restart of all 33 agents
+takes about 45 s on one core each. These runs say nothing about recovery times.
+
+No agent printed a traceback. One that started on a full disk without a state directory exited with
+status 75 and named the file, six times, until space was freed.
+
+### One machine
+
+The runs shared 32 cores with other work, at a load of 5 to 180.
+
+| Jobs | `7567083`, `0d2e3a0`: jobs, faults, commits | `61d5249` |
+|---|---|---|
+| Random with `--features`, seeds from 901 and from 1001 | 13, 311, 2,049 | 14, 336, 2,359 |
+| Repairs, in the first pass mixed with the other directed scenarios | 8, 261, 1,121 | 2, 32, 53 |
+| Joins | 3, 75, 878 | 3, 54, 645 |
+| Snapshots | 3, 40, 71 | 2, 29, 70 |
+| The grid on 10 hosts | 2, 36, 477 | 2, 36, 503 |
+| Bursts of killed workers | | 7, 126, 118 |
+| Flipped replica bits, three lost hosts, pair partitions | | 3, 39, 137 |
+| Workers of `train` killed while running, without a fault handler | 4, 487, 471 | 2, 105, 102 |
+
+- After 20 repairs, all hosts lost power and the commit was restored without each pair of the remaining
+  disks. That is stricter than losing one random pair, and takes seconds.
+- The suite's steps are short, so its random kills probably meet idle workers. The last row used rows of
+  128 and 256 floats, and waited until a worker was runnable. About 564 of those 592 kills kept all rows in
+  memory. That script and those of the separate machines are not kept.
+- `pytest tests/fault_injection` passed on `61d5249`, with all five injected bugs caught.
+
 ## Not covered
 
-Clock skew, TLS, warm starts, an export on separate machines, and an injected bug in the metadata
+Clock skew, TLS, warm starts, and an injected bug in the metadata
 store's comparisons. The campaign itself has no spares and no S3. For 0.3.0, neither the whole of
 `check_faults.sh` nor this check on separate machines was run.
 
-For 0.4.0, the check had at most 9 hosts, small tables and no invalid rows. It did not run the injected
-bugs or `check_faults.sh` as a whole, and did not record whether a micro-batch was passed between hosts
-at a fault. No SIGTERM arrived before an agent had installed its handler. By reading, such an agent exits
-without a hand-over.
+For 0.4.0, the checks had at most 11 hosts, small tables and no invalid rows, so they never reached the
+probes and heartbeat relays of large clusters. They did not run `check_faults.sh` as a whole, and did not record
+whether a micro-batch was passed between hosts at a fault. A plan change without a change of hosts was not
+forced. On separate machines, `61d5249` met no etcd fault, no partition of whole machines and no destroyed
+machine: disks were deleted, and partitions cut one job's ports.
