@@ -2,8 +2,14 @@
 
 Each archive has a job of 6 steps, and the results of its release for
 `train job.toml --hosts 4 --state-dir state --output model --set training.max_steps=3`.
-That of 0.3.0 also has `final-model` from `reference`, the serving export `serving` of `model`, and
-`serving-update` from it to `final-model`. Never regenerate an archive.
+Those from 0.3.0 on also have `final-model` from `reference`, the serving export `serving` of
+`model`, and `serving-update` from it to `final-model`. That of 0.4.0 adds:
+
+- `commits` and `url-state`, from the same command on 2 hosts with `commit.url = "commits"`;
+- `nights`, an output with that export and two warm starts, of which `rollback` withdrew the last;
+- `custom-state` and `custom-model` of `custom.toml`, whose model has buffers and constants.
+
+Never regenerate an archive.
 """
 
 import contextlib
@@ -25,18 +31,26 @@ COMMITTED_DIGESTS = {
     "0.1.0": "dafaa21d0d31135e",
     "0.2.0": "97d8df865a53844d",
     "0.3.0": "97d8df865a53844d",
+    "0.4.0": "97d8df865a53844d",
 }
 # The results of each release's `reference` command.
 FINAL_DIGESTS = {
     "0.1.0": "3651aee8d61dd899",
     "0.2.0": "b1f8b27390530d44",
     "0.3.0": "b1f8b27390530d44",
+    "0.4.0": "b1f8b27390530d44",
 }
 # The result of 0.3.0's `reference` command with `warm_start.path = "model"`.
 WARM_START_DIGEST = "fc0463e51fa515fe"
 # Of the first four samples, at steps 3 and 6.
 COMMITTED_SCORES = [0.39128593, 0.38693476, 0.39128593, 0.39100283]
 FINAL_SCORES = [0.39321500, 0.38727236, 0.39284623, 0.39307648]
+CUSTOM_SCORES = [0.47972259, 0.45716134, 0.46660870, 0.50536495]
+NIGHT_STATES = {
+    "5c1651d79378bcd1": "published",
+    "97d8df865a53844d": "kept",
+    "d503f1d212d2d2e1": "withdrawn",
+}
 
 
 @pytest.fixture(params=COMMITTED_DIGESTS)
@@ -69,7 +83,7 @@ def test_training_resumes_from_the_commit(release, version, lost_hosts):
     assert release.read_events("training_started")[-1]["step"] == 3
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0"])
 def test_export_predicts_the_scores_of_its_release(release):
     samples = pq.read_table(release.directory / "train")
     scores = shardembed.load_model(release.output_directory).predict(samples)
@@ -100,7 +114,7 @@ def test_export_is_a_warm_start(release, version):
     assert restored["model_digest"] == COMMITTED_DIGESTS[version]
 
 
-@pytest.mark.parametrize("version", ["0.3.0"])
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
 @pytest.mark.parametrize("is_update_new", [False, True])
 def test_serving_export_loads_and_accepts_updates(release, is_update_new):
     base, update = release.directory / "serving", release.directory / "serving-update"
@@ -113,3 +127,37 @@ def test_serving_export_loads_and_accepts_updates(release, is_update_new):
     assert model.predict(request) == pytest.approx(COMMITTED_SCORES)
     model.apply_update(update)
     assert model.predict(request) == pytest.approx(FINAL_SCORES)
+
+
+@pytest.mark.parametrize("version", ["0.4.0"])
+@pytest.mark.parametrize("state_name", ["url-state", "new-state"])
+def test_training_resumes_from_the_commit_url(release, version, state_name):
+    shutil.rmtree(release.output_directory)
+    release.state_directory = release.directory / state_name
+    summary = release.start_train(2, "--set", "commit.url=commits").get_summary()
+    assert (summary["committed_step"], summary["model_digest"]) == (6, FINAL_DIGESTS[version])
+    assert release.read_events("training_started")[-1]["step"] == 3
+
+
+@pytest.mark.parametrize("version", ["0.4.0"])
+def test_history_of_an_output_is_listed_and_rolled_back(release):
+    output = release.directory / "nights"
+    exports = release.start_command("rollback", output, "--list").get_summary()["exports"]
+    assert {export["model_digest"]: export["state"] for export in exports} == NIGHT_STATES
+    for export in reversed(exports):
+        command = release.start_command("rollback", output, "--to", export["export_id"])
+        assert command.get_summary()["model_digest"] == export["model_digest"]
+        result = release.start_command("verify", output, "--json").get_summary()
+        assert result["model_digest"] == export["model_digest"]
+
+
+@pytest.mark.parametrize("version", ["0.4.0"])
+def test_model_with_buffers_and_constants_scores_and_resumes(release):
+    release.job_path = release.directory / "custom.toml"
+    release.state_directory = release.directory / "custom-state"
+    release.output_directory = release.directory / "custom-model"
+    samples = pq.read_table(release.directory / "train")
+    scores = shardembed.load_model(release.output_directory).predict(samples)
+    assert scores[:4] == pytest.approx(CUSTOM_SCORES)
+    assert release.start_train(2).get_summary()["committed_step"] == 6
+    assert release.read_events("training_started")[-1]["step"] == 3
