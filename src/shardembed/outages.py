@@ -9,13 +9,24 @@ import time
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
-from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+from shardembed.errors import InvalidJobError, PeerError, RecoverableError, ShardembedError
 
-OUTAGE_ERROR_NUMBERS = (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
+OUTAGE_ERROR_NUMBERS = (errno.EIO, errno.EREMOTEIO, errno.ESTALE, errno.ETIMEDOUT)
+# A network or FUSE file system has lost its server. A socket to another host reports these too.
+CONNECTION_ERROR_NUMBERS = (
+    errno.ENOTCONN,
+    errno.ECONNABORTED,
+    errno.ECONNRESET,
+    errno.EHOSTDOWN,
+    errno.EHOSTUNREACH,
+    errno.ENETDOWN,
+    errno.ENETUNREACH,
+)
+OUTAGE_HTTP_STATUSES = (408, 429, *range(500, 600))
 # Arrow reports the error type of the AWS SDK only in its message.
 S3_OUTAGE_PATTERN = re.compile(
     r"AWS Error (NETWORK_CONNECTION|REQUEST_TIMEOUT|SLOW_DOWN|THROTTLING|SERVICE_UNAVAILABLE"
-    r"|INTERNAL_FAILURE|UNKNOWN \(HTTP status (5\d\d|429)\))"
+    rf"|INTERNAL_FAILURE|UNKNOWN \(HTTP status ({'|'.join(map(str, OUTAGE_HTTP_STATUSES))})\))"
 )
 # Arrow reports these as network errors: curl cannot verify the certificate, or read the CA file.
 CERTIFICATE_ERROR_PATTERN = re.compile(r"curlCode: (60|77)\b")
@@ -44,8 +55,11 @@ def iterate_causes(error: BaseException | None) -> Iterator[BaseException]:
 
 def is_outage(error: BaseException) -> bool:
     """Return whether `error` was caused by storage that is unreachable or overloaded."""
+    error_numbers: tuple[int, ...] = OUTAGE_ERROR_NUMBERS
+    if not any(isinstance(cause, PeerError) for cause in iterate_causes(error)):
+        error_numbers += CONNECTION_ERROR_NUMBERS
     return any(
-        getattr(cause, "errno", None) in OUTAGE_ERROR_NUMBERS
+        getattr(cause, "errno", None) in error_numbers
         or (
             S3_OUTAGE_PATTERN.search(str(cause))
             and not CERTIFICATE_ERROR_PATTERN.search(str(cause))

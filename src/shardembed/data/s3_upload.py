@@ -25,6 +25,7 @@ from shardembed.data.filesystem import (
     S3_REQUEST_TIMEOUT_SECONDS,
     get_s3_endpoint,
 )
+from shardembed.outages import OUTAGE_HTTP_STATUSES
 
 MIN_PART_BYTES = 10 * 2**20
 MAX_PART_BYTES = 5 * 2**30
@@ -87,7 +88,7 @@ def translate_client_errors() -> Iterator[None]:
             raise FileNotFoundError(str(error)) from error
         status = error.response["ResponseMetadata"]["HTTPStatusCode"]
         is_timeout = error.response["Error"].get("Code") == "RequestTimeout"
-        if status >= 500 or status == 429 or is_timeout:
+        if status in OUTAGE_HTTP_STATUSES or is_timeout:
             raise OSError(errno.EIO, f"AWS Error: {error}") from error
         raise OSError(str(error)) from error
     except botocore.exceptions.BotoCoreError as error:
