@@ -29,11 +29,18 @@ def format_value(value: object) -> str:
     return text if len(text) <= MAX_SHOWN_VALUE_LENGTH else f"{text[:MAX_SHOWN_VALUE_LENGTH]}..."
 
 
+def format_element(values: pa.Array, index: int) -> str:
+    try:
+        return format_value(values[index].as_py())
+    except UnicodeDecodeError as error:
+        return format_value(error.object)
+
+
 def reject_values(values: pa.Array, is_invalid: pa.BooleanArray, problem: str) -> None:
     """Raise InvalidValueError for the first of `values` that `is_invalid` selects."""
     if is_invalid.true_count:
         index = pc.index(is_invalid, True).as_py()
-        raise InvalidValueError(index, f"{format_value(values[index].as_py())} {problem}")
+        raise InvalidValueError(index, f"{format_element(values, index)} {problem}")
 
 
 def is_list(data_type: pa.DataType) -> bool:
@@ -87,16 +94,31 @@ def cast_values(values: pa.Array, data_type: pa.DataType, problem: str) -> pa.Ar
             start = middle
         except pa.ArrowInvalid:
             stop = middle
-    raise InvalidValueError(start, f"{format_value(values[start].as_py())} {problem}")
+    raise InvalidValueError(start, f"{format_element(values, start)} {problem}")
 
 
 def convert_text(values: pa.Array) -> pa.Array:
     return cast_values(values, pa.large_string(), "is not UTF-8 text. Save the file as UTF-8")
 
 
+def trim_text(text: pa.Array) -> pa.Array:
+    """Remove surrounding whitespace, also from strings that are not UTF-8.
+
+    Parquet writers do not validate strings. The kernels hash such a string as its bytes when they
+    read it in place, so rejecting it here would make the result depend on the other rows.
+    """
+    try:
+        return pc.utf8_trim_whitespace(text)
+    except pa.ArrowInvalid:
+        codec = ("utf-8", "surrogateescape")
+        values = text.cast(pa.large_binary()).to_pylist()
+        values = [value and value.decode(*codec).strip().encode(*codec) for value in values]
+        return pa.array(values, pa.large_binary()).view(pa.large_string())
+
+
 def normalize_text(values: pa.Array) -> pa.Array:
     """Remove surrounding whitespace, and replace null markers by null."""
-    text = pc.utf8_trim_whitespace(convert_text(values))
+    text = trim_text(convert_text(values))
     return pc.if_else(pc.is_in(text, NULL_MARKERS), None, text)
 
 

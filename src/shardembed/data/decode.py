@@ -146,7 +146,11 @@ def get_integer_format(data_type: pa.DataType) -> int:
     """Return the format of the integers, or of the list or string offsets, of `data_type`."""
     if pa.types.is_integer(data_type):
         return data_type.byte_width * (-1 if pa.types.is_signed_integer(data_type) else 1)
-    return -4 if pa.types.is_list(data_type) or data_type == pa.string() else -8
+    if pa.types.is_list(data_type) or data_type == pa.string():
+        return -4
+    if pa.types.is_large_list(data_type) or data_type == pa.large_string():
+        return -8
+    raise TypeError(f"The kernels cannot read the buffers of {data_type}.")
 
 
 class SampleDecoder:
@@ -173,6 +177,8 @@ class SampleDecoder:
         self.converted_names: set[str] = set()
         self.plan: SchemaPlan | None = None
         self.descriptors: NDArray | None = None
+        # The schema after the conversions, whose result types depend on the values.
+        self.described_schema: pa.Schema | None = None
 
     def decode(self, rows: RawRows) -> SampleBatch:
         """Raise InvalidInputError with the file, row, column and value of an invalid entry."""
@@ -193,8 +199,9 @@ class SampleDecoder:
             ]
             names = [*schema.names, *(name for name, _ in plan.conversions)]
             batch = pa.record_batch([*batch.columns, *arrays], names)
-        if self.descriptors is None:
+        if self.descriptors is None or not batch.schema.equals(self.described_schema):
             self.descriptors = self.describe_features(batch.schema, plan.feature_indices)
+            self.described_schema = batch.schema
         numbers = self.decode_numbers(rows)
         if bags := self.decode_bags(rows, batch, self.descriptors):
             return SampleBatch(*numbers, *bags)

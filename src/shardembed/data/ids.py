@@ -57,7 +57,7 @@ def convert_ids(values: pa.Array, table: TableConfig, na_is_null: bool) -> pa.Ar
     elif columns.is_binary(values.type):
         values = values.cast(pa.large_binary())
         return parse_strings(values, pc.equal(pc.binary_length(values), 0), table.hash, True)
-    text = pc.utf8_trim_whitespace(columns.convert_text(values))
+    text = columns.trim_text(columns.convert_text(values))
     is_verbatim = table.hash and bool(table.verbatim_ids)
     markers = HASHED_NULL_MARKERS if table.hash and not na_is_null else columns.NULL_MARKERS
     is_null = pc.equal(text, "") if is_verbatim else pc.is_in(text, markers)

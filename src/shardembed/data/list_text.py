@@ -44,7 +44,7 @@ def split_text(values: pa.Array, separator: str | None) -> pa.Array:
     values = columns.unwrap_values(values)
     if separator is None or not columns.is_any_string(values.type):
         return values
-    text, is_enclosed = remove_enclosures(pc.utf8_trim_whitespace(columns.convert_text(values)))
+    text, is_enclosed = remove_enclosures(columns.trim_text(columns.convert_text(values)))
     is_truncated = pc.match_substring_regex(text, r"^\[[^\]]*\.\.\.$")
     columns.reject_values(text, is_truncated, TRUNCATION_PROBLEM)
     text = pc.if_else(pc.equal(text, ""), None, text)
@@ -71,6 +71,11 @@ def build_numeric_list_pattern(separator: str) -> str:
     return rf"^{NUMBER}(?:\s*\x{ord(separator):02x}\s*{NUMBER})*$"
 
 
+def remove_outer_bytes(text: pa.Array) -> pa.Array:
+    """Remove ASCII brackets or quotes. Slicing by character fails if any string is not UTF-8."""
+    return pc.binary_slice(text.cast(pa.large_binary()), 1, -1).view(pa.large_string())
+
+
 def remove_enclosures(text: pa.Array) -> tuple[pa.Array, pa.BooleanArray]:
     """Return `text` without the brackets and constructors of lists, and which values had them."""
     is_enclosed = pc.or_(
@@ -82,7 +87,7 @@ def remove_enclosures(text: pa.Array) -> tuple[pa.Array, pa.BooleanArray]:
     is_candidate = pc.and_not(pc.or_(pc.ends_with(text, ")"), pc.ends_with(text, "]")), is_enclosed)
     content = text
     if is_enclosed.true_count:
-        content = pc.if_else(is_enclosed, pc.utf8_slice_codeunits(text, 1, -1), text)
+        content = pc.if_else(is_enclosed, remove_outer_bytes(text), text)
     if is_candidate.true_count:
         is_call = pc.match_substring_regex(text, ENCLOSURE_PATTERN)
         arguments = pc.replace_substring_regex(text, ENCLOSURE_PATTERN, r"\1\2\3")
@@ -94,10 +99,10 @@ def remove_enclosures(text: pa.Array) -> tuple[pa.Array, pa.BooleanArray]:
 
 def unquote_elements(elements: pa.Array) -> pa.Array:
     """Remove the quotes of list elements. Raise InvalidValueError for an ambiguous element."""
-    elements = pc.utf8_trim_whitespace(elements)
+    elements = columns.trim_text(elements)
     elements = pc.replace_substring_regex(elements, NUMPY_SCALAR_PATTERN, r"\1\2")
     is_quoted = pc.match_substring_regex(elements, QUOTED_ELEMENT_PATTERN)
     unquoted = pc.if_else(is_quoted, None, elements)
     for pattern, problem in ELEMENT_PROBLEMS.items():
         columns.reject_values(elements, pc.match_substring_regex(unquoted, pattern), problem)
-    return pc.coalesce(unquoted, pc.utf8_slice_codeunits(pc.ascii_ltrim(elements, "ub"), 1, -1))
+    return pc.coalesce(unquoted, remove_outer_bytes(pc.ascii_ltrim(elements, "ub")))

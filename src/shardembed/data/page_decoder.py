@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from shardembed.data.batch import SampleBatch, allocate_array, allocate_bags, slice_batch
@@ -18,7 +17,7 @@ from shardembed.data.decode import RawRows, SampleDecoder, append_nested_columns
 from shardembed.data.kernels import parquet_pages
 from shardembed.data.kernels.snappy import SLACK_BYTES
 from shardembed.data.nested import select_leaves
-from shardembed.data.parquet import ParquetSource
+from shardembed.data.parquet import ParquetLayout, ParquetSource
 from shardembed.errors import InvalidInputError
 from shardembed.outages import is_outage
 
@@ -36,7 +35,7 @@ MAX_REMOTE_READ_COUNT = 4
 
 
 class ColumnPlan(NamedTuple):
-    """The leaf columns that a job reads from files of one schema."""
+    """The leaf columns that a job reads from files of one layout."""
 
     number_leaves: list[int]
     feature_leaves: list[int]
@@ -51,7 +50,7 @@ def plan_columns(decoder: SampleDecoder, source: ParquetSource) -> ColumnPlan | 
     indices = [schema.get_field_index(feature.name) for feature in job.features]
     if decoder.weighted_features or not decoder.number_names or min(indices) < 0:
         return None
-    paths = source.create_arrow_reader(pa.BufferReader(b"")).column_paths
+    paths = source.layout.column_paths
     leaves = {path[0]: index for index, path in enumerate(paths)}
     feature_leaves, columns = [leaves[feature.name] for feature in job.features], []
     for index, column in zip(
@@ -116,7 +115,7 @@ class PageDecoder:
 
     def __init__(self, decoder: SampleDecoder) -> None:
         self._decoder = decoder
-        self._schema: pq.ParquetSchema | None = None
+        self._layout: ParquetLayout | None = None
         self._plan: ColumnPlan | None = None
         # A declined row group may be read twice, so consecutive failures back off exponentially.
         self._failure_count = self._skip_count = 0
@@ -142,8 +141,8 @@ class PageDecoder:
             return None
         batch = None
         with contextlib.suppress(InvalidInputError):
-            if self._schema is None or not self._schema.equals(source.parquet_schema):
-                self._schema, self._plan = source.parquet_schema, None
+            if self._layout != source.layout:
+                self._layout, self._plan = source.layout, None
                 self._plan = plan_columns(self._decoder, source)
             if self._plan:
                 batch = self._decode_columns(source, self._plan, group, row_count)

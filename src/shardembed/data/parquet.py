@@ -5,6 +5,7 @@ import collections
 import functools
 import itertools
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -38,6 +39,15 @@ HASH_READ_BYTES = 8 << 20
 MAX_HASHED_GAP_BYTES = 256 << 10
 
 
+class ParquetLayout(NamedTuple):
+    """All that a plan for reading the columns of a file depends on."""
+
+    # `ParquetSchema.equals` ignores the names above a leaf, and all lists call theirs "element".
+    column_paths: list[list[str]]
+    parquet_schema: pq.ParquetSchema
+    arrow_schema: pa.Schema
+
+
 class ParquetSource:
     """The footer of a Parquet file. The file is open only during a read."""
 
@@ -52,6 +62,11 @@ class ParquetSource:
         # `metadata.schema` creates a reference cycle, which retains the footer until a full garbage
         # collection.
         self.parquet_schema = pq.ParquetSchema(self.metadata)
+        self.layout = ParquetLayout(
+            self.create_arrow_reader(pa.BufferReader(b"")).column_paths,
+            self.parquet_schema,
+            self.parquet_schema.to_arrow_schema(),
+        )
         groups = [self.metadata.row_group(index) for index in range(self.metadata.num_row_groups)]
         self.group_starts = list(
             itertools.accumulate((group.num_rows for group in groups), initial=0)
@@ -71,7 +86,7 @@ class ParquetSource:
         return file.read_at(length, self.size - length)
 
     def get_schema(self) -> pa.Schema:
-        return self.parquet_schema.to_arrow_schema()
+        return self.layout.arrow_schema
 
     def get_extent_row_counts(self) -> list[int]:
         row_counts = []
@@ -192,18 +207,17 @@ def parse_footer(url: str, footer: bytes) -> pq.FileMetaData:
 
 
 class LeafSelector:
-    """Finds the leaf indices of columns, once for consecutive files of the same schema."""
+    """Finds the leaf indices of columns, once for consecutive files of the same paths."""
 
     def __init__(self, column_names: list[str]) -> None:
         self.column_names = set(column_names)
-        self.cached: tuple[pq.ParquetSchema, list[int]] | None = None
+        self.cached: tuple[list[list[str]], list[int]] | None = None
 
     def select_leaves(self, source: ParquetSource) -> list[int]:
         cached = self.cached  # Other threads may replace it.
-        if cached is None or not cached[0].equals(source.parquet_schema):
-            paths = source.create_arrow_reader(pa.BufferReader(b"")).column_paths
-            leaves = nested.select_leaves(self.column_names, paths)
-            self.cached = cached = (source.parquet_schema, leaves)
+        paths = source.layout.column_paths
+        if cached is None or cached[0] != paths:
+            self.cached = cached = (paths, nested.select_leaves(self.column_names, paths))
         return cached[1]
 
 
