@@ -26,3 +26,22 @@ def test_commits_are_private_and_no_file_has_the_secret_of_a_url(harness, tmp_pa
     assert {path.stat().st_mode & 0o007 for path in (tmp_path / "shared").iterdir()} == {0}
     files = [path for path in tmp_path.rglob("*") if path.is_file()]
     assert [path for path in files if b"test-secret" in path.read_bytes()] == []
+
+
+def test_no_file_or_stream_has_the_secret_of_a_warm_start_or_an_output(harness, tmp_path):
+    url = f"file://{harness.output_directory}?sv=1&sig=test-secret"
+    harness.write_job(4)
+    harness.start_command("reference", harness.job_path, "--output", url).wait_for_exit()
+    options = (f"--set=warm_start.path={url}", "--set=seed=2")
+    assert (
+        "Warm start from"
+        in harness.start_command("validate", harness.job_path, *options).wait_for_exit().stdout
+    )
+    options += ("--output", url, "--set=export.max_log_loss_increase=off")
+    assert harness.start_train(1, *options).get_summary()["warm_start_report"]
+    # These name the output in their messages.
+    harness.start_command("rollback", url).wait_for_exit()
+    harness.start_train(1, *options).wait_for_exit()
+    harness.start_command("reference", harness.job_path, *options).wait_for_exit()
+    files = [path for path in tmp_path.rglob("*") if path.is_file()]
+    assert [path for path in files if b"test-secret" in path.read_bytes()] == []

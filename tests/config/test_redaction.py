@@ -1,8 +1,12 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
-from shardembed.config.redaction import encode_redacted_json, redact_text
+from shardembed.config.job import CommitConfig, WarmStartConfig
+from shardembed.config.loader import load_job
+from shardembed.config.redaction import encode_redacted_json, redact_job, redact_text
+from tests.support.jobs import write_job
 
 
 @pytest.mark.parametrize(
@@ -20,3 +24,26 @@ from shardembed.config.redaction import encode_redacted_json, redact_text
 def test_only_credentials_are_removed(text, expected):
     assert redact_text(text) == redact_text(expected) == expected
     assert json.loads(encode_redacted_json([text, "a@b"])) == [expected, "a@b"]
+
+
+@pytest.mark.parametrize(
+    "text", ["device=ios&signed_in=true", "?key=1", "s3://bucket/a: no column device=ios&key=1"]
+)
+def test_text_outside_the_query_of_a_url_is_unchanged(text):
+    assert redact_text(text) == text
+
+
+def test_query_after_a_path_with_spaces_is_redacted():
+    assert redact_text("file:///my data/a?v=1&sig=2 b") == "file:///my data/a?v=1&sig=REDACTED b"
+
+
+def test_only_the_urls_of_a_job_are_redacted(tmp_path):
+    url, column = "file:///data?token=secret", "referrer=https://user@host/?key=1"
+    job = load_job(write_job(tmp_path))
+    data = replace(job.data, train=(url, "/a?key=1"), eval=url, dense_features=(column,))
+    job = replace(
+        job, data=data, commit=CommitConfig(url=url), warm_start=WarmStartConfig(path=url)
+    )
+    redacted = redact_job(job)
+    assert "secret" not in repr(redacted)
+    assert (redacted.data.train[1], redacted.data.dense_features) == ("/a?key=1", (column,))

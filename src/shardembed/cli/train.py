@@ -23,6 +23,7 @@ from shardembed.cli.options import (
     WorkersPerHostOption,
 )
 from shardembed.cluster.common.settings import DEFAULT_TIMEOUTS, Timeouts
+from shardembed.errors import RESUMABLE_EXIT_STATUS
 from shardembed.telemetry.outcome import Outcome
 
 RESTART_ADVICE = "Run the same command again to resume."
@@ -42,7 +43,12 @@ def report_outcome(outcome: Outcome, resume_advice: str = RESTART_ADVICE) -> int
     elif outcome.message:
         advice = resume_advice if summary.stop_reason == "stopped" else RESTART_ADVICE
         error_console.print(f"{outcome.message} {advice}")
-    print_json(summary)
+    try:
+        print_json(summary)
+    except OSError as error:
+        sys.stdout = None  # Python would try to flush it again at exit, and exit with 120.
+        error_console.print(f"Cannot print the summary: {error}. Run the same command again.")
+        return outcome.exit_status or RESUMABLE_EXIT_STATUS
     return outcome.exit_status
 
 

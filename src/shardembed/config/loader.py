@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shardembed.config.job import Job, OptimizersConfig, TableConfig
+from shardembed.config.paths import map_paths
 from shardembed.config.stored_job import REMOVED_SETTINGS, find_sections
 from shardembed.config.suggestions import suggest_name
 from shardembed.config.validation import check_keys, describe_schema_error, validate_job
@@ -181,15 +182,5 @@ def resolve_path(path: str, base_directory: str) -> str:
 
 
 def resolve_paths(job: Job, base_directory: str) -> Job:
-    def resolve(paths: Any) -> Any:
-        if isinstance(paths, tuple):
-            return tuple(map(resolve, paths))
-        return paths and resolve_path(paths, base_directory)
-
-    return replace(
-        job,
-        base_directory=base_directory,
-        data=replace(job.data, train=resolve(job.data.train), eval=resolve(job.data.eval)),
-        commit=replace(job.commit, url=resolve(job.commit.url)),
-        warm_start=job.warm_start and replace(job.warm_start, path=resolve(job.warm_start.path)),
-    )
+    job = replace(job, base_directory=base_directory)
+    return map_paths(job, lambda path: resolve_path(path, base_directory))

@@ -1,10 +1,13 @@
 """Removes the credentials in URLs from text and jobs that are stored or printed."""
 
 import re
+from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from shardembed.config.job import Job
+from shardembed.config.paths import map_paths
 
 # No match contains a quote or a backslash, so redacted JSON stays valid.
 USER_INFO_PATTERN = re.compile(
@@ -14,20 +17,39 @@ USER_INFO_PATTERN = re.compile(
     )@""",
     re.VERBOSE,
 )
+# A URL up to the start of its query, and the query. Its path may contain spaces.
+QUERY_PATTERN = re.compile(r"""(://[^"\\\n?]*)(\?[^\s"'\\]*)?""")
 QUERY_SECRET_PATTERN = re.compile(
     r"""([?&][\w-]*(?:sig|token|key|secret|password|credential)[\w-]*=)[^\s"'\\&]+""", re.IGNORECASE
 )
 
 
+def redact_query(match: re.Match[str]) -> str:
+    return match[1] + QUERY_SECRET_PATTERN.sub(r"\1REDACTED", match[2] or "")
+
+
 def redact_text(text: str) -> str:
-    return QUERY_SECRET_PATTERN.sub(r"\1REDACTED", USER_INFO_PATTERN.sub("", text))
+    return QUERY_PATTERN.sub(redact_query, USER_INFO_PATTERN.sub("", text))
 
 
 def encode_redacted_json(value: object) -> bytes:
     return redact_text(msgspec.json.encode(value).decode()).encode()
 
 
+def redact_strings(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: redact_strings(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return list(map(redact_strings, value))
+    return redact_text(value) if isinstance(value, str) else value
+
+
 def redact_job(job: Job) -> Job:
     """`[model]` is kept as it is, because its `kwargs` are needed to build the model again."""
-    redacted = msgspec.json.decode(encode_redacted_json(job), type=Job)
-    return msgspec.structs.replace(redacted, model=job.model)
+    return map_paths(job, redact_text)
+
+
+def redact_exported_job(job: Job) -> Job:
+    """An export is copied to serving machines, so the URLs in `model.kwargs` are redacted too."""
+    model = replace(job.model, kwargs=redact_strings(job.model.kwargs))
+    return replace(redact_job(job), model=model)

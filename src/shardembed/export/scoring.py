@@ -201,7 +201,8 @@ def score_files(
 ) -> Iterator[ScoredRows]:
     """Yield the results for all input rows in order. This sets the environment of the workers."""
     job, listing, patterns = listed or list_input(request)
-    os.environ.update(get_worker_environment(job))
+    # The server is `python -c`, which would import modules from the working directory.
+    os.environ.update(get_worker_environment(job), PYTHONSAFEPATH="1")
     # The server imports PyTorch once for all workers, while this process verifies the export.
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([__name__, "shardembed.models.runner"])

@@ -10,6 +10,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job, TableConfig
+from shardembed.config.redaction import redact_text
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
@@ -150,7 +151,7 @@ class WarmStart:
                 f"warm_start.path: no table or tensor of {self._directory.url} matches the job"
             )
         self.export_id = self._index.export_id
-        self.report = WarmStartReport(self._directory.url, self.export_id, tuple(entries))
+        self.report = WarmStartReport(redact_text(self.url), self.export_id, tuple(entries))
 
     @cached_property
     def adam_step_offsets(self) -> tuple[int, ...]:

@@ -8,12 +8,11 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor, as_completed
 
-import msgspec
 import safetensors.numpy
 
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
-from shardembed.config.redaction import encode_redacted_json
+from shardembed.config.redaction import redact_exported_job
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
@@ -190,7 +189,7 @@ def publish_export(
             created_at=datetime.datetime.now(datetime.UTC).isoformat(timespec="seconds"),
             summary=summary.build_document(),
             progress=progress,
-            job=remove_url_credentials(job),
+            job=redact_exported_job(job),
             tables=tuple(layouts),
             dense_layout=dense_layout,
             dense_file=write_dense_file(directory, export_id, layouts, dense_layout, parts),
@@ -238,8 +237,3 @@ def write_dense_file(
     directory.write_file(file_name, content)
     directory.read_verified(file_name, 0, len(content), info.prefix_checksum)
     return info
-
-
-def remove_url_credentials(job: Job) -> Job:
-    """An export is copied to serving machines, which must not receive the keys in data URLs."""
-    return msgspec.json.decode(encode_redacted_json(job), type=Job)

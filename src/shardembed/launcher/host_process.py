@@ -28,6 +28,7 @@ class LocalHost:
         self._request = request
         self._command = [*command_prefix, sys.executable, "-P", "-m", LaunchRequest.__module__]
         self._connection: socket.socket | None = None
+        self._outcome_descriptor = -1
         self._start_time = 0.0
         self._restart_seconds = MIN_RESTART_SECONDS
         self.name = request.settings.name
@@ -38,6 +39,7 @@ class LocalHost:
 
     def start_agent(self) -> None:
         self._connection, agent_socket = socket.socketpair()
+        self._outcome_descriptor = os.memfd_create("outcome")
         with contextlib.ExitStack() as stack:
             stack.enter_context(agent_socket)
             log: int = subprocess.DEVNULL
@@ -45,7 +47,8 @@ class LocalHost:
                 self.directory.mkdir(exist_ok=True)
                 log = stack.enter_context((self.directory / LOG_FILE_NAME).open("ab")).fileno()
             self.process = subprocess.Popen(
-                self._command,
+                [*self._command, str(self._outcome_descriptor)],
+                pass_fds=[self._outcome_descriptor],
                 stdin=agent_socket.fileno(),
                 stdout=log,
                 stderr=log,
@@ -65,9 +68,10 @@ class LocalHost:
             self._restart_seconds = MIN_RESTART_SECONDS
         self.restart_time = now + self._restart_seconds
         self._restart_seconds = min(2 * self._restart_seconds, MAX_RESTART_SECONDS)
-        with self._connection, contextlib.suppress(OSError, msgspec.DecodeError):
-            self._connection.setblocking(False)
-            return msgspec.json.decode(self._connection.recv(2**20), type=Outcome)
+        self._connection.close()
+        with open(self._outcome_descriptor, "rb") as file, contextlib.suppress(msgspec.DecodeError):
+            file.seek(0)
+            return msgspec.json.decode(file.read(), type=Outcome)
         if exit_status < 0:
             return None
         path = self.directory / LOG_FILE_NAME

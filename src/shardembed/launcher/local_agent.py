@@ -1,4 +1,7 @@
-"""The process of one agent of a local cluster. Its standard input is a socket to the launcher."""
+"""The process of one agent of a local cluster. Its standard input is a socket to the launcher.
+
+Its argument is the descriptor of a file for its outcome, which can exceed the buffer of a socket.
+"""
 
 import os
 import socket
@@ -11,6 +14,7 @@ from msgspec import Struct
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.config.job import Job
 from shardembed.errors import ShardembedError
+from shardembed.telemetry.error_stream import install_error_stream
 from shardembed.telemetry.outcome import build_error_outcome
 
 
@@ -29,6 +33,7 @@ def exit_with_launcher(connection: socket.socket) -> None:
 
 
 def main() -> None:
+    install_error_stream()
     connection = socket.socket(fileno=os.dup(0))
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     with connection.makefile("rb") as stream:
@@ -46,7 +51,8 @@ def main() -> None:
         )
     except ShardembedError as error:
         outcome = build_error_outcome(error, is_job_ended=False)
-    connection.sendall(msgspec.json.encode(outcome) + b"\n")
+    with open(int(sys.argv[1]), "wb") as outcome_file:
+        outcome_file.write(msgspec.json.encode(outcome))
     sys.stdout.flush()
     os._exit(outcome.exit_status)  # A thread of an aborted generation may still be blocked.
 

@@ -206,6 +206,10 @@ class Launcher:
                     )
                     return Outcome(exit_status=RESUMABLE_EXIT_STATUS, message=message)
 
+    def is_healthy(self) -> bool:
+        """Only a coordinator advances the time of a status. Agents relay it within a timeout."""
+        return time.time() - self.status.time < 2 * self._cluster.timeouts.host_seconds
+
     def _supervise_host(self, host: LocalHost) -> Outcome | None:
         """Return the outcome of the run if the agent of `host` has determined it."""
         if host.process is None:
@@ -284,7 +288,7 @@ def run_local_cluster(
             from shardembed.telemetry.monitoring import MonitoringServer
 
             server = MonitoringServer(
-                cluster.metrics_address, lambda: launcher.status, lambda: launcher.status.time > 0
+                cluster.metrics_address, lambda: launcher.status, launcher.is_healthy
             )
             stack.callback(server.close)
         return launcher.run(stop_requested)

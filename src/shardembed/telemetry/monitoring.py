@@ -1,5 +1,6 @@
 """The HTTP endpoints of an agent: Prometheus metrics at /metrics, and liveness at /healthz."""
 
+import contextlib
 import socket
 import threading
 from collections.abc import Callable, Iterator
@@ -87,6 +88,10 @@ class MonitoringServer:
 
         class Handler(BaseHTTPRequestHandler):
             timeout = REQUEST_TIMEOUT_SECONDS
+
+            def handle(self) -> None:
+                with contextlib.suppress(ConnectionError):  # A TCP health check sends a reset.
+                    super().handle()
 
             def do_GET(self) -> None:
                 path = self.path.partition("?")[0]

@@ -4,7 +4,7 @@ import secrets
 
 import msgspec
 from msgspec import Struct, field
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from shardembed.config.redaction import redact_text
 from shardembed.errors import (
@@ -36,6 +36,9 @@ class Outcome(Struct, frozen=True, kw_only=True):
     # For a completed job, a hash of the job and the output location.
     completed_fingerprint: str = ""
     nonce: str = field(default_factory=lambda: secrets.token_hex(8))
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "message", redact_text(self.message))
 
     @property
     def has_finished_training(self) -> bool:

@@ -7,6 +7,7 @@ from shardembed.checkpoint.format.records import Manifest, decode_record
 from shardembed.cluster.common.identity import JobIdentity
 from shardembed.config.deadline import Deadline
 from shardembed.config.identity import describe_arithmetic
+from shardembed.config.redaction import redact_text
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.export.baseline import Baseline
 from shardembed.export.provenance import Provenance
@@ -40,4 +41,6 @@ def decode_cluster_state(manifest: Manifest) -> ClusterState:
         manifest.cluster_state, ClusterState, "the manifest's cluster state"
     )
     identity = replace(cluster_state.identity, arithmetic=describe_arithmetic(manifest.job))
-    return replace(cluster_state, identity=identity)
+    # Releases before 0.4.1 stored the URL of the warm start with its credentials.
+    report = tuple(map(redact_text, cluster_state.warm_start_report))
+    return replace(cluster_state, identity=identity, warm_start_report=report)
