@@ -13,6 +13,7 @@ import xxhash
 from numba.core.compiler_lock import global_compiler_lock
 
 from shardembed.jit.cache_directory import create_temporary_cache_directory
+from shardembed.jit.cache_files import KernelCache
 from shardembed.jit.cache_locks import KernelUnavailableError, lock_kernel, policy
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -90,18 +91,15 @@ def compile_with_lock(dispatcher: Any, signature: Any) -> Any:
 def kernel(function: Function, releases_gil: bool = True) -> Function:
     """Compile `function` with IEEE semantics, without the GIL, and cache it on disk."""
     dispatcher: Any = numba.njit(nogil=releases_gil, error_model="numpy")(function)
+    # Numba compares only the kernel's own file, so after an upgrade it would load machine code that
+    # inlines an old function or constant of another file.
+    source_hash = hash_inlined_sources(Path(function.__code__.co_filename))
+    source_stamp = source_hash, bool(cast(Any, numba.config).BOUNDSCHECK)
     try:
-        dispatcher.enable_caching()
+        dispatcher._cache = KernelCache(function, source_stamp)
     except RuntimeError:  # Neither the package nor the home directory is writable.
         cast(Any, numba.config).CACHE_DIR = create_temporary_cache_directory()
-        dispatcher.enable_caching()
-    # Numba compares only the kernel's own file, so after an upgrade it would load machine code that
-    # inlines an old function or constant of another file. It has no public setting for this.
-    index_file = dispatcher._cache._cache_file
-    source_hash = hash_inlined_sources(Path(function.__code__.co_filename))
-    index_file._source_stamp = source_hash, bool(cast(Any, numba.config).BOUNDSCHECK)
-    # Only the version is compared before Numba unpickles argument types that may no longer exist.
-    index_file._version = index_file._version, index_file._source_stamp
+        dispatcher._cache = KernelCache(function, source_stamp)
     dispatcher.compile = functools.partial(compile_with_lock, dispatcher)
     return cast(Function, dispatcher)
 
