@@ -176,7 +176,12 @@ def test_dense_sums_are_quantized_and_independent_of_order(tmp_path, options):
             runner.accumulate_dense_gradients(result, [-20] * len(tensors), sums, magnitudes)
         outcomes.append((sums, magnitudes))
     check_equal(*outcomes)
-    assert np.array_equal(np.rint(sums * 2**20), sums * 2**20)
+    # Elements of buffers get finer quantization steps than 2**-20.
+    units = (
+        sums
+        * 2.0 ** np.where(np.arange(len(sums)) < runner.layout.buffer_row_start, 20, 40)[:, None]
+    )
+    assert np.array_equal(np.rint(units), units)
     parts = [
         compute_gradients(runner, *draw_micro_batch(runner, seed=index), 0, index)[2]
         for index in range(4)

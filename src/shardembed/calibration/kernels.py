@@ -18,6 +18,7 @@ from shardembed.engine.kernels.state import TASK_PROGRESS_BYTES
 from shardembed.exchange import sums
 from shardembed.jit.atomics import LOCK_BYTES
 from shardembed.numerics import gradient_exponents, optimizers
+from shardembed.numerics.buffer_exponents import ScaleReports
 from shardembed.numerics.codec import FLOAT32_HEADER
 from shardembed.planner.cluster import NARROW_WIDTH, REFERENCE_WIDTH, KernelTimes, RowTimes
 from shardembed.storage.pre_image_kernels import PRE_IMAGE_LOG
@@ -145,6 +146,7 @@ def build_model_benchmark(context: WorkerContext, vector_rates: Sequence[float])
         initialize_locks(np.zeros((1, LOCK_BYTES), np.uint8)),
         np.zeros((row_count, len(exponents))),
         np.zeros(row_count),
+        ScaleReports.create_zeros(runner.layout.buffer_value_count, row_count),
     )
 
     def time_model() -> list[float]:

@@ -104,6 +104,11 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
         return self.code.raw_labels if self.code else ()
 
     @property
+    def buffer_value_count(self) -> int:
+        """The size of the buffer rows, including their padding."""
+        return (self.constant_row_start - self.buffer_row_start) * DENSE_ROW_WIDTH
+
+    @property
     def tensor_names(self) -> list[str]:
         return [tensor.name for tensor in self.tensors]
 

@@ -6,6 +6,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _NormBase
 
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.errors import InvalidJobError
@@ -177,6 +178,12 @@ class ModuleState:
                     "values are finite and exact in float32 may change"
                 )
         return changes
+
+    def get_min_magnitude(self, name: str) -> float:
+        """Return the magnitude below which the relative error of buffer `name` has no effect."""
+        owner, attribute = self._find_owner(name)
+        is_statistic = isinstance(owner, _NormBase) and attribute in ("running_mean", "running_var")
+        return getattr(owner, "eps", 0.0) if is_statistic else 0.0
 
     def _find_owner(self, name: str) -> tuple[nn.Module, str]:
         path, _, attribute = name.rpartition(".")

@@ -1,5 +1,6 @@
 """Runs the dense model on one micro-batch at a time, with bits that no worker or host affects."""
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -10,10 +11,17 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from shardembed.config.job import Job
+from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
 from shardembed.models.attention import disable_attention_fast_path
-from shardembed.models.compiled import CompiledModel, DenseGradient, add_rounded_gradient
+from shardembed.models.compiled import (
+    LOSSLESS_EXPONENT,
+    CompiledModel,
+    DenseGradient,
+    add_rounded_gradient,
+    compute_gradient_values,
+)
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_module
 from shardembed.models.linear_operands import Operands
@@ -23,6 +31,7 @@ from shardembed.models.module_state import ModuleState, allocate_dense_values
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, report_model_errors
 from shardembed.models.vectors import NO_ROUNDING, PooledVectors, ReusableBuffer
+from shardembed.numerics.buffer_exponents import ScaleReports, round_buffer_changes
 
 NO_VALUES = np.empty(0, np.float32)
 
@@ -148,16 +157,38 @@ class DenseRunner:
         exponents: Sequence[int] | NDArray[np.integer],
         sums: NDArray[np.float64],
         magnitudes: NDArray[np.float64],
+        reports: ScaleReports | None = None,
+        worker_index: int = 0,
         add_gradient: Callable[[DenseGradient, int, NDArray], float] = add_rounded_gradient,
     ) -> None:
         """Add tensor i's gradient or buffer change to `sums`, rounded to `2**exponents[i]`.
 
         `magnitudes[i]` is raised to its largest magnitude before rounding, or infinity for NaN.
+        Small elements of a buffer get finer quantization steps, which `reports` coordinates among
+        the micro-batches of a step. It may be None if there is only one.
         """
+        layout, training = self.layout, self.job.training
+        reports = reports or ScaleReports.create_zeros(layout.buffer_value_count)
         for index, gradient in enumerate(result.dense_gradients):
-            tensor = self.layout.tensors[index]
+            tensor, exponent = layout.tensors[index], int(exponents[index])
             rows = sums[tensor.row_start : tensor.row_stop].reshape(-1)
-            magnitude = add_gradient(gradient, int(exponents[index]), rows)
+            if (start := (tensor.row_start - layout.buffer_row_start) * DENSE_ROW_WIDTH) < 0:
+                magnitude = add_gradient(gradient, exponent, rows)
+            else:
+                changes = compute_gradient_values(gradient)
+                magnitude = float(np.abs(changes).max(initial=0))
+                if not math.isfinite(magnitude):
+                    magnitude = math.inf
+                elif magnitude:
+                    rounded = round_buffer_changes(
+                        changes,
+                        tensor.get_stored_values(self.bound_values),
+                        self._state.get_min_magnitude(tensor.name),
+                        exponent,
+                        -(-training.batch_size // training.micro_batch_size),
+                        reports.select_values(worker_index, start),
+                    )
+                    add_gradient(rounded, LOSSLESS_EXPONENT, rows)
             magnitudes[index] = max(magnitudes[index], magnitude)
 
     def predict_logits(

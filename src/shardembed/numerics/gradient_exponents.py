@@ -22,12 +22,19 @@ from shardembed.errors import NumericError
 TARGET_BOUND_BITS = 44
 MAX_BOUND_BITS = 51
 MIN_BOUND_BITS = 33
+# Mean pooling divides a bag's gradient by its length before the rounding. From this length on, the
+# bound is made wide enough for the quotient of an average sample to keep MIN_MEAN_BITS bits.
+MIN_LONG_MEAN_LENGTH = 1024
+MIN_MEAN_BITS = 16
+WIDE_TARGET_BOUND_BITS = 50
+WIDE_MIN_BOUND_BITS = 48
 
 INITIAL_EXPONENT = -36
 # Every nonzero multiple of the finest quantization step is a normal float32 value.
 MIN_EXPONENT = -100
 
 LOSS_QUANTIZATION_STEP = 2.0**-20
+MAX_EXACT_LOSS_SUM = 2.0**33
 LOSS_AVERAGE_STEP_COUNT = 50
 
 
@@ -48,19 +55,29 @@ def adapt_exponents(
     micro_batch_count: int,
     step: int,
     tensor_names: Sequence[str],
+    sample_count: int = 0,
+    max_mean_length: int = 0,
 ) -> ExponentDecision:
     """Decide whether the sums of `step` are exact and precise enough, and choose new exponents.
 
     `magnitudes[i]` bounds what one micro-batch adds to any element of the sum `i`.
+    `max_mean_length` is the length of the step's longest bag with mean pooling.
     """
     check_finite_magnitudes(magnitudes, step, tensor_names)
     current = np.asarray(exponents, np.int64)
     bounds = magnitudes * micro_batch_count
-    targets = np.maximum(np.frexp(bounds)[1] - TARGET_BOUND_BITS, MIN_EXPONENT)
+    target_bits = np.full(len(bounds), TARGET_BOUND_BITS)
+    min_units = np.full(len(bounds), 2.0**MIN_BOUND_BITS)
+    if max_mean_length >= MIN_LONG_MEAN_LENGTH:
+        required_units = 2.0**MIN_MEAN_BITS * sample_count * max_mean_length
+        min_units[0] = np.clip(required_units, min_units[0], 2.0**WIDE_MIN_BOUND_BITS)
+        if required_units > 2.0 ** (TARGET_BOUND_BITS - 1):
+            target_bits[0] = WIDE_TARGET_BOUND_BITS
+    targets = np.maximum(np.frexp(bounds)[1] - target_bits, MIN_EXPONENT)
     targets = np.where(bounds > 0, targets, current)
     quantization_units = np.ldexp(bounds, -current)
     is_too_fine = quantization_units > 2.0**MAX_BOUND_BITS
-    is_too_coarse = (quantization_units < 2.0**MIN_BOUND_BITS) & (targets < current)
+    is_too_coarse = (quantization_units < min_units) & (targets < current)
     if (is_too_fine | is_too_coarse).any():
         return ExponentDecision(True, tuple(targets.tolist()))
     return ExponentDecision(False, tuple(np.maximum(targets, current - 1).tolist()))
@@ -92,6 +109,9 @@ def advance_progress(
     """Return the progress after one more step of `sample_count` samples."""
     if not math.isfinite(loss_sum):
         raise NumericError(f"step {progress.step}: the loss is {loss_sum}")
+    if abs(loss_sum) >= MAX_EXACT_LOSS_SUM:  # Its last bits depend on the order of the addends.
+        fraction, exponent = math.frexp(loss_sum)
+        loss_sum = math.ldexp(float(np.float32(fraction)), exponent)
     previous_loss = progress.train_loss or 0.0
     step = progress.step + 1
     # Each step is weighted by its samples, so a short last batch does not distort the average.

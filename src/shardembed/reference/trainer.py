@@ -5,6 +5,7 @@ Micro-batches run in order. Threads only pool their inputs, and work on separate
 """
 
 import functools
+import itertools
 import logging
 import math
 import os
@@ -45,11 +46,17 @@ from shardembed.export.writer import check_output, write_export
 from shardembed.models.environment import apply_arithmetic_environment
 from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
+from shardembed.models.step_decision import (
+    AttemptBounds,
+    decide_attempt,
+    find_max_length,
+    list_mean_features,
+)
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
+from shardembed.numerics.buffer_exponents import ScaleReports
 from shardembed.numerics.clipping import compute_clipped_divisor, sum_dense_squares
 from shardembed.numerics.digest import format_digest, hash_rows
 from shardembed.numerics.gradient_exponents import (
-    adapt_exponents,
     advance_progress,
     get_initial_exponents,
     round_loss,
@@ -109,6 +116,8 @@ class ReferenceTrainer:
         self.redo_count = 0
         self._features = build_feature_arrays(job)
         self._dense_sums = np.zeros(self.dense_values.shape)
+        self._scale_reports = ScaleReports.create_zeros(dense_layout.buffer_value_count)
+        self._mean_features = list_mean_features(job)
         self._vector_buffer, self._sum_buffer = ReusableBuffer(), SumBuffer()
         self._executor = ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count()))
         self.warm_start_index: ExportIndex | None = None
@@ -126,10 +135,18 @@ class ReferenceTrainer:
             batch = permute_batch(batch, order)
         lookups = self._find_rows(batch)
         exponents = self.progress.gradient_exponents or get_initial_exponents(len(layout.tensors))
-        while True:
+        max_mean_length = find_max_length(batch, self._mean_features)
+        for is_redo in itertools.chain([False], itertools.repeat(True)):
             loss_sum, magnitudes = self._compute_gradients(batch, lookups, exponents)
-            must_redo, exponents = adapt_exponents(
-                exponents, magnitudes, micro_batch_count, step, layout.tensor_names
+            must_redo, exponents = decide_attempt(
+                layout,
+                exponents,
+                AttemptBounds(magnitudes, max_mean_length, self._scale_reports.take_pending()),
+                self._scale_reports,
+                step,
+                batch.sample_count,
+                self.job.training.micro_batch_size,
+                is_redo,
             )
             if not must_redo:
                 break
@@ -250,7 +267,7 @@ class ReferenceTrainer:
                 part, vectors, self.progress.step, index, gradient_output=vectors
             )
             self.runner.accumulate_dense_gradients(
-                result, exponents[1:], self._dense_sums, magnitudes[1:]
+                result, exponents[1:], self._dense_sums, magnitudes[1:], self._scale_reports
             )
             magnitude = round_vector_gradients(
                 vectors,

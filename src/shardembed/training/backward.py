@@ -17,7 +17,7 @@ from shardembed.engine.task import Task
 from shardembed.errors import NumericError
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
 from shardembed.models.layout import DenseLayout
-from shardembed.numerics.gradient_exponents import adapt_exponents
+from shardembed.models.step_decision import AttemptBounds, decide_attempt, find_max_length
 from shardembed.system.addresses import ArenaOffset
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import CompiledModelNodes
@@ -28,7 +28,7 @@ from shardembed.training.indexing import IndexNodes
 from shardembed.training.load_balancing import LoadBalancer
 from shardembed.training.micro_batches import GradientSums, compute_gradients
 from shardembed.training.samples import StepInput
-from shardembed.training.summary import FLAG_COUNT, StepSummary
+from shardembed.training.summary import SCALAR_COUNT, StepSummary
 from shardembed.training.summary_nodes import SummaryNodes
 
 
@@ -39,6 +39,7 @@ class GradientState(NamedTuple):
     marked: Node[CommitFlags]
     dense_layout: DenseLayout
     micro_batch_size: int
+    mean_features: NDArray[np.int64]
     vector_buffer: ArenaOffset  # The model's inputs, and then their gradients.
     exponents: NDArray[np.int64]  # For the next attempt.
     sums: GradientSums
@@ -73,7 +74,7 @@ class AttemptNodes:
         self.summaries = SummaryNodes(
             graph,
             [summed, state.marked],
-            1 + FLAG_COUNT + len(state.exponents),
+            SCALAR_COUNT + len(state.exponents),
             self._take_summary,
             self._decide_step,
             state.balancer,
@@ -141,11 +142,15 @@ class AttemptNodes:
         sums.dense_sums[start:stop].view(np.uint8).fill(0)
 
     def _take_summary(self, task: Task) -> StepSummary:
-        sums = self._state.sums
+        state, sums = self._state, self._state.sums
         summary = StepSummary(
             loss_sum=sums.loss_sums.sum(),
             commit_flags=task.get_result(self._state.marked),
-            magnitudes=sums.magnitudes.max(axis=0),
+            bounds=AttemptBounds(
+                sums.magnitudes.max(axis=0),
+                find_max_length(task.get_result(state.indexing.batch), state.mean_features),
+                sums.scale_reports.take_pending(),
+            ),
         )
         sums.magnitudes.fill(0)
         sums.loss_sums.fill(0)
@@ -155,13 +160,15 @@ class AttemptNodes:
         state = self._state
         step_input: StepInput = task.get_result(state.indexing.input)
         summary = self.summaries.get_summary(task)
-        micro_batch_count = -(-step_input.sample_count // state.micro_batch_size)
-        must_redo, exponents = adapt_exponents(
+        must_redo, exponents = decide_attempt(
+            state.dense_layout,
             state.exponents.tolist(),
-            summary.magnitudes,
-            micro_batch_count,
+            summary.bounds,
+            state.sums.scale_reports,
             step_input.step,
-            state.dense_layout.tensor_names,
+            step_input.sample_count,
+            state.micro_batch_size,
+            self._is_redo,
         )
         state.exponents[:] = exponents
         if must_redo and self._is_redo:

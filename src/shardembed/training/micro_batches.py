@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import MAX_EMBEDDING_DIM
 from shardembed.data.batch import SampleBatch
 from shardembed.faults import reach_fault_point
+from shardembed.numerics.buffer_exponents import ScaleReports
 from shardembed.numerics.codec import allocate_scratch
 from shardembed.numerics.gradient_exponents import round_loss
 from shardembed.numerics.gradients import build_feature_arrays, round_vector_gradients
@@ -32,12 +33,13 @@ class WorkerContext:
 
 
 class GradientSums(NamedTuple):
-    """What the micro-batches of a step add up. The last two arrays have one row per worker."""
+    """What the micro-batches of a step add up."""
 
     dense_sums: NDArray[np.float64]
     locks: NDArray[np.uint8]  # Of parts of `dense_sums`.
-    magnitudes: NDArray[np.float64]
+    magnitudes: NDArray[np.float64]  # One row per worker, as in `loss_sums`.
     loss_sums: NDArray[np.float64]
+    scale_reports: ScaleReports
 
 
 def compute_gradients(
@@ -74,6 +76,12 @@ def add_gradients(
     magnitudes[0] = max(magnitudes[0], magnitude)
     add_gradient = functools.partial(add_shared_gradient, sums.locks)
     runner.accumulate_dense_gradients(
-        result, exponents[1:], sums.dense_sums, magnitudes[1:], add_gradient
+        result,
+        exponents[1:],
+        sums.dense_sums,
+        magnitudes[1:],
+        sums.scale_reports,
+        context.worker_index,
+        add_gradient,
     )
     sums.loss_sums[context.worker_index] += round_loss(result.loss_sum)

@@ -12,6 +12,8 @@ from shardembed.exchange.requester import RequestBuilder
 from shardembed.jit.atomics import LOCK_BYTES
 from shardembed.models.layout import DenseLayout
 from shardembed.models.network import has_compiled_tasks
+from shardembed.models.step_decision import list_mean_features
+from shardembed.numerics.buffer_exponents import ScaleReports
 from shardembed.numerics.gradient_exponents import get_initial_exponents
 from shardembed.system.arena import GrowingBuffer
 from shardembed.system.locks import initialize_locks
@@ -51,6 +53,10 @@ class StepGraph:
             initialize_locks(scope.create_zeros(np.uint8, LOCK_COUNT, LOCK_BYTES)),
             scope.create_zeros(np.float64, worker_count, len(exponents)),
             scope.create_zeros(np.float64, worker_count),
+            ScaleReports(
+                scope.create_zeros(np.int16, dense_layout.buffer_value_count),
+                scope.create_zeros(np.int16, worker_count, dense_layout.buffer_value_count),
+            ),
         )
         builder = RequestBuilder(
             graph.routing,
@@ -89,6 +95,7 @@ class StepGraph:
             marked=self.marked,
             dense_layout=dense_layout,
             micro_batch_size=job.training.micro_batch_size,
+            mean_features=list_mean_features(job),
             vector_buffer=vectors.offset,
             exponents=exponents,
             compiled_model=compiled_model,

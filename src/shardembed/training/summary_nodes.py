@@ -26,7 +26,10 @@ HopResult = TypeVar("HopResult")
 
 
 class SummaryHop:
-    """The messages of `node`. Each has `word_count` words, and begins with a summary."""
+    """The messages of `node`. Each has `word_count` words that begin with a summary.
+
+    The summary's scale entries follow. Most steps have none.
+    """
 
     def __init__(self, node: Node, peers: Peers, host_count: int, word_count: int) -> None:
         self.node, self._word_count = node, word_count
@@ -34,25 +37,37 @@ class SummaryHop:
         self._host_count = host_count
 
     def send_words(self, task: Task, summary: StepSummary, delays: Delays | None) -> None:
-        words = encode_summary(summary)
-        messages = task.scope.create_array(np.float64, len(self._destinations), self._word_count)
+        words, entries = encode_summary(summary), summary.bounds.scale_entries
+        length = self._word_count + len(entries)
+        messages = task.scope.create_array(np.float64, len(self._destinations), length)
         messages[:, : len(words)], messages[:, len(words) :] = words, 0
+        messages.view(np.int64)[:, self._word_count :] = entries
         if delays:
             messages[:, len(words)] = delays.seen[self._destinations]
             messages[:, len(words) + 1 :][:, : len(delays.own)] = delays.own
         ranges = Ranges(*np.full((2, self._host_count), NO_MESSAGE))
         starts = messages.strides[0] * np.arange(len(messages))
         ranges.offsets[self._destinations] = task.arena.get_offset(messages) + starts
-        ranges.lengths[self._destinations] = 8 * self._word_count
+        ranges.lengths[self._destinations] = 8 * length
         task.send_messages(self.node, ranges)
 
     def get_words(self, task: Task) -> NDArray[np.float64]:
         """Return one row per source."""
         offsets, lengths = task.get_messages(self.node)
         is_invalid = np.zeros(self._host_count, bool)
-        is_invalid[self.sources] = lengths[self.sources] != 8 * self._word_count
+        is_invalid[self.sources] = lengths[self.sources] < 8 * self._word_count
         check_messages(is_invalid, "summaries")
         return task.arena.read_words(offsets[self.sources], self._word_count).view(np.float64)
+
+    def merge_messages(self, task: Task, summary_word_count: int) -> StepSummary:
+        words, (offsets, lengths) = self.get_words(task), task.get_messages(self.node)
+        counts = lengths // 8 - self._word_count
+        entries = [
+            task.arena.get_array(offsets[host] + 8 * self._word_count, np.int64, counts[host])
+            for host in self.sources[counts[self.sources] > 0]
+        ]
+        all_entries = np.concatenate([np.empty(0, np.int64), *entries])
+        return merge_summaries(words[:, :summary_word_count], all_entries)
 
 
 class SummaryNodes(Generic[Result]):
@@ -93,7 +108,7 @@ class SummaryNodes(Generic[Result]):
         self.decided = add_hop("decide_step", decide, peers, covered_count)
 
     def get_summary(self, task: Task) -> StepSummary:
-        return merge_summaries(self._hops[-1].get_words(task)[:, : self._word_count])
+        return self._hops[-1].merge_messages(task, self._word_count)
 
     def get_delays(self, task: Task) -> Delays:
         """Return the delay that each host saw from this one, or NaN, and that of each host."""
@@ -108,7 +123,7 @@ class SummaryNodes(Generic[Result]):
         self._hops[0].send_words(task, self._summarize(task), delays)
 
     def _relay_summaries(self, task: Task) -> None:
-        words, delays = self._hops[0].get_words(task), None
+        first_hop, delays = self._hops[0], None
         if self._balancer:
-            delays = self._balancer.get_delays()._replace(own=words[:, -1])
-        self._hops[1].send_words(task, merge_summaries(words[:, : self._word_count]), delays)
+            delays = self._balancer.get_delays()._replace(own=first_hop.get_words(task)[:, -1])
+        self._hops[1].send_words(task, first_hop.merge_messages(task, self._word_count), delays)

@@ -1,0 +1,70 @@
+"""Decides whether an attempt at a step is accepted. Shared by the cluster and the reference."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.config.job import Job
+from shardembed.config.tables import DENSE_ROW_WIDTH
+from shardembed.data.batch import SampleBatch
+from shardembed.models.layout import DenseLayout
+from shardembed.numerics.buffer_exponents import ScaleReports, has_invalid_sums
+from shardembed.numerics.gradient_exponents import ExponentDecision, adapt_exponents
+
+
+class AttemptBounds(NamedTuple):
+    """Maxima over the micro-batches of an attempt. None depends on the plan."""
+
+    magnitudes: NDArray[np.float64]  # For each gradient exponent.
+    max_mean_length: int  # Of the bags with mean pooling.
+    scale_entries: NDArray[np.int64]  # Of `ScaleReports`.
+
+
+def list_mean_features(job: Job) -> NDArray[np.int64]:
+    """Return the indices of the features with mean pooling whose rows are trained."""
+    return np.flatnonzero(
+        [
+            each.pooling == "mean" and not job.tables[each.table_index].frozen
+            for each in job.features
+        ]
+    )
+
+
+def find_max_length(batch: SampleBatch, features: NDArray[np.int64]) -> int:
+    if not len(features) or not batch.sample_count:
+        return 0
+    return int(np.diff(batch.offsets).reshape(-1, batch.sample_count)[features].max())
+
+
+def decide_attempt(
+    layout: DenseLayout,
+    exponents: Sequence[int],
+    bounds: AttemptBounds,
+    reports: ScaleReports,
+    step: int,
+    sample_count: int,
+    micro_batch_size: int,
+    is_redo: bool,
+) -> ExponentDecision:
+    """Also prepare `reports` for the next attempt, of this step or of the next."""
+    decision = adapt_exponents(
+        exponents,
+        bounds.magnitudes,
+        -(-sample_count // micro_batch_size),
+        step,
+        layout.tensor_names,
+        sample_count,
+        bounds.max_mean_length,
+    )
+    entries = bounds.scale_entries
+    if len(entries) and not (is_redo or decision.must_redo):
+        starts = [
+            (tensor.row_start - layout.buffer_row_start) * DENSE_ROW_WIDTH
+            for tensor in layout.tensors
+        ]
+        if has_invalid_sums(entries, starts, exponents[1:]):
+            decision = ExponentDecision(True, tuple(exponents))
+    reports.set_merged(entries if decision.must_redo else entries[:0])
+    return decision

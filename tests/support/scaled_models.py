@@ -1,0 +1,34 @@
+"""Models with buffers whose elements follow the scales of the dense features."""
+
+import torch
+from torch import nn
+
+
+class MomentTracker(nn.Module):
+    """Keeps a moving average and a maximum of each feature. Both begin at zero."""
+
+    def __init__(self, width):
+        super().__init__()
+        self.register_buffer("mean_square", torch.zeros(width))
+        self.register_buffer("maximum", torch.zeros(width))
+
+    def forward(self, dense):
+        if self.training:
+            self.mean_square.lerp_(dense.square().mean(0), 0.25)
+            self.maximum = torch.maximum(self.maximum, dense.abs().amax(0))
+
+
+class RawInputModel(nn.Module):
+    def __init__(self, spec):
+        super().__init__()
+        self.tracker = MomentTracker(spec.dense_feature_count)
+        self.normalization = nn.BatchNorm1d(spec.dense_feature_count)
+        width = spec.padded_width + spec.dense_feature_count
+        self.layers = nn.Sequential(nn.Linear(width, 8), nn.Tanh(), nn.Linear(8, 1))
+
+    def compute_logits(self, dense, vectors):
+        self.tracker(dense)
+        return self.layers(torch.cat([vectors, self.normalization(dense)], dim=1))[:, 0]
+
+    def forward(self, dense, embeddings):
+        return self.compute_logits(dense, embeddings.get_padded())
