@@ -15,6 +15,7 @@ from shardembed.data.file_operations import (
     write_with_backpressure,
 )
 from shardembed.data.filesystem import resolve_filesystem
+from shardembed.errors import InvalidJobError
 from shardembed.faults import reach_fault_point
 
 
@@ -87,7 +88,13 @@ class ObjectStore:
                 url = f"{self.location}/{name}"
                 raise CorruptFileError(f"{url} has {size} bytes, not {offset + byte_count}")
             file.seek(offset)
-            return memoryview(file.read_buffer(byte_count)).cast("B")
+            try:
+                return memoryview(file.read_buffer(byte_count)).cast("B")
+            except OSError as error:
+                # Arrow raises FileNotFoundError only if the object is missing when it is opened.
+                if "AWS Error NO_SUCH_KEY" in str(error):
+                    raise FileNotFoundError(str(error)) from error
+                raise
 
     def list_files(self) -> dict[str, int]:
         return list_file_sizes(self._filesystem, self._path)
@@ -102,4 +109,6 @@ def open_store(url: str) -> ManagedFileStore:
     filesystem, path = resolve_filesystem(url)
     if isinstance(filesystem, pyarrow.fs.LocalFileSystem):
         return CommitDirectory(Path(path))
+    if filesystem.type_name == "s3" and "" in path.split("/"):
+        raise InvalidJobError(f"The URL {url} has an empty path component. Remove the extra '/'.")
     return ObjectStore(filesystem, path, url.rstrip("/"))

@@ -19,10 +19,11 @@ from shardembed.checkpoint.files import (
     FileStore,
     compute_checksum,
 )
-from shardembed.checkpoint.format.records import Piece, StoredFile
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.redundancy.parity import write_stripes
 from shardembed.checkpoint.redundancy.tolerance import TOLERATED_LOSS_COUNT, list_losses
 from shardembed.errors import PeerError
+from shardembed.outages import is_outage
 from shardembed.system.buffers import acquire_buffer
 
 # Larger than a chunk, so that only manifests and indices are read in several calls.
@@ -117,6 +118,7 @@ class FileReader:
     ) -> memoryview:
         """Like `read_verified`, for a range whose checksums `is_valid` compares."""
         failures: dict[str, None] = {}
+        outage: Exception | None = None
         suspects: set[str] = set()
         tried_reads: set[frozenset[Piece]] = set()
         while read := next(
@@ -139,6 +141,7 @@ class FileReader:
                 continue
             except STORE_ERRORS as error:
                 failures[str(error)] = None
+                outage = error if is_outage(error) else outage
                 continue
             if is_valid(content):
                 for name in suspects - used_names:
@@ -151,7 +154,7 @@ class FileReader:
         raise CommitUnavailableError(
             f"cannot read bytes {offset} to {offset + byte_count} of the commit file {file.name}: "
             + "; ".join(failures)
-        )
+        ) from outage
 
     def _iterate_variants(self, file: StoredFile) -> Iterator[StoredFile]:
         """Yield `file` with one address per piece: the cheapest, then others for any two hosts."""
@@ -239,7 +242,8 @@ class FileReader:
                 raise
             self._unreachable_addresses.add(piece.address)
             raise FastReadError(str(error)) from error
-        except STORE_ERRORS:
-            self._report_corruption(piece.name)
+        except STORE_ERRORS as error:
+            if not (piece.address == SHARED_ADDRESS and is_outage(error)):
+                self._report_corruption(piece.name)
             raise
         return np.frombuffer(content, np.uint8)
