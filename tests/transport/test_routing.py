@@ -1,6 +1,7 @@
 """Calls around broken links."""
 
 import contextlib
+import socket
 import threading
 
 import msgspec
@@ -106,3 +107,18 @@ def test_call_fails_if_no_route_works(hosts, is_silent):
         host.unreachable_addresses.add(destination.address)
     with pytest.raises(UnreachableError, match="no progress" if is_silent else "refused"):
         source.router.call(destination.address, "record", b"", timeout=1)
+
+
+def test_long_call_finds_the_only_working_intermediary_among_many(hosts):
+    source, destination, intermediary, _ = hosts
+    source.unreachable_addresses.add(destination.address)
+    with contextlib.ExitStack() as stack:
+        refusing = [stack.enter_context(socket.socket()) for _ in range(15)]
+        for each in refusing:
+            each.bind(("127.0.0.1", 0))
+        addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in refusing]
+        source.router.intermediaries = [*addresses, intermediary.address]
+        for _ in range(3):
+            source.router._detours.clear()
+            reply = source.router.call(destination.address, "record", b"read", timeout=20)
+            assert reply[0] == b"read"

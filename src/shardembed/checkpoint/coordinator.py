@@ -181,7 +181,7 @@ class CommitCoordinator:
         previous = self.manifest
         segments, assignments = merge_segments(previous.segments if previous else (), commits)
         self._corrupt_files.update(*(commit.corrupt_files for commit in commits))
-        if self.head and not self.is_redundant:
+        if self.head and (self._corrupt_files or not self.is_redundant):
             repaired = self._repair.repair_segments(segments, self.head)
             segments, assignments = merge_segments(repaired, commits)
         plans = (previous.plans if previous else {}) | {self._generation: self._plan}
@@ -305,6 +305,9 @@ class CommitCoordinator:
                 head=self.head,
                 referenced_files=referenced.get(address, {}),
                 allows_deletion=allows_deletion,
+                obsolete_files=frozenset(self._inventories[address].files.keys() - piece_names)
+                if is_first and not allows_deletion
+                else frozenset(),
                 segments=segments,
                 degraded_segments=frozenset(rewritten.intersection(item.name for item in segments)),
                 is_degraded=bool(degraded),

@@ -423,17 +423,18 @@ class HostCheckpointer:
         self.local_snapshots.close()
 
     def create_reader(self) -> FileReader:
-        def get_store(address: str, read_timeout: float = READ_TIMEOUT_SECONDS) -> FileStore:
+        """A host that fails a direct read is then read on any route, as a last resort."""
+
+        def get_store(locations: Locations, read_timeout: float, address: str) -> FileStore:
             if address == SNAPSHOT_ADDRESS:
                 return self.local_snapshots.directory
-            return self.locations.get_store(address, read_timeout)
+            return locations.get_store(address, read_timeout)
 
-        get_fast_store = functools.partial(get_store, read_timeout=FAST_READ_TIMEOUT_SECONDS)
         return FileReader(
-            get_store,
+            functools.partial(get_store, self.locations.route_calls(), READ_TIMEOUT_SECONDS),
             self.locations.address,
             self.maintainer.report_corruption,
-            get_fast_store,
+            functools.partial(get_store, self.locations, FAST_READ_TIMEOUT_SECONDS),
         )
 
     def create_writer(
@@ -599,8 +600,10 @@ class HostCheckpointer:
         self.maintainer.set_referenced_files(view.referenced_files, previous is not None)
         if view.head:
             self.local_snapshots.delete_obsolete_snapshots(view.head)
-            if view.allows_deletion:
-                self.maintainer.schedule_deletion(self._directory, view.head, view.referenced_files)
+            candidates = None if view.allows_deletion else view.obsolete_files
+            self.maintainer.schedule_deletion(
+                self._directory, view.head, view.referenced_files, candidates
+            )
             if view.head != self.confirmed_head:
                 self.confirmed_head = view.head
                 self._on_confirmed(view.head)

@@ -1,13 +1,14 @@
 """Makes other agents copy pieces, and confirms each copy in their inventories."""
 
 import contextlib
-from collections.abc import Collection, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, StoredFile
 from shardembed.checkpoint.host import HostCheckpointer
-from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
+from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, get_piece_key
 from shardembed.checkpoint.redundancy.piece_copier import (
     COPY_METHOD,
     INVENTORY_METHOD,
@@ -29,7 +30,8 @@ COPY_TIMEOUT_SECONDS = 1800
 class PieceTransfer:
     """The agents at `remaining_addresses` receive pieces, also from those at `leaving_addresses`.
 
-    Call `collect_inventories` first. `timeout` is that of an inventory.
+    Call `collect_inventories` first. `timeout` is that of an inventory. A piece is intact or
+    corrupt at one address: a report of its name only makes each holder verify its own copy.
     """
 
     def __init__(
@@ -42,10 +44,15 @@ class PieceTransfer:
     ) -> None:
         self._checkpointer = checkpointer
         self._remaining_addresses = remaining_addresses
-        self._leaving_addresses = leaving_addresses
+        self._leaving_addresses = set(leaving_addresses)
         self._timeout = timeout
         self._cancellation = cancellation
+        self._verified_copies: set[PieceCopy] = set()
         self._unreadable_copies: set[PieceCopy] = set()
+        # Those that were unreadable, and have been written again at the same address.
+        self._replaced_copies: set[PieceCopy] = set()
+        # Why each of these leaving addresses cannot be read.
+        self._source_errors: dict[str, str] = {}
         self._busy_addresses: list[str] = []
         self.inventories: dict[str, Inventory] = {}
         # Why each of these addresses can receive no more copies.
@@ -60,54 +67,69 @@ class PieceTransfer:
                 self.receiver_errors.setdefault(address, str(error))
                 return None
 
-        addresses = [*self._remaining_addresses, *self._leaving_addresses]
+        addresses = dict.fromkeys([*self._remaining_addresses, *sorted(self._leaving_addresses)])
         replies = map_in_threads(fetch_inventory, addresses, THREAD_COUNT, self._cancellation)
         self.inventories = {inventory.address: inventory for inventory in filter(None, replies)}
 
-    def create_planner(self) -> CopyPlanner:
-        return CopyPlanner(self._list_intact_pieces(), self._leaving_addresses, self._receivers)
+    def retain_files(self, sequence: int) -> None:
+        """Make `inventories` show only what the remaining hosts keep until a later commit."""
+        self._send_requests(dict.fromkeys(self._receivers, CopyRequest([], [], None, sequence)))
+        # A host that has not confirmed it may still delete files, so it is only a source.
+        self._leaving_addresses.update(self.receiver_errors)
 
-    def repair_files(self, files: Sequence[StoredFile], head: CommitHead) -> list[StoredFile]:
+    def protect_files(
+        self,
+        files: Sequence[StoredFile],
+        tolerates_loss: bool,
+        head: CommitHead | None,
+        sequence: int,
+    ) -> bool:
+        """Return whether the remaining hosts have verified pieces that give all `files`.
+
+        The copies precede the checks, since the notice may end. See `CopyPlanner.protect_files`.
+        """
+        while True:
+            planner = self._create_planner()
+            is_readable = planner.protect_files(files, tolerates_loss)
+            if self._send_copies(planner, head, sequence):
+                continue
+            if not is_readable:
+                return False
+            checks = planner.list_checks(files, self._verified_copies)
+            if not self._send_checks([*checks, *self._list_suspects(files, ())], sequence):
+                return True
+
+    def copy_all_pieces(self, head: CommitHead | None, sequence: int) -> bool:
+        """Return whether the remaining hosts have every intact piece of the leaving ones."""
+        while True:
+            planner = self._create_planner()
+            is_complete = planner.protect_all_pieces()
+            if not self._send_copies(planner, head, sequence):
+                sources = self.inventories.keys() - self._source_errors.keys()
+                return is_complete and sources >= self._leaving_addresses
+
+    def repair_files(
+        self, files: Sequence[StoredFile], head: CommitHead, corrupt_names: Collection[str] = ()
+    ) -> list[StoredFile]:
         """Make `files` survive two lost hosts, as far as possible. Return them, located again."""
         while True:
-            planner = self.create_planner()
+            self._send_checks(self._list_suspects(files, corrupt_names), head.sequence)
+            planner = self._create_planner()
             for file in sorted(files, key=lambda file: -file.byte_count):
                 planner.repair_file(file)
-            if not self.send_copies(planner, head, head.sequence):
+            if not self._send_copies(planner, head, head.sequence):
                 break
             reach_fault_point("commit.pieces_copied")
-        return list(map(PieceIndex(self._list_intact_pieces().items()).locate_file, files))
+        keys = list_piece_keys(files)  # A truncated piece has another size.
+        index = PieceIndex(
+            (address, dict(sizes.items() & keys))
+            for address, sizes in self._list_intact_pieces().items()
+        )
+        return list(map(index.locate_file, files))
 
-    def send_copies(self, planner: CopyPlanner, head: CommitHead | None, sequence: int) -> bool:
-        """Return whether anything was to be done. `inventories` then show the result.
-
-        If stripes must be rebuilt, only that is done, and the next plan copies them.
-        """
-        rebuilds = planner.rebuilds
-        copies = {} if rebuilds else planner.copies
-        requests = {
-            address: CopyRequest(copies.get(address, []), rebuilds.get(address, []), head, sequence)
-            for address in self._receivers
-            if address in copies or address in rebuilds or self.inventories[address].head != head
-        }
-
-        def call_receiver(address: str) -> CopyResult:
-            arguments = (requests[address], CopyResult, COPY_TIMEOUT_SECONDS)
-            try:
-                return self._call_agent(address, COPY_METHOD, *arguments)
-            except PeerError as error:
-                return CopyResult(error_message=str(error))
-
-        if not requests:
-            return False
-        self._cancellation.raise_if_canceled()
-        self._busy_addresses = list(requests)
-        results = map_in_threads(call_receiver, requests, THREAD_COUNT, self._cancellation)
-        self._busy_addresses = []
-        self.collect_inventories()
-        for (address, request), result in zip(requests.items(), results, strict=True):
-            self._check_result(address, request, result)
-        return True
+    def describe_errors(self) -> str:
+        errors = [*self.receiver_errors.values(), *self._source_errors.values()]
+        return "; ".join(errors) or "pieces are corrupt"
 
     def stop_receivers(self) -> None:
         """End the copies that are still running after a cancellation."""
@@ -123,40 +145,131 @@ class PieceTransfer:
     def _receivers(self) -> list[str]:
         return [a for a in self._remaining_addresses if a not in self.receiver_errors]
 
+    def _create_planner(self) -> CopyPlanner:
+        return CopyPlanner(self._list_intact_pieces(), self._leaving_addresses, self._receivers)
+
+    def _send_copies(self, planner: CopyPlanner, head: CommitHead | None, sequence: int) -> bool:
+        """Return whether anything was to be done. `inventories` then show the result.
+
+        If stripes must be rebuilt, only that is done, and the next plan copies them.
+        """
+        rebuilds = planner.rebuilds
+        copies = {} if rebuilds else planner.copies
+        requests = {
+            address: CopyRequest(copies.get(address, []), rebuilds.get(address, []), head, sequence)
+            for address in self._receivers
+            if address in copies
+            or address in rebuilds
+            or head not in (None, self.inventories[address].head)
+        }
+        return self._send_requests(requests)
+
+    def _send_checks(self, pieces: Iterable[PieceCopy], sequence: int) -> bool:
+        """Return whether there are `pieces`. Each is then either verified or unreadable."""
+        checks: defaultdict[str, list[PieceCopy]] = defaultdict(list)
+        for piece in dict.fromkeys(pieces):
+            checks[piece.source_address].append(piece)
+        return self._send_requests(
+            {address: CopyRequest([], [], None, sequence, checks[address]) for address in checks}
+        )
+
+    def _send_requests(self, requests: dict[str, CopyRequest]) -> bool:
+        def call_receiver(address: str) -> CopyResult:
+            arguments = (requests[address], CopyResult, COPY_TIMEOUT_SECONDS)
+            try:
+                return self._call_agent(address, COPY_METHOD, *arguments)
+            except PeerError as error:
+                return CopyResult(error_message=str(error))
+
+        if not requests:
+            return False
+        self._cancellation.raise_if_canceled()
+        self._busy_addresses = list(requests)
+        results = map_in_threads(call_receiver, requests, THREAD_COUNT, self._cancellation)
+        self._busy_addresses = []
+        self.collect_inventories()
+        for result in results:
+            self._unreadable_copies.update(result.unreadable_copies)
+        for (address, request), result in zip(requests.items(), results, strict=True):
+            self._check_result(address, request, result)
+        return True
+
     def _call_agent(
         self, address: str, method: str, request: object, reply_type: Any, timeout: float
     ) -> Any:
         router = self._checkpointer.locations.router
         return call_method(router, address, method, request, reply_type, timeout)
 
+    def _list_suspects(
+        self, files: Iterable[StoredFile], corrupt_names: Collection[str]
+    ) -> list[PieceCopy]:
+        """Return the unverified pieces of remaining hosts whose names were reported as corrupt."""
+        names = set(corrupt_names).union(*(i.corrupt_files for i in self.inventories.values()))
+        names.update(copy.name for copy in self._replaced_copies)
+        keys = {key for key in list_piece_keys(files) if key[0] in names}
+        pieces = {
+            PieceCopy(name, size, address)
+            for address, inventory in self.inventories.items()
+            if address not in self._leaving_addresses
+            for name, size in inventory.files.items() & keys
+        }
+        return list(pieces - self._verified_copies - self._unreadable_copies)
+
     def _list_intact_pieces(self) -> dict[str, dict[str, int]]:
-        corrupt_names = set().union(*(item.corrupt_files for item in self.inventories.values()))
         listings = {
             address: {
                 name: size
                 for name, size in inventory.files.items()
-                if name not in corrupt_names
-                and PieceCopy(name, size, address) not in self._unreadable_copies
+                if PieceCopy(name, size, address) not in self._unreadable_copies
             }
             for address, inventory in self.inventories.items()
+            if address not in self._source_errors
         }
         return listings | {SHARED_ADDRESS: self._checkpointer.list_shared_files()}
 
     def _check_result(self, address: str, request: CopyRequest, result: CopyResult) -> None:
-        """After a failure, the next plan has a source or a receiver fewer."""
-        for copy in result.unreadable_copies:
-            self._unreadable_copies.add(copy)
-            self.receiver_errors.setdefault(copy.source_address, f"{copy.name} is corrupt")
-        copies = set(request.copies) - self._unreadable_copies
-        stripes = [each.build_copy(address) for each in request.rebuilds]
+        """After a failure, the next plan has a piece, a source or a receiver fewer."""
+        self._verified_copies.difference_update(result.unreadable_copies)
+        if result.error_message:
+            self._unreadable_copies.update(request.checks)
+        self._verified_copies.update(set(request.checks) - self._unreadable_copies)
+        for source, message in result.source_errors.items():
+            if source in self._leaving_addresses:
+                self._source_errors[source] = message
+            elif source in self.inventories:
+                self.receiver_errors.setdefault(address, message)
+        copies = [
+            PieceCopy(copy.name, copy.size, address)
+            for copy in set(request.copies).difference(result.unreadable_copies)
+            if copy.source_address not in result.source_errors
+        ]
+        written = [*copies, *(each.build_copy(address) for each in request.rebuilds)]
         inventory = self.inventories.get(address)
         if (
             inventory
             and not result.error_message
-            and inventory.head == request.head
-            and all(inventory.files.get(copy.name) == copy.size for copy in (*copies, *stripes))
+            and request.head in (None, inventory.head)
+            and all(inventory.files.get(copy.name) == copy.size for copy in written)
         ):
             self.copied_bytes += sum(copy.size for copy in copies)
-        elif all(copy.source_address in self.inventories for copy in copies):
+            for copy in written:
+                self._record_copy(copy)
+        else:
             message = result.error_message or f"{address} does not list its copies"
             self.receiver_errors.setdefault(address, message)
+
+    def _record_copy(self, copy: PieceCopy) -> None:
+        """A copy is verified as it is written. A disk that has had an error must read it back."""
+        if copy not in self._unreadable_copies:
+            if all(each.source_address != copy.source_address for each in self._unreadable_copies):
+                self._verified_copies.add(copy)
+        elif copy in self._replaced_copies:
+            message = f"{copy.source_address}: {copy.name} is corrupt again after a copy"
+            self.receiver_errors.setdefault(copy.source_address, message)
+        else:
+            self._unreadable_copies.remove(copy)
+            self._replaced_copies.add(copy)
+
+
+def list_piece_keys(files: Iterable[StoredFile]) -> set[tuple[str, int]]:
+    return {get_piece_key(file, index) for file in files for index in range(len(file.pieces))}

@@ -3,7 +3,7 @@
 See journal/piece-repair.md.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -18,20 +18,20 @@ from shardembed.checkpoint.format.records import (
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner
-from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT, has_full_redundancy
+from shardembed.checkpoint.redundancy.locations import has_full_redundancy
 from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
 from shardembed.checkpoint.redundancy.tolerance import TOLERATED_LOSS_COUNT, drop_surplus_copies
 from shardembed.system.cancellation import Cancellation
 
 
 class FileRepair:
-    """For the members of one generation. The caller keeps `corrupt_names` current."""
+    """For the members of one generation. The caller adds to `corrupt_names`; a repair removes."""
 
     def __init__(
         self,
         checkpointer: HostCheckpointer,
         member_addresses: Sequence[str],
-        corrupt_names: Collection[str],
+        corrupt_names: set[str],
         cancellation: Cancellation,
     ) -> None:
         self._checkpointer = checkpointer
@@ -40,7 +40,7 @@ class FileRepair:
         self._cancellation = cancellation
         self._is_shared = checkpointer.locations.shared_store is not None
         # Each commit would otherwise repeat copies that have failed.
-        self._can_copy = not self._is_shared and len(member_addresses) >= REDUNDANT_HOST_COUNT
+        self._can_copy = not self._is_shared and len(member_addresses) > 1
 
     def is_degraded(self, file: StoredFile) -> bool:
         if self._is_shared:  # The full copy is only a cache.
@@ -66,7 +66,7 @@ class FileRepair:
 
     def repair_segments(self, segments: Sequence[Segment], head: CommitHead) -> list[Segment]:
         """Copy pieces of the degraded `segments`, which `head` has. Return all of them, located."""
-        files = [s.file for s in segments if self._is_copyable(s) and self.is_degraded(s.file)]
+        files = [s.file for s in segments if self._can_copy and self.is_degraded(s.file)]
         if not files:
             return list(segments)
         transfer = PieceTransfer(
@@ -75,9 +75,11 @@ class FileRepair:
         transfer.collect_inventories()
         repaired = {
             file.name: file
-            for file in transfer.repair_files(files, head)
-            if not self.is_degraded(file)
+            for file in transfer.repair_files(files, head, self._corrupt_names)
+            if has_full_redundancy(file, self._member_set)
         }
+        for file in repaired.values():  # Its addresses are now only those of intact pieces.
+            self._corrupt_names.difference_update(piece.name for piece in file.pieces)
         self._can_copy = len(repaired) == len(files)
         return [
             self._trim_segment(segment, repaired[segment.name])

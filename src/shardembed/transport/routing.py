@@ -27,6 +27,9 @@ from shardembed.transport.streams import Stream
 DELIVER_METHOD = "routing.deliver"
 FORWARD_METHOD = "routing.forward"
 INTERMEDIARY_COUNT = 3
+# A call with this timeout has time for more routes. Between two racks, most of them are broken too.
+LONG_CALL_SECONDS = 20.0
+LONG_CALL_INTERMEDIARY_COUNT = 16
 # A link can also break after it has delivered a request, and then only the reply is missing.
 LOST_REPLY_SECONDS = 15.0
 
@@ -117,24 +120,27 @@ class Router:
                 return_when=asyncio.FIRST_COMPLETED,
             )
             for attempt in [each for each in attempts if each in done]:
-                self._detours[address] = attempts.pop(attempt)
+                intermediary = attempts.pop(attempt)
                 if not isinstance(error := attempt.exception(), UnreachableError):
+                    self._detours[address] = intermediary
                     return attempt.result()
-                self._detours[address] = None
+                if self._detours.get(address) == intermediary:
+                    self._detours[address] = None
                 if attempt is direct_attempt and isinstance(error.__cause__, TimeoutError):
                     raise error
             is_delivered = not direct_attempt.done() and any(map(Stream.is_link_working, streams))
             if is_delivered and time.monotonic() < lost_reply_time:
                 continue
             if candidates is None:
-                candidates = self._choose_intermediaries(address, detour)
+                candidates = self._choose_intermediaries(call.timeout, address, detour)
             if candidates:
                 start_attempt(candidates.pop())
         return direct_attempt.result()
 
-    def _choose_intermediaries(self, *omitted_addresses: str | None) -> list[str]:
+    def _choose_intermediaries(self, timeout: float, *omitted_addresses: str | None) -> list[str]:
         addresses = list(set(self.intermediaries) - {self._methods.address, *omitted_addresses})
-        return random.sample(addresses, min(len(addresses), INTERMEDIARY_COUNT))
+        count = INTERMEDIARY_COUNT if timeout < LONG_CALL_SECONDS else LONG_CALL_INTERMEDIARY_COUNT
+        return random.sample(addresses, min(len(addresses), count))
 
     async def _forward_call(self, header: bytes, payload: memoryview) -> Reply:
         call = self._decoder.decode(header)

@@ -167,6 +167,8 @@ class HostView(Struct, frozen=True, kw_only=True):
     referenced_files: dict[str, int]  # The size of each of the agent's own pieces.
     # False while a referenced piece has not been found: a host may have it without listing it.
     allows_deletion: bool
+    # In a generation's first view without `allows_deletion`: the files that `head` does not name.
+    obsolete_files: frozenset[str] = frozenset()
     # The other fields are empty for an agent that is not a member.
     segments: tuple[Segment, ...] = ()  # Those with rows of this host, oldest first.
     # The next commit must rewrite these. It makes copies of the pieces of other degraded files.

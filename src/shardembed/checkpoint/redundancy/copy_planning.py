@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
-from shardembed.checkpoint.format.records import StoredFile
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
 from shardembed.checkpoint.redundancy.piece_copier import PieceCopy, StripeRebuild
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.checkpoint.redundancy.tolerance import (
@@ -71,11 +71,42 @@ class CopyPlanner:
         byte_count = self._received_bytes.total() - earlier_bytes
         return byte_count if survives_losses(file, holders) else None
 
-    def protect_all_pieces(self) -> None:
-        """Copy each piece that only leaving hosts have, for a commit that is unreadable now."""
-        for key, sources in self._sources.items():
-            if self._receivers and self._leaving_addresses.issuperset(sources):
-                self._add_copy(key, min(self._receivers, key=self._received_bytes.__getitem__))
+    def protect_all_pieces(self) -> bool:
+        """Copy each piece that only leaving hosts have, for a commit that is unreadable now.
+
+        Return whether the remaining hosts have all pieces after `copies`.
+        """
+        keys = [
+            key
+            for key, sources in self._sources.items()
+            if self._leaving_addresses.issuperset(sources)
+        ]
+        for key in keys if self._receivers else ():
+            self._add_copy(key, min(self._receivers, key=self._received_bytes.__getitem__))
+        return bool(self._receivers or not keys)
+
+    def list_checks(
+        self, files: Iterable[StoredFile], verified: Collection[PieceCopy]
+    ) -> list[PieceCopy]:
+        """Return the pieces of remaining hosts that, with the `verified` ones, give `files`."""
+        checks: list[PieceCopy] = []
+        read_bytes: Counter[str] = Counter()
+        for file in files:
+            copies = [
+                [PieceCopy(*get_piece_key(file, index), address) for address in sorted(addresses)]
+                for index, addresses in enumerate(self._list_holders(file))
+            ]
+            intact = {
+                index
+                for index, pieces in enumerate(copies)
+                if any(each in verified or each.source_address == SHARED_ADDRESS for each in pieces)
+            }
+            for index, pieces in enumerate(copies):
+                if pieces and index not in intact and count_missing_stripes(file, intact):
+                    checks.append(min(pieces, key=lambda each: read_bytes[each.source_address]))
+                    read_bytes[checks[-1].source_address] += checks[-1].size
+                    intact.add(index)
+        return checks
 
     def _list_sources(self, file: StoredFile) -> list[set[str]]:
         return [set(self._sources.get(get_piece_key(file, i), ())) for i in range(len(file.pieces))]

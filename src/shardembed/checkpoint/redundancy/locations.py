@@ -40,7 +40,10 @@ def has_full_redundancy(file: StoredFile, member_addresses: set[str]) -> bool:
     required_count = min(REDUNDANT_HOST_COUNT, len(member_addresses))
     if len(addresses & member_addresses) == len(file.pieces) >= required_count:
         return True
-    return survives_losses(file, [member_addresses & {*piece.addresses} for piece in file.pieces])
+    holders = [member_addresses & {*piece.addresses} for piece in file.pieces]
+    is_repaired = any(len(addresses) > 1 for addresses in holders)
+    loss_count = required_count - 1 if is_repaired else TOLERATED_LOSS_COUNT
+    return survives_losses(file, holders, loss_count)
 
 
 class Locations:
@@ -55,7 +58,7 @@ class Locations:
         self.directory = directory
         self.shared_store = shared_store
         self.client = client
-        # For the coordinator's calls, which must reach members despite a broken link.
+        # For the coordinator's calls, and for reads whose direct link is broken.
         self.router = client
         self._failure_times: dict[str, float] = {}
 
@@ -71,6 +74,14 @@ class Locations:
         locations = copy.copy(self)
         locations.client = self.router
         return locations
+
+    def find_source(self, address: str) -> FileStore:
+        """Return the store at `address`, with `router` if it does not answer a direct ping."""
+        is_direct = (
+            address in (self.address, SHARED_ADDRESS)
+            or RemoteDirectory(self.client, address, PING_TIMEOUT_SECONDS).is_reachable()
+        )
+        return (self if is_direct else self.route_calls()).get_store(address)
 
     def is_link_broken(self, address: str) -> bool:
         """Return whether `address` answers only through another host. A silent one may return."""

@@ -48,6 +48,12 @@ class FileMaintainer:
         with self._lock:
             self._corrupt_files |= {name}
 
+    def clear_corruption(self, name: str) -> None:
+        """This host's piece has been verified or replaced."""
+        with self._lock:
+            self._corrupt_files -= {name}
+            self._reported_files -= {name}
+
     def collect_corruption(self) -> frozenset[str]:
         """Return the corrupt files, for the coordinator."""
         self._reported_files = self._corrupt_files
@@ -88,7 +94,11 @@ class FileMaintainer:
                     self._verification_times[name] = time.monotonic()
 
     def schedule_deletion(
-        self, store: ManagedFileStore, head: CommitHead, referenced_files: Collection[str]
+        self,
+        store: ManagedFileStore,
+        head: CommitHead,
+        referenced_files: Collection[str],
+        candidates: Collection[str] | None = None,
     ) -> None:
         """A deletion that fails is repeated after the next commit."""
         with self._lock:
@@ -96,7 +106,7 @@ class FileMaintainer:
                 if previous := self._deletions.get(store.location):
                     previous.cancel()
                 self._deletions[store.location] = self._deleter.submit(
-                    delete_obsolete_files, store, head, referenced_files
+                    delete_obsolete_files, store, head, referenced_files, candidates
                 )
 
     def retain_files(self, sequence: int) -> None:

@@ -13,11 +13,12 @@ import xxhash
 from msgspec import Struct
 
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
-from shardembed.checkpoint.files import Bytes, FileWriter, build_trailer, verify_file
+from shardembed.checkpoint.files import Bytes, FileStore, FileWriter, build_trailer, verify_file
 from shardembed.checkpoint.format.names import HEAD_LABEL, parse_file_name
 from shardembed.checkpoint.format.records import CommitHead, Count, StoredFile
 from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.maintenance import FileMaintainer
+from shardembed.checkpoint.redundancy.remote import READ_TIMEOUT_SECONDS
 from shardembed.checkpoint.redundancy.retention import select_job_files, write_head
 from shardembed.checkpoint.redundancy.stripes import encode_groups, get_piece_size
 from shardembed.checkpoint.redundancy.writer import get_block_bytes
@@ -31,7 +32,8 @@ INVENTORY_METHOD = "checkpoint.inventory"
 THREAD_COUNT = 8
 # Each thread holds two large blocks.
 REBUILD_THREAD_COUNT = 2
-STALL_SECONDS = 15.0
+# A source that does not answer must fail its read first, so that the result names it.
+STALL_SECONDS = READ_TIMEOUT_SECONDS + 5.0
 
 
 class PieceCopy(Struct, frozen=True):
@@ -61,12 +63,16 @@ class CopyRequest(Struct, frozen=True):
     head: CommitHead | None
     # The views of commits up to this one do not list the copies.
     sequence: Count
+    # Pieces of the receiver, whose checksums it verifies.
+    checks: list[PieceCopy] = []
 
 
 class CopyResult(Struct, frozen=True):
-    # The copies whose source is missing or corrupt.
+    # The copies and checks whose source is missing or corrupt.
     unreadable_copies: list[PieceCopy] = []
-    # Set if this host's disk or one of its connections has failed.
+    # By address, the error of each source that this host reaches on no route.
+    source_errors: dict[str, str] = {}
+    # Set if this host's disk has failed, or the copies have stalled.
     error_message: str | None = None
 
 
@@ -102,7 +108,8 @@ class PieceCopier:
 
     def handle_request(self, request: CopyRequest) -> CopyResult:
         pieces = [piece for rebuild in request.rebuilds for piece in rebuild.file.pieces]
-        for name in [copy.name for copy in request.copies] + [piece.name for piece in pieces]:
+        copies = [*request.copies, *request.checks]
+        for name in [copy.name for copy in copies] + [piece.name for piece in pieces]:
             if (parsed := parse_file_name(name)) is None or parsed.job_tag != self._job_tag:
                 raise PeerError(f"{name!r} is not a commit file of this job")
         self._cancellation.cancel()
@@ -115,12 +122,12 @@ class PieceCopier:
             while wait([task], STALL_SECONDS / 4).not_done:
                 if time.monotonic() - self._activity_time > STALL_SECONDS:
                     raise PeerError(f"no byte was copied for {STALL_SECONDS:g} s")
-            return CopyResult(task.result())
+            return task.result()
         except (OSError, RecoverableError) as error:
             cancellation.cancel()
             return CopyResult(error_message=f"{self._locations.address}: {error}")
 
-    def _copy_pieces(self, request: CopyRequest, cancellation: Cancellation) -> list[PieceCopy]:
+    def _copy_pieces(self, request: CopyRequest, cancellation: Cancellation) -> CopyResult:
         self._maintainer.retain_files(request.sequence)
         map_in_threads(
             lambda rebuild: self._rebuild_stripe(rebuild, cancellation),
@@ -128,21 +135,49 @@ class PieceCopier:
             REBUILD_THREAD_COUNT,
             cancellation,
         )
-        results = map_in_threads(
-            lambda copy: self._copy_piece(copy, cancellation),
-            request.copies,
-            THREAD_COUNT,
-            cancellation,
-        )
+        result = CopyResult()
+        sources: dict[str, FileStore] = {}
+
+        def copy_piece(copy: PieceCopy) -> None:
+            if (address := copy.source_address) in result.source_errors:
+                return
+            if address not in sources:
+                sources[address] = self._locations.find_source(address)
+                self._record_activity()
+            try:
+                if not self._copy_piece(copy, sources[address], cancellation):
+                    result.unreadable_copies.append(copy)
+            except PeerError as error:
+                result.source_errors[address] = f"{self._locations.address}: {address}: {error}"
+                self._record_activity()
+
+        def check_piece(piece: PieceCopy) -> None:
+            if not self._check_piece(piece, cancellation):
+                result.unreadable_copies.append(piece)
+
+        map_in_threads(copy_piece, request.copies, THREAD_COUNT, cancellation)
+        map_in_threads(check_piece, request.checks, THREAD_COUNT, cancellation)
         if request.head:
             write_head(self._locations.directory, request.head)
-        return [
-            copy for copy, is_intact in zip(request.copies, results, strict=True) if not is_intact
-        ]
+        return result
 
-    def _copy_piece(self, copy: PieceCopy, cancellation: Cancellation) -> bool:
+    def _check_piece(self, piece: PieceCopy, cancellation: Cancellation) -> bool:
+        """Return whether this host's `piece` is intact."""
+
+        def count_block(_: Bytes) -> None:
+            cancellation.raise_if_canceled()
+            self._record_activity()
+
+        try:
+            verify_file(self._locations.directory, piece.name, piece.size, count_block)
+        except (OSError, CorruptFileError):
+            self._maintainer.report_corruption(piece.name)
+            return False
+        self._maintainer.clear_corruption(piece.name)
+        return True
+
+    def _copy_piece(self, copy: PieceCopy, source: FileStore, cancellation: Cancellation) -> bool:
         """Return whether the source is intact. The name appears only with verified contents."""
-        source = self._locations.get_store(copy.source_address)
 
         def write_contents(file: FileWriter) -> None:
             def append_block(block: Bytes) -> None:
@@ -162,6 +197,7 @@ class PieceCopier:
             self._locations.directory.publish_contents(copy.name, write_contents)
         except CorruptFileError:
             return False
+        self._maintainer.clear_corruption(copy.name)
         return True
 
     def _rebuild_stripe(self, rebuild: StripeRebuild, cancellation: Cancellation) -> None:
@@ -189,6 +225,7 @@ class PieceCopier:
             output.append(build_trailer(name, byte_count, stripe_hasher.intdigest()))
 
         directory.publish_contents(name, write_contents)
+        self._maintainer.clear_corruption(name)
 
     def _record_activity(self) -> None:
         self._activity_time = time.monotonic()

@@ -66,13 +66,17 @@ def create_pin(store: ManagedFileStore, sequence: int) -> str:
 
 
 def delete_obsolete_files(
-    store: ManagedFileStore, head: CommitHead, referenced_files: Collection[str]
+    store: ManagedFileStore,
+    head: CommitHead,
+    referenced_files: Collection[str],
+    candidates: Collection[str] | None = None,
 ) -> None:
     """Delete the files of commits up to the confirmed `head` that it does not reference.
 
     A later head references only files that `head` references or that have a higher sequence, so
     this is safe however late it runs. The store must already have `head`: a reader that pins after
-    this function's listing then finds a head that needs none of the deleted files.
+    this function's listing then finds a head that needs none of the deleted files. If
+    `candidates` is given, no other file is deleted.
     """
     names = store.list_files()
     pinned_sequence = -1
@@ -83,7 +87,8 @@ def delete_obsolete_files(
             pinned_sequence = max(pinned_sequence, int(match[1]))
     for name, parsed in select_job_files(names, get_job_tag(head.job_id)).items():
         is_referenced = name in referenced_files or name == get_head_name(head)
-        if pinned_sequence < parsed.sequence <= head.sequence and not is_referenced:
+        is_obsolete = not is_referenced and (candidates is None or name in candidates)
+        if pinned_sequence < parsed.sequence <= head.sequence and is_obsolete:
             store.delete_file(name)
 
 

@@ -29,12 +29,16 @@ def list_losses(holders: Sequence[set[str]], loss_count: int) -> list[tuple[str,
     return list(itertools.combinations(addresses, min(loss_count, len(addresses))))
 
 
-def survives_losses(file: StoredFile, holders: Sequence[set[str]] | None = None) -> bool:
-    """Return whether `file` is readable after the loss of any TOLERATED_LOSS_COUNT hosts."""
+def survives_losses(
+    file: StoredFile,
+    holders: Sequence[set[str]] | None = None,
+    loss_count: int = TOLERATED_LOSS_COUNT,
+) -> bool:
+    """Return whether `file` is readable after the loss of any `loss_count` hosts."""
     holders = holders or [set(piece.addresses) for piece in file.pieces]
     return not any(
         count_missing_stripes(file, list_remaining_pieces(holders, lost_addresses))
-        for lost_addresses in list_losses(holders, TOLERATED_LOSS_COUNT)
+        for lost_addresses in list_losses(holders, loss_count)
     )
 
 

@@ -28,7 +28,7 @@ from shardembed.telemetry.events import FilesHandedOverEvent
 class HandOver:
     """One attempt, in its own thread, while no generation runs.
 
-    It succeeds only if the inventories of the remaining hosts show that they can restore the head,
+    It succeeds only if the remaining hosts have verified and retained pieces that restore the head,
     and no earlier generation can replace that head any more. `proposed_head` is the last one that
     this coordinator tried to store.
     """
@@ -40,7 +40,7 @@ class HandOver:
         leaving: Sequence[MemberRecord],
         remaining: Sequence[MemberRecord],
         proposed_head: CommitHead | None,
-        on_end: Callable[[], None],
+        on_change: Callable[[], None],
     ) -> None:
         self._host = host
         self._metadata = metadata
@@ -55,7 +55,8 @@ class HandOver:
             self._cancellation,
         )
         self._end_time = math.inf
-        self._on_end = on_end
+        self._is_first_stage, self._has_copied_all = True, False
+        self._on_change = on_change
         self._task = start_thread("hand-over", self._run)
         self._task.add_done_callback(self._record_end)
 
@@ -76,11 +77,13 @@ class HandOver:
             is_running=is_running,
             error_message=error_message,
             ended_seconds=max(0.0, self._host.clock.get_time() - self._end_time),
+            is_first_stage=is_running and self._is_first_stage,
+            has_copied_all=error_message is not None and self._has_copied_all,
         )
 
     def _record_end(self, _: object) -> None:
         self._end_time = self._host.clock.get_time()
-        self._on_end()
+        self._on_change()
 
     def _run(self) -> None:
         host, start_time = self._host, time.monotonic()
@@ -89,7 +92,10 @@ class HandOver:
             stored_head = self._metadata.fence_generation(host.member, self._cancellation.canceled)
         except MetadataUnavailableError:
             # The notice is running. Either head can be the stored one when the store returns.
-            self._protect_commits(None, self._proposed_head)
+            try:
+                self._protect_commits(None, self._proposed_head)
+            finally:
+                self._has_copied_all = False  # A newer head may still appear.
             raise
         self._protect_commits(stored_head, None)
         names = [member.name for member in self._leaving]
@@ -104,27 +110,25 @@ class HandOver:
         transfer.collect_inventories()
         known_head = self._host.checkpointer.find_latest_head(transfer.inventories.values())
         head = select_latest_head([stored_head, known_head])
-        sequence = get_next_sequence(select_latest_head([head, proposed_head])) - 1
+        sequence = max(0, get_next_sequence(select_latest_head([head, proposed_head])) - 1)
+        transfer.retain_files(sequence)
         try:
             files = self._list_files(head)
+            if proposed_head and proposed_head.sequence == get_next_sequence(head):
+                with contextlib.suppress(CommitUnavailableError):
+                    files = list({*files, *self._list_files(proposed_head)})
+            for tolerates_loss in (False, True) if files else ():
+                is_readable = transfer.protect_files(files, tolerates_loss, head, sequence)
+                if not is_readable or (head and not self._has_remaining_head(head)):
+                    errors = transfer.describe_errors()
+                    raise CommitUnavailableError(f"the remaining hosts lack commit files: {errors}")
+                self._is_first_stage = False
+                self._on_change()
         except CommitUnavailableError:
             # The absent hosts may return, and their pieces may then suffice only with these.
-            planner = transfer.create_planner()
-            planner.protect_all_pieces()
-            transfer.send_copies(planner, head, max(0, sequence))
+            is_complete = transfer.copy_all_pieces(head, sequence)
+            self._has_copied_all = is_complete and (not head or self._has_remaining_head(head))
             raise
-        if proposed_head and proposed_head.sequence == get_next_sequence(head):
-            with contextlib.suppress(CommitUnavailableError):
-                files = list({*files, *self._list_files(proposed_head)})
-        for tolerates_loss in (False, True) if files else ():
-            while True:
-                planner = transfer.create_planner()
-                is_readable = planner.protect_files(files, tolerates_loss)
-                if not transfer.send_copies(planner, head, sequence):
-                    break
-            if not is_readable or (head and not self._has_remaining_head(head)):
-                errors = "; ".join(transfer.receiver_errors.values()) or "pieces are corrupt"
-                raise CommitUnavailableError(f"the remaining hosts lack commit files: {errors}")
 
     def _list_files(self, head: CommitHead | None) -> list[StoredFile]:
         checkpointer, inventories = self._host.checkpointer, [*self._transfer.inventories.values()]

@@ -107,6 +107,10 @@ class HandOverView:
     is_running: bool = False
     error_message: str | None = None
     ended_seconds: float = 0.0
+    # Whether it is still making the commit readable, rather than redundant.
+    is_first_stage: bool = False
+    # Whether it failed although the remaining hosts have every intact piece of the leaving ones.
+    has_copied_all: bool = False
 
 
 @dataclass(frozen=True)

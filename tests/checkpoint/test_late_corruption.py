@@ -1,0 +1,72 @@
+"""Pieces that are lost just before or during a commit, and the disk space of a returning host."""
+
+import itertools
+
+import pytest
+
+from shardembed.checkpoint.inspection import verify_commit
+from shardembed.checkpoint.reader import open_commit
+from tests.checkpoint.test_redundancy import CORRUPTIONS, check_two_host_tolerance
+from tests.checkpoint.test_repair import SURVIVORS, check_repaired
+from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults
+
+
+@pytest.mark.parametrize("corruption", CORRUPTIONS)
+@pytest.mark.parametrize("host_count", [2, 3, 4, 6])
+def test_first_commit_after_a_running_host_lost_its_pieces_is_redundant(
+    cluster, host_count, corruption
+):
+    cluster.begin_generation(range(host_count))
+    cluster.train(fraction=1.0)
+    for path in cluster.list_files("*-h[0-9]*", 1):
+        CORRUPTIONS[corruption](path)
+    if corruption == "corrupt":  # Each commit checks the sizes itself.
+        cluster.members[1].checkpointer.maintainer.verify_files()
+    cluster.train(fraction=0.02)
+    assert not cluster.needs_commit
+    cluster.list_files()
+    for kept in itertools.combinations(range(host_count), max(1, host_count - 2)):
+        with open_commit([str(cluster.directory / f"host-{number}") for number in kept]) as commit:
+            assert verify_commit(commit)["model_digest"] == cluster.model.get_digest()
+    cluster.train(fraction=0.02)
+    assert not cluster.needs_commit
+
+
+@pytest.mark.parametrize("corruption", CORRUPTIONS)
+@pytest.mark.parametrize("stripe", ["1of4", "parity"])
+def test_repair_ends_if_a_stripe_is_found_corrupt_while_it_runs(tmp_path, corruption, stripe):
+    rounds = itertools.count()
+
+    def corrupt_stripe(name, **context):
+        if name == "commit.pieces_copied":
+            index = next(rounds)
+            assert index < 10, "the repair does not end"
+            if index == 0:
+                CORRUPTIONS[corruption](cluster.list_files(f"*-h0-*.{stripe}")[0])
+                for host in cluster.members:
+                    host.checkpointer.maintainer.verify_files()
+
+    with CheckpointCluster(tmp_path, build_job(((3000, 64),))) as cluster:
+        cluster.begin_generation(range(6))
+        cluster.train(fraction=1.0)
+        cluster.destroy_hosts(2)
+        cluster.begin_generation(SURVIVORS)
+        with inject_faults(corrupt_stripe):
+            cluster.commit()
+            check_two_host_tolerance(cluster, SURVIVORS)
+            cluster.commit()
+        check_repaired(cluster, SURVIVORS)
+
+
+def test_returning_host_deletes_its_obsolete_files_although_pieces_are_missing(cluster):
+    cluster.begin_generation(range(3))
+    cluster.train(fraction=1.0)
+    obsolete_paths = cluster.list_files(host=2)
+    cluster.stop_hosts(2)
+    cluster.begin_generation([0, 1, 3])
+    cluster.train(fraction=1.0)
+    cluster.destroy_hosts(3)
+    kept_paths = cluster.list_files(host="[01]")
+    cluster.begin_generation(range(3))
+    assert set(cluster.list_files()).isdisjoint(obsolete_paths)
+    assert cluster.list_files(host="[01]") == kept_paths
