@@ -37,12 +37,13 @@ def test_invalid_and_unknown_groups_are_assigned_to_every_host():
 
 def test_cache_deletes_corrupt_and_obsolete_results(tmp_path):
     cache = ListingCache(tmp_path)
-    for key in ("intact", "truncated", "obsolete"):
+    intact, truncated, obsolete, renamed = (digit * 32 for digit in "1234")
+    for key in (intact, truncated, obsolete):
         cache.save_result(key, b"files")
-    (tmp_path / "listing/truncated").write_bytes(b"")
-    shutil.copy(tmp_path / "listing/intact", tmp_path / "listing/renamed")
-    assert cache.load_results(["intact", "truncated", "renamed"]) == {"intact": b"files"}
-    assert [path.name for path in (tmp_path / "listing").iterdir()] == ["intact"]
+    (tmp_path / "listing" / truncated).write_bytes(b"")
+    shutil.copy(tmp_path / "listing" / intact, tmp_path / "listing" / renamed)
+    assert cache.load_results([intact, truncated, renamed]) == {intact: b"files"}
+    assert [path.name for path in (tmp_path / "listing").iterdir()] == [intact]
 
 
 def test_listing_longer_than_the_timeouts_is_shared_reported_and_saved(harness):

@@ -7,6 +7,10 @@ class CommitUnavailableError(RecoverableError):
     """A file of the last commit cannot be read or reconstructed from the reachable hosts."""
 
 
+class CommitReplacedError(RecoverableError):
+    """A running job deleted the files of a commit that a reader could not pin."""
+
+
 class CommitWriteError(RecoverableError):
     """A commit could not be written with its full redundancy. The previous commit is intact."""
 

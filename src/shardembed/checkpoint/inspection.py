@@ -9,11 +9,16 @@ from typing import Any
 
 import numpy as np
 
-from shardembed.checkpoint.errors import DigestMismatchError
+from shardembed.checkpoint.errors import (
+    CommitReplacedError,
+    CommitUnavailableError,
+    DigestMismatchError,
+)
 from shardembed.checkpoint.files import STORE_ERRORS, verify_file
 from shardembed.checkpoint.format.chunks import ChunkEntry
 from shardembed.checkpoint.format.records import Piece, Segment
 from shardembed.checkpoint.reader import StoredCommit, check_readable, open_commit
+from shardembed.checkpoint.redundancy.retention import get_head_name
 from shardembed.checkpoint.redundancy.stripes import get_piece_size, is_readable
 from shardembed.checkpoint.redundancy.tolerance import survives_losses
 from shardembed.checkpoint.restore import RowLoader, read_index
@@ -41,10 +46,12 @@ GROUP_BYTES = 2**28
 
 @contextlib.contextmanager
 def open_stored_commit(locations: list[str], job_id: str | None) -> Iterator[StoredCommit]:
-    """Like `open_commit`, but no error is recoverable, since no other host will appear."""
+    """Like `open_commit`, but a missing file is final, since no other host will appear."""
     try:
         with open_commit(locations, job_id) as commit:
             yield commit
+    except CommitReplacedError:
+        raise
     except RecoverableError as error:
         raise ShardembedError(str(error)) from error
 
@@ -65,6 +72,20 @@ def list_required_pieces(commit: StoredCommit) -> list[tuple[Piece, int]]:
                 copies.append(piece.move_to(()))
             pieces += [(copy, get_piece_size(file, index)) for copy in copies]
     return pieces
+
+
+def list_required_heads(commit: StoredCommit) -> list[tuple[Piece, int]]:
+    """Return each copy of the head, with its size. `commit.url` alone must have one."""
+    name, url = get_head_name(commit.head), commit.manifest.job.commit.url
+    heads = [
+        (Piece(name, address), sizes[name])
+        for address, sizes in commit.listings.items()
+        if name in sizes
+    ]
+    url_piece = commit.manifest_file.pieces[-1]
+    if url and not url_piece.is_missing and name not in commit.listings[url_piece.address]:
+        heads.append((Piece(name, url_piece.address, is_missing=True), 0))
+    return heads
 
 
 def describe_commit(commit: StoredCommit) -> dict[str, Any]:
@@ -177,16 +198,22 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
 
     def verify_piece(task: tuple[Piece, int]) -> str | None:
         piece, size = task
-        if piece.is_missing:
-            return f"{piece.name} is missing"
         try:
-            verify_file(commit.stores[piece.address], piece.name, size, lambda block: None)
+            if not piece.is_missing:
+                verify_file(commit.stores[piece.address], piece.name, size, lambda block: None)
+                return None
+        except FileNotFoundError:
+            pass
         except STORE_ERRORS as error:
             return f"{piece.address}: {error}"
-        return None
+        problem = f"{piece.name} is missing"
+        if not commit.is_pinned and commit.is_replaced():
+            raise CommitUnavailableError(problem)
+        return problem
 
     tasks = list_required_pieces(commit)
-    problems = [problem for problem in map_lazily(verify_piece, tasks) if problem]
+    results = map_lazily(verify_piece, [*tasks, *list_required_heads(commit)])
+    problems = [problem for problem in results if problem]
     for _ in iterate_restored_shards(commit):
         pass
     return {
@@ -195,6 +222,7 @@ def verify_commit(commit: StoredCommit) -> dict[str, Any]:
         "model_digest": commit.head.model_digest,
         "file_count": len(tasks),
         "byte_count": sum(size for _, size in tasks),
+        "locations": list(commit.stores),
         "problems": problems,
     }
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.directory import CommitDirectory
-from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.errors import CommitReplacedError, CommitUnavailableError
 from shardembed.checkpoint.files import ManagedFileStore
 from shardembed.checkpoint.format.names import get_job_tag
 from shardembed.checkpoint.format.records import (
@@ -20,6 +20,7 @@ from shardembed.checkpoint.format.records import (
     select_latest_head,
 )
 from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.open_files import retain_open_files
 from shardembed.checkpoint.redundancy.retention import (
     PIN_SECONDS,
     create_pin,
@@ -106,6 +107,7 @@ class CommitPin:
         self._stores = stores
         self._sequence = sequence
         self._is_closed = threading.Event()
+        self.unpinned_stores: list[ManagedFileStore] = []
         self._pins = self._create_pins()
         self._thread = threading.Thread(target=self._renew_pins, name="commit-pin", daemon=True)
         self._thread.start()
@@ -118,10 +120,11 @@ class CommitPin:
     def _create_pins(self) -> list[tuple[ManagedFileStore, str]]:
         pins = []
         for store in self._stores:
-            # A read-only location can still be read, and a deleted file is then an error.
-            with contextlib.suppress(OSError):
+            try:
                 if store.list_files():
                     pins.append((store, create_pin(store, self._sequence)))
+            except OSError:  # A read-only location can still be read.
+                self.unpinned_stores.append(store)
         return pins
 
     def _renew_pins(self) -> None:
@@ -137,10 +140,20 @@ def delete_pins(pins: Sequence[tuple[ManagedFileStore, str]]) -> None:
 
 
 class StoredCommit:
-    """A commit whose pieces are located in `stores`. The address of a piece is a `location`."""
+    """A commit whose pieces are located in `stores`. The address of a piece is a `location`.
 
-    def __init__(self, stores: Sequence[ManagedFileStore], head: CommitHead) -> None:
+    If `stores` are views of an earlier time, `sources` are the locations as they are now.
+    """
+
+    def __init__(
+        self,
+        stores: Sequence[ManagedFileStore],
+        head: CommitHead,
+        sources: Sequence[ManagedFileStore] = (),
+    ) -> None:
         self.head = head
+        self.is_pinned = False
+        self._sources = sources or stores
         self.stores = {store.location: store for store in stores}
         self.listings = {store.location: list_store(store) for store in stores}
         self.reader = FileReader(self.stores.__getitem__)
@@ -154,6 +167,10 @@ class StoredCommit:
     @property
     def files(self) -> list[StoredFile]:
         return [self.manifest_file, *(segment.file for segment in self.manifest.segments)]
+
+    def is_replaced(self) -> bool:
+        """Return whether a running job has since stored a later head."""
+        return find_head(self._sources, self.head.job_id) != self.head
 
     @functools.cached_property
     def layouts(self) -> tuple[TableLayout, ...]:
@@ -174,21 +191,62 @@ def find_latest_commit(stores: Sequence[ManagedFileStore], job_id: str | None) -
     return head
 
 
+def pin_stores(
+    stores: Sequence[ManagedFileStore],
+    stack: contextlib.ExitStack,
+    search_stack: contextlib.ExitStack,
+) -> list[ManagedFileStore]:
+    """Keep all files until `search_stack` closes, or those of a read-only store until `stack`."""
+    pin = search_stack.enter_context(contextlib.closing(CommitPin(stores, ALL_SEQUENCES)))
+    for store in pin.unpinned_stores:
+        stack.enter_context(translate_unpinned_errors(store))
+    return [retain_open_files(s, stack) if s in pin.unpinned_stores else s for s in stores]
+
+
+@contextlib.contextmanager
+def translate_unpinned_errors(store: ManagedFileStore) -> Iterator[None]:
+    """A file that a running job has deleted is not lost."""
+    names = select_job_files(list_store(store), None).keys()
+    try:
+        yield
+    except CommitUnavailableError as error:
+        if names <= list_store(store).keys():
+            raise
+        raise CommitReplacedError(
+            f"a running job deleted files in {store.location} while they were read ({error}). Run "
+            "the command again, or with write access to pin the commit."
+        ) from error
+
+
 @contextlib.contextmanager
 def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator[StoredCommit]:
-    """Open the latest commit in `locations` and at its `commit.url`, and pin its files."""
-    stores = [store for location in locations for store in find_stores(location)]
+    """Open the latest commit in `locations`, and pin its files.
+
+    State directories only cache the files of a job with `commit.url`, so that URL is read too.
+    """
+
+    def find_commit() -> CommitHead:
+        if head := find_latest_commit(stores, job_id):
+            return head
+        raise InvalidInputError(
+            f"found no commit or export in {', '.join(locations)}; expected a state "
+            "directory, the job's commit.url, or the output directory of an export"
+        )
+
+    sources = [store for location in locations for store in find_stores(location)]
     with contextlib.ExitStack() as stack:
-        with contextlib.closing(CommitPin(stores, ALL_SEQUENCES)):
-            if (head := find_latest_commit(stores, job_id)) is None:
-                raise InvalidInputError(
-                    f"found no commit or export in {', '.join(locations)}; expected a state "
-                    "directory, the job's commit.url, or the output directory of an export"
-                )
-            stack.enter_context(contextlib.closing(CommitPin(stores, head.sequence)))
-        commit = StoredCommit(stores, head)
-        url = commit.manifest.job.commit.url
-        is_incomplete = any(file.pieces[-1].is_missing for file in commit.files)
-        if url and is_incomplete and url not in locations:
-            commit = stack.enter_context(open_commit([*locations, url], head.job_id))
+        with contextlib.ExitStack() as search_stack:
+            stores = pin_stores(sources, stack, search_stack)
+            commit = StoredCommit(stores, find_commit(), sources)
+            # The last piece is the one that was written to the URL. Only a copy of the URL has it.
+            is_cache = commit.manifest_file.pieces[-1].is_missing and all(
+                Path(store.location).name == COMMIT_DIRECTORY_NAME for store in stores
+            )
+            if is_cache and (url := commit.manifest.job.commit.url):
+                sources.append(open_store(url))
+                url_stores = pin_stores(sources[-1:], stack, search_stack)
+                # The job may have committed before the URL was pinned.
+                commit = StoredCommit([*stores, *url_stores], find_commit(), sources)
+            pin = stack.enter_context(contextlib.closing(CommitPin(sources, commit.head.sequence)))
+        commit.is_pinned = not pin.unpinned_stores
         yield commit

@@ -1,9 +1,14 @@
 """`shardembed verify`."""
 
+from typing import TYPE_CHECKING, Any
+
 from shardembed.cli.commit_options import JobIdOption, LocationsArgument, examine_model
 from shardembed.cli.console import error_console, output_console, print_json
 from shardembed.cli.options import JsonOption
 from shardembed.errors import ShardembedError
+
+if TYPE_CHECKING:
+    from shardembed.checkpoint.reader import StoredCommit
 
 
 def run_verify(
@@ -17,8 +22,14 @@ def run_verify(
     """
     from shardembed.checkpoint.inspection import verify_commit
     from shardembed.export.inspection import verify_export
+    from shardembed.launcher.state_verification import check_database_head
 
-    result = examine_model(locations, job_id, verify_export, verify_commit)
+    def verify_locations(commit: "StoredCommit") -> dict[str, Any]:
+        for location in locations:
+            check_database_head(location, commit)
+        return verify_commit(commit)
+
+    result = examine_model(locations, job_id, verify_export, verify_locations)
     if as_json:
         print_json(result)
     if problems := result.get("problems"):
@@ -33,3 +44,5 @@ def run_verify(
             f"files, {result['byte_count']:,} bytes, model digest {result['model_digest']}.",
             soft_wrap=True,
         )
+        if read_locations := result.get("locations"):
+            output_console.print(f"Read from {', '.join(read_locations)}.", soft_wrap=True)

@@ -8,6 +8,8 @@ import xxhash
 
 CACHE_DIRECTORY_NAME = "listing"
 CHECKSUM_BYTES = 8
+# Matches the keys. The directory may also have files of the user.
+KEY_GLOB = "[0-9a-f]" * 32
 
 
 class ListingCache:
@@ -19,7 +21,7 @@ class ListingCache:
     def load_results(self, keys: Collection[str]) -> dict[str, bytes]:
         """Return the intact results of `keys`, and delete all others."""
         results = {}
-        for path in self._directory.glob("*"):
+        for path in self._directory.glob(KEY_GLOB):
             with contextlib.suppress(OSError):
                 content = path.read_bytes() if path.name in keys else b""
                 checksum, result = content[:CHECKSUM_BYTES], content[CHECKSUM_BYTES:]
