@@ -14,7 +14,9 @@ def main() -> None:
         reach_fault_point("agent.launched")
 
     from shardembed.cli import main as cli
+    from shardembed.telemetry.error_stream import install_error_stream
 
+    install_error_stream()
     cli.main()
 
 

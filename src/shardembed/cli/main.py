@@ -26,7 +26,6 @@ from shardembed.cli.validate import run_validate
 from shardembed.cli.verify import run_verify
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.outages import is_outage
-from shardembed.telemetry.error_stream import install_error_stream
 
 app = typer.Typer(
     help="Train recommendation models with sharded embedding tables.",
@@ -57,7 +56,6 @@ app.command("import-torchrec")(run_import_torchrec)
 
 
 def main() -> None:
-    install_error_stream()
     try:
         app(prog_name="shardembed")
     except ShardembedError as error:
