@@ -49,8 +49,9 @@ exit_status=0
 srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wait=0 --label \
     bash -c run_agent | tee "$summary_file" || exit_status=$?
 # srun returns the highest status of its tasks, but a job can finish without a lost or refused host.
-if grep --quiet --extended-regexp '"stop_reason":"(completed|max_steps|deadline)"' "$summary_file" &&
-    ((exit_status != 3)); then
+if grep --quiet '"is_withheld":true' "$summary_file"; then
+    exit 3
+elif grep --quiet --extended-regexp '"stop_reason":"(completed|max_steps|deadline)"' "$summary_file"; then
     exit 0
 fi
 exit "$exit_status"

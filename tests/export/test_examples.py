@@ -7,6 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import pytest
 import typer.main
 
@@ -15,6 +16,8 @@ from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, JobStoppedError
 from shardembed.export.inspection import verify_export
 from shardembed.reference.trainer import run_reference
+from shardembed.telemetry.outcome import Outcome
+from shardembed.telemetry.summary import Summary
 from tests.support.etcd import reserve_addresses, start_etcd
 from tests.support.jobs import write_job
 
@@ -58,6 +61,18 @@ def test_slurm_script_trains_on_every_node(tmp_path, other_task_status):
         expected_digest
     ] * 2
     assert verify_export(tmp_path / "model")["model_digest"] == expected_digest
+
+
+def test_slurm_script_reports_a_withheld_model_although_a_node_was_lost(tmp_path):
+    summary = Summary(stop_reason="completed")
+    line = msgspec.json.encode(Outcome(exit_status=3, summary=summary).get_summary(0)).decode()
+    # srun returns the highest status of its tasks, which is that of the killed one.
+    (tmp_path / "srun").write_text(f"#!/usr/bin/env bash\necho '0: {line}'\nexit 137\n")
+    (tmp_path / "srun").chmod(0o755)
+    names = ("ETCD_URLS", "STATE_ROOT", "SLURM_JOB_ID", "SLURM_CPUS_PER_TASK")
+    environment = dict.fromkeys(names, "1") | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    command = ["bash", EXAMPLES_DIRECTORY / "slurm/train.sbatch", "job.toml", "model"]
+    assert subprocess.run(command, env=environment).returncode == 3
 
 
 def test_kubernetes_arguments_are_those_of_the_agent_command():

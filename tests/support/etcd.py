@@ -1,6 +1,7 @@
 """A real etcd cluster on loopback."""
 
 import contextlib
+import os
 import secrets
 import signal
 import socket
@@ -55,6 +56,8 @@ class EtcdCluster:
 
     def pause_member(self, index):
         self.processes[index].send_signal(signal.SIGSTOP)
+        # On a busy machine, its threads answer requests until one of them has taken the signal.
+        os.waitid(os.P_PID, self.processes[index].pid, os.WSTOPPED | os.WNOWAIT)
 
     def resume_member(self, index):
         self.processes[index].send_signal(signal.SIGCONT)

@@ -62,7 +62,7 @@ class EmbeddedStore:
     def grant_lease(self, seconds: float) -> int:
         return self._call_database("grant_lease", seconds)
 
-    def renew_lease(self, lease: int) -> bool:
+    def renew_lease(self, lease: int) -> float:
         return self._call_database("renew_lease", lease)
 
     def revoke_lease(self, lease: int) -> None:

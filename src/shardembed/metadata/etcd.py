@@ -100,9 +100,9 @@ class EtcdStore:
         # A repeated request can leave a second lease without keys, which expires.
         return int(self._gateway.send_request("lease/grant", {"TTL": math.ceil(seconds)})["ID"])
 
-    def renew_lease(self, lease: int) -> bool:
+    def renew_lease(self, lease: int) -> float:
         reply = self._gateway.send_request("lease/keepalive", {"ID": str(lease)})
-        return int(reply.get("TTL", 0)) > 0
+        return max(0, int(reply.get("TTL", 0)))
 
     def revoke_lease(self, lease: int) -> None:
         with contextlib.suppress(LeaseExpiredError):

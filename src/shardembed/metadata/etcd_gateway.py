@@ -25,8 +25,11 @@ REQUIRE_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
 INVALID_ARGUMENT, NOT_FOUND, PERMISSION_DENIED, FAILED_PRECONDITION = 3, 5, 7, 9
 UNAUTHENTICATED = 16
 NO_SPACE_MESSAGE = "database space exceeded"
-# Its code is UNAVAILABLE before etcd 3.6, and FAILED_PRECONDITION from then on.
-LEARNER_MESSAGE = "rpc not supported for learner"
+# Their code is UNAVAILABLE before etcd 3.6, and FAILED_PRECONDITION from then on.
+UNREADY_MEMBER_MESSAGES = ("rpc not supported for learner", "etcdserver: not capable")
+# A simple token contains a Raft index, and etcd blocks a request until it has reached that index.
+# A restore resets the index. So a token is discarded if a call with it has timed out for this long.
+BLOCKED_TOKEN_SECONDS = 5.0
 
 
 class EtcdTls(NamedTuple):
@@ -71,6 +74,7 @@ class EtcdGateway:
         self._auth = auth
         self._timeout = timeout
         self._url_index = 0
+        self._has_written = False
         self._tokens = TokenCache(self._request_token)
         # The environment's proxy settings are for the internet, not for the cluster's network.
         self._client = httpx.Client(
@@ -81,7 +85,8 @@ class EtcdGateway:
 
     def send_request(self, path: str, body: dict[str, Any], is_repeatable: bool = True) -> Any:
         """Try endpoints until the timeout. Repeat other requests only if they were not applied."""
-        deadline = time.monotonic() + self._timeout
+        start_time, token = time.monotonic(), self._tokens.get_cached_token()
+        deadline = start_time + self._timeout
         errors: dict[str, str] = {}
         for attempt_index in itertools.count():
             round_index, position = divmod(attempt_index, len(self._urls))
@@ -98,9 +103,13 @@ class EtcdGateway:
                 timeout = httpx.Timeout(read_seconds, connect=short_seconds)
                 # Reading the whole response keeps the connection reusable.
                 reply, *_ = self._iterate_replies(url, path, body, timeout)
+                self._has_written |= not is_repeatable
                 return reply
             except AttemptError as error:
                 errors[url] = str(error)
+                is_slow = time.monotonic() - start_time > BLOCKED_TOKEN_SECONDS
+                if is_slow and isinstance(error.__cause__, httpx.ReadTimeout):
+                    self._tokens.invalidate_token(token)
                 self._skip_endpoint(url)
                 if error.may_have_applied and not is_repeatable:
                     break
@@ -178,7 +187,7 @@ class EtcdGateway:
         if self._auth and (code == UNAUTHENTICATED or "revision of auth store is old" in message):
             self._tokens.invalidate_token(token)
             raise AttemptError(message, may_have_applied=False)
-        if LEARNER_MESSAGE in message:
+        if any(text in message for text in UNREADY_MEMBER_MESSAGES):
             raise AttemptError(message, may_have_applied=False)
         if NO_SPACE_MESSAGE in message:
             raise MetadataUnavailableError(
@@ -190,5 +199,10 @@ class EtcdGateway:
         if code in (INVALID_ARGUMENT, PERMISSION_DENIED, FAILED_PRECONDITION) or (
             code is None and status_code in (httpx.codes.BAD_REQUEST, httpx.codes.NOT_FOUND)
         ):
-            raise InvalidJobError(f"etcd at {url} refused a request: {message[:300]}")
+            reason = f"etcd at {url} refused a request: {message[:300]}"
+            if self._has_written and code != PERMISSION_DENIED:
+                # The settings have worked, so etcd has changed, as it does during a restore.
+                self._tokens.invalidate_token(token)
+                raise AttemptError(reason, may_have_applied=False)
+            raise InvalidJobError(reason)
         raise AttemptError(message[:300], may_have_applied=message != "etcdserver: no leader")

@@ -31,6 +31,9 @@ class TokenCache:
         self._requests: dict[str, Future[str]] = {}
         self._failure_counts: Counter[str] = Counter()
 
+    def get_cached_token(self) -> str | None:
+        return self._token
+
     def get_token(self, url: str, timeout: float | None) -> str:
         """Return the cached token, or wait up to `timeout` seconds for a new one."""
         with self._changed:

@@ -87,10 +87,12 @@ class Database:
             statement = "INSERT INTO leases VALUES (NULL, ?, ?)"
             return self._execute(statement, (seconds, time.monotonic())).lastrowid
 
-    def renew_lease(self, lease: int) -> bool:
+    def renew_lease(self, lease: int) -> float:
         with self._lock_database(is_durable=False):
             statement = "UPDATE leases SET renewal_time = ? WHERE id = ?"
-            return self._execute(statement, (time.monotonic(), lease)).rowcount == 1
+            self._execute(statement, (time.monotonic(), lease))
+            row = self._execute("SELECT seconds FROM leases WHERE id = ?", (lease,)).fetchone()
+            return row[0] if row else 0.0
 
     def revoke_lease(self, lease: int) -> None:
         with self._lock_database(is_durable=True):

@@ -51,8 +51,8 @@ class MetadataStore(Protocol):
     def grant_lease(self, seconds: float) -> int:
         """Return a new lease ID. etcd rounds `seconds` up to a whole number of at least 2."""
 
-    def renew_lease(self, lease: int) -> bool:
-        """Restart the duration of `lease`. Return False if it has expired or was revoked."""
+    def renew_lease(self, lease: int) -> float:
+        """Restart `lease`. Return the seconds that the store has granted, or 0 if it has ended."""
 
     def revoke_lease(self, lease: int) -> None:
         """End `lease`, if it still exists, and delete its keys."""

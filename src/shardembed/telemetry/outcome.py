@@ -73,7 +73,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
                 RESUMABLE_EXIT_STATUS: RecoverableError,
             }
             raise error_types.get(self.exit_status, ShardembedError)(self.message)
-        return replace(self.summary, wall_seconds=round(wall_seconds, 3))
+        is_withheld = self.exit_status == QualityGateError.exit_status or msgspec.UNSET
+        return replace(self.summary, is_withheld=is_withheld, wall_seconds=round(wall_seconds, 3))
 
 
 def describe_error(error: BaseException) -> str:

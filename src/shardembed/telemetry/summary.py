@@ -50,6 +50,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     empty_file_count: int | UnsetType = UNSET  # Omitted if 0.
     model_digest: str | None = None
     stop_reason: StopReason
+    is_withheld: bool | UnsetType = UNSET  # Omitted unless the exit status is 3.
     train_loss: float | None = None
     eval_auc: float | UnsetType | None = UNSET
     eval_log_loss: float | UnsetType | None = UNSET

@@ -12,7 +12,7 @@ from shardembed.transport.calls import CallChannel, Envelope, decode_error
 from shardembed.transport.event_loop import run_blocking
 from shardembed.transport.frames import Buffer
 from shardembed.transport.handshake import Handshake, Hello
-from shardembed.transport.sockets import interrupt_socket, resolve_address
+from shardembed.transport.sockets import interrupt_socket, resolve_address, resolve_in_event_loop
 from shardembed.transport.streams import Stream
 from shardembed.transport.tuning import limit_send_buffer
 
@@ -94,7 +94,11 @@ class RpcClient:
         try:
             channel = idle_channel = self._take_idle_channel(address) if is_pooled else None
             if channel is None:
-                family, socket_address = resolve_address(address)
+                family, socket_address = (
+                    resolve_address(address)
+                    if is_blocking
+                    else await resolve_in_event_loop(address)
+                )
                 channel = CallChannel(Stream(socket.socket(family)), self._job_id)
             channel.stream.set_mode(is_blocking, timeout)
             if on_stream:

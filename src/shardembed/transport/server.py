@@ -23,6 +23,8 @@ from shardembed.transport.sockets import (
     configure_socket,
     format_address,
     interrupt_socket,
+    is_machine_name,
+    parse_address,
     resolve_address,
 )
 from shardembed.transport.streams import Stream
@@ -46,7 +48,8 @@ class MeshListener(Protocol):
         """Take ownership of `connection`."""
 
 
-def create_listener(address: str, token: str | None) -> socket.socket:
+def create_listener(address: str, token: str | None) -> tuple[socket.socket, str]:
+    """Return the listener, and the address at which other hosts reach it."""
     try:
         family, socket_address = resolve_address(address)
         ip_address = ipaddress.ip_address(socket_address[0])
@@ -60,7 +63,14 @@ def create_listener(address: str, token: str | None) -> socket.socket:
                 f"other hosts cannot connect to the address {address}: "
                 "use the host name or IP address of this machine"
             )
-        return socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
+        host, port = parse_address(address)
+        if token and ip_address.is_loopback and is_machine_name(host):
+            # Debian maps a machine's name to 127.0.1.1. Only the other hosts know its interface.
+            socket_address = ("", port)
+        else:
+            host = socket_address[0]
+        listener = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
+        return listener, format_address(host, listener.getsockname()[1])
     except (OSError, UnicodeError) as error:
         raise InvalidJobError(f"cannot listen on the address {address}: {error}") from error
 
@@ -72,10 +82,9 @@ class Server:
         raise_open_file_limit()
         self.job_id = job_id
         self.token = token
-        self._listener = create_listener(address, token)
+        self._listener, self.address = create_listener(address, token)
         configure_socket(self._listener)
         self._listener.setblocking(False)
-        self.address = format_address(*self._listener.getsockname()[:2])
         self.methods = MethodTable(self.address)
         self._lock = threading.Lock()
         self._meshes: dict[str, MeshListener] = {}

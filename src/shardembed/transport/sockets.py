@@ -1,5 +1,6 @@
 """Addresses and the options that all TCP connections share."""
 
+import asyncio
 import contextlib
 import socket
 from typing import Any
@@ -20,11 +21,26 @@ def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-def resolve_address(address: str) -> tuple[socket.AddressFamily, Any]:
+def resolve_address(address: str, flags: int = 0) -> tuple[socket.AddressFamily, Any]:
     """Return the family and the socket address of `address`. IPv4 is preferred."""
-    candidates = socket.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
+    candidates = socket.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM, flags=flags)
     family, _, _, _, socket_address = min(candidates, key=lambda entry: entry[0] != socket.AF_INET)
     return family, socket_address
+
+
+async def resolve_in_event_loop(address: str) -> tuple[socket.AddressFamily, Any]:
+    """Like `resolve_address`, but a query to a name server does not block the event loop."""
+    with contextlib.suppress(socket.gaierror):
+        return resolve_address(address, socket.AI_NUMERICHOST)
+    return await asyncio.to_thread(resolve_address, address)
+
+
+def is_machine_name(host: str) -> bool:
+    """Return whether other hosts may resolve `host` to another address than this machine does."""
+    with contextlib.suppress(socket.gaierror):
+        socket.getaddrinfo(host, None, flags=socket.AI_NUMERICHOST)
+        return False
+    return "localhost" not in host.lower()
 
 
 def configure_socket(connection: socket.socket) -> None:

@@ -139,15 +139,16 @@ class Membership:
         self._closed.wait(self._lease_seconds / RENEWALS_PER_LEASE)
 
     def _register_member(self, lease: int) -> int:
-        deadline = time.monotonic() + DUPLICATE_LEASE_COUNT * self._lease_seconds
+        start_time, lease_seconds = time.monotonic(), self._lease_seconds
         while other := self._metadata.register_member(self._member, lease):
-            if time.monotonic() > deadline:
+            if time.monotonic() - start_time > DUPLICATE_LEASE_COUNT * lease_seconds:
                 raise InvalidJobError(
                     f"The state directory has the disk identity {other.disk_id} of the running "
                     f"host {other.name} at {other.address}, so it is a copy. Use an empty one."
                 )
             time.sleep(RETRY_SECONDS)
-            self._metadata.store.renew_lease(lease)
+            # etcd lengthens a lease to 1.5 times its election timeout.
+            lease_seconds = max(lease_seconds, self._metadata.store.renew_lease(lease))
         return lease
 
     def _follow_coordinator(self) -> None:

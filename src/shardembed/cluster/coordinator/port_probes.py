@@ -4,14 +4,14 @@ import socket
 from concurrent.futures import Future
 
 from shardembed.transport.event_loop import start_coroutine
-from shardembed.transport.sockets import resolve_address
+from shardembed.transport.sockets import resolve_in_event_loop
 from shardembed.transport.streams import Stream
 
 
 async def is_port_open(address: str, timeout: float) -> bool | None:
     """Return None if the machine neither accepts nor refuses a connection."""
     try:
-        family, socket_address = resolve_address(address)
+        family, socket_address = await resolve_in_event_loop(address)
         with socket.socket(family) as connection:
             stream = Stream(connection)
             stream.set_mode(is_blocking=False, timeout=timeout)
