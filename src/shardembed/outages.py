@@ -90,9 +90,13 @@ def retry_during_outage(
     timeout: float,
     on_wait: Callable[[str], None],
     canceled: threading.Event | None = None,
+    get_progress: Callable[[], tuple[int, ...]] = tuple,
 ) -> Result:
-    """Repeat the idempotent `operation`. Raise RecoverableError after `timeout` or `canceled`."""
-    deadline, failure_count = time.monotonic() + timeout, 0
+    """Repeat the idempotent `operation`. Raise RecoverableError after `timeout` or `canceled`.
+
+    An outage starts with the first failure, and with each whose `get_progress` is the greatest yet.
+    """
+    deadline, failure_count, max_progress = 0.0, 0, tuple[int, ...]()
     canceled = canceled or threading.Event()
     while True:
         try:
@@ -100,6 +104,8 @@ def retry_during_outage(
         except (OSError, ShardembedError) as error:
             if not is_outage(error):
                 raise
+            if (progress := get_progress()) > max_progress or not failure_count:
+                deadline, failure_count, max_progress = time.monotonic() + timeout, 0, progress
             failure_count += 1
             reason = f"storage is unavailable: {error}"
             on_wait(reason)

@@ -101,7 +101,6 @@ def test_table_defaults_and_name_ranges(load):
         ("data.label=item", ["'item'", "label and a feature"]),
         ("data.train=[]", ["data.train"]),
         ("data.header=false", ["data.column_names"]),
-        ("data.column_names=['label', 'items']", ["'item'", "'items'?"]),
         ("data.delimiter=\\t", ["data.delimiter", "double quotes"]),
         ("model.factory=build", ["package.module:function"]),
         ("training.stop_at_deadline=true", ["training.deadline"]),
@@ -172,3 +171,17 @@ def test_changed_arithmetic_is_refused_by_name(load, override):
     for stored, current in (descriptions, descriptions[::-1]):
         with pytest.raises(InvalidJobError, match=f"^{override.partition('=')[0]} is"):
             check_same_arithmetic(stored, current)
+
+
+@pytest.mark.parametrize("name", ["user.item", '"user.item"', "*"])
+def test_override_names_a_table_and_a_feature_with_dots(load, name):
+    text = MINIMAL_JOB.replace('"item"', '"user.item"')
+    overrides = [f"tables.{name}.hash=true", f"tables.{name}.features.user.item.max_length=3"]
+    (table,) = load(*overrides, text=text).tables
+    assert table.hash and table.features["user.item"].max_length == 3
+
+
+@pytest.mark.parametrize("key", ["training.epochs", "commit.interval_steps"])
+def test_integer_beyond_64_bits_is_refused(load, key):
+    with pytest.raises(InvalidJobError, match=f"{key} = {2**64} exceeds"):
+        load(f"{key}={2**64}")

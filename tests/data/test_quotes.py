@@ -84,3 +84,29 @@ def test_random_escaped_values_keep_their_rows(tmp_path, monkeypatch, seed):
         writer.writerow([title, 1, index, note])
     job = create_job(tmp_path, output.getvalue(), backslash_escapes=True, check_quotes=False)
     assert read_split(job).ids.tolist() == list(range(300))
+
+
+@pytest.mark.parametrize("label", ["true", "FALSE", "-1", " 1", "1e0", "+.5"])
+@pytest.mark.parametrize("distance", [1, 2, 3])
+@pytest.mark.parametrize("row_format", ["{label},i,{title}\n", "{title},i,{label}\n"])
+def test_close_stray_quotes_are_refused_for_any_form_of_label(
+    tmp_path, row_format, distance, label
+):
+    titles = ['"Best shirt', *["plain"] * (distance - 1), 'Monitor 27"']
+    header = row_format.format(label="label", title="title").replace(",i,", ",item,")
+    content = header + "".join(row_format.format(label=label, title=title) for title in titles)
+    with pytest.raises(InvalidInputError, match=r"line 2: .*look like separate rows"):
+        list_dataset(create_job(tmp_path, content), "train")
+
+
+@pytest.mark.parametrize("block_bytes", range(20, 50))
+def test_results_do_not_depend_on_block_boundaries(tmp_path, monkeypatch, block_bytes):
+    monkeypatch.setattr(text_module, "BLOCK_BYTES", block_bytes)
+    content = 'label,item,title\n1,0,a\n1,0,"12\\"\n1,2,single"\n1,1,title\n'
+    with pytest.raises(InvalidInputError, match=r"line 3: .*backslash escapes"):
+        list_dataset(create_job(tmp_path, content), "train")
+    content = 'label,item,a,b\n1,0,a,b\n1,1,5" disk,"C:\\"\n1,2,"a",b\n1,3,5" disk,b\n'
+    assert read_split(create_job(tmp_path, content)).ids.tolist() == [0, 1, 2, 3]
+    job = create_job(tmp_path, "item,label\n" + "1,1\n" * 5 + "\ufeff2,1\n")
+    with pytest.raises(InvalidInputError, match=r"row 5 .*is not an integer"):
+        read_split(job)

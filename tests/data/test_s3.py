@@ -5,8 +5,9 @@ import pytest
 from pyarrow import fs
 
 from shardembed.config.loader import load_job
-from shardembed.data.files import InputUnavailableError, get_change_time
+from shardembed.data.files import InputUnavailableError
 from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.input_storage import create_handle
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.errors import InvalidInputError
@@ -56,8 +57,7 @@ def test_keys_are_literal_and_tables_are_refused(tmp_path):
         job = load_job(path, [f"data.train={bucket_url}/table/data/time=10%3A00/*"])
         assert read_split(job).sample_count == 20
         (file,) = list_dataset(job, "train").files
-        info = filesystem.get_file_info(f"{directory}/{file.name}")
-        assert get_change_time(filesystem, info) == file.change_time > 0
+        assert create_handle(f"s3://{directory}/{file.name}").change_time == file.change_time > 0
         filesystem.open_output_stream(f"{root}/metadata/v1.metadata.json").close()
         with pytest.raises(InvalidInputError, match="Iceberg table"):
             list_dataset(job, "train")

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shardembed.config.job import Job, OptimizersConfig, TableConfig
+from shardembed.config.local_paths import get_absolute_path
 from shardembed.config.paths import map_paths
 from shardembed.config.stored_job import REMOVED_SETTINGS, find_sections
 from shardembed.config.suggestions import suggest_name
@@ -21,6 +22,10 @@ from shardembed.errors import InvalidJobError
 NAME_RANGE_PATTERN = re.compile(r"\{(\d{1,9})\.\.(\d{1,9})\}")
 MAX_EXPANDED_NAME_COUNT = 100_000
 DEFAULTS_SECTION = "table_defaults"
+# A dot that is not between double quotes.
+KEY_SEPARATOR_PATTERN = re.compile(r'\.(?=(?:[^"]*"[^"]*")*[^"]*$)')
+# Stored records cannot encode other integers, and TOML does not define them.
+INTEGER_RANGE = range(-(2**63), 2**64)
 
 Document = dict[str, Any]
 
@@ -34,7 +39,7 @@ def load_job(path: str | os.PathLike[str], overrides: Sequence[str] = ()) -> Job
     except ValueError as error:
         raise InvalidJobError(f"{path} is not a valid TOML file in UTF-8: {error}.") from None
     try:
-        return build_job(document, os.path.dirname(os.path.abspath(path)), overrides)
+        return build_job(document, os.path.dirname(get_absolute_path(path)), overrides)
     except InvalidJobError as error:
         raise InvalidJobError(f"{path}: {error}") from None
 
@@ -46,6 +51,7 @@ def build_job(document: Document, base_directory: str, overrides: Sequence[str] 
         apply_override(document, override)
     drop_removed_settings(document)
     check_keys(document, Job, extra_keys={DEFAULTS_SECTION: TableConfig})
+    check_integers(document, "")
     expand_column_names(document)
     apply_defaults(document)
     try:
@@ -61,6 +67,18 @@ def drop_removed_settings(document: Document) -> None:
     for key, supported_values in REMOVED_SETTINGS.items():
         for section, name in find_sections(document, key) if supported_values is None else ():
             section.pop(name, None)
+
+
+def check_integers(value: Any, path: str) -> None:
+    if isinstance(value, dict):
+        for key, item in value.items():
+            check_integers(item, f"{path}.{key}" if path else key)
+    elif isinstance(value, list):
+        for item in value:
+            name = item.get("name") if isinstance(item, dict) else None
+            check_integers(item, f"{path}.{name}" if name else path)
+    elif isinstance(value, int) and value not in INTEGER_RANGE:
+        raise InvalidJobError(f"{path} = {value} exceeds the limit of 64 bits.")
 
 
 def check_name_count(name_count: int, subject: str) -> None:
@@ -143,7 +161,7 @@ def apply_defaults(document: Document) -> None:
 def apply_override(document: Document, override: str) -> None:
     """Apply `section.key=value`. A value that is not valid TOML is a string."""
     dotted_key, separator, text = override.partition("=")
-    keys = dotted_key.strip().split(".")
+    keys = [key.strip('"') for key in KEY_SEPARATOR_PATTERN.split(dotted_key.strip())]
     if not separator or not all(keys):
         raise InvalidJobError(f"--set {override!r} must have the form section.key=value.")
     try:
@@ -154,7 +172,13 @@ def apply_override(document: Document, override: str) -> None:
     if keys[0] == "tables":
         if len(keys) < 3:
             raise InvalidJobError(f"--set {override!r} must have the form tables.NAME.key=value.")
-        sections, keys = select_tables(document, keys[1]), keys[2:]
+        # The name of a table may contain dots, like the struct field that it reads.
+        names = [".".join(keys[1:stop]) for stop in range(len(keys) - 1, 1, -1)]
+        table_names = [table.get("name") for table in document["tables"]]
+        name = next((name for name in names if name in table_names), keys[1])
+        sections, keys = select_tables(document, name), keys[len(names) + 1 - (names.index(name)) :]
+        if keys[0] == "features" and len(keys) > 3:
+            keys = [keys[0], ".".join(keys[1:-1]), keys[-1]]
     for section in sections:
         for key in keys[:-1]:
             child = section.get(key, {})
@@ -178,7 +202,7 @@ def resolve_path(path: str, base_directory: str) -> str:
     """Return a URL unchanged, and a local path as an absolute one."""
     if "://" in path:
         return path
-    return os.path.normpath(os.path.join(base_directory, os.path.expanduser(path)))
+    return get_absolute_path(os.path.join(base_directory, os.path.expanduser(path)))
 
 
 def resolve_paths(job: Job, base_directory: str) -> Job:

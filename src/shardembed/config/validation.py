@@ -180,13 +180,6 @@ def validate_columns(job: Job) -> None:
     inputs = {*job.data.dense_features, *(feature.name for feature in job.features)}
     for label in job.data.label_names:
         require(label not in inputs, f"The column {label!r} is both a label and a feature.")
-    if not job.data.column_names:
-        return
-    available = set(job.data.column_names)
-    for name in job.get_column_names():
-        if available.isdisjoint((name, name.rpartition("[")[0])):  # `x[0]` is an element of `x`.
-            hint = suggest_name(name, job.data.column_names)
-            raise InvalidJobError(f"The column {name!r} is not in data.column_names. {hint}")
 
 
 def validate_model_sizes(model: ModelConfig) -> None:

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Sequence
 
+import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from shardembed.config.job import Job
 from shardembed.config.loader import MAX_EXPANDED_NAME_COUNT, load_job
 from shardembed.data import columns
 from shardembed.data.files import get_file_format, translate_read_errors
-from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.input_storage import create_handle
 from shardembed.data.nested import append_struct_fields, create_empty_record_batch
 from shardembed.data.patterns import find_files, join_url, split_pattern
 from shardembed.errors import InvalidInputError
@@ -43,7 +44,7 @@ def find_vector_widths(job: Job) -> dict[str, int]:
     widths: dict[str, int] = {}
     for pattern in (job.data.train,) if isinstance(job.data.train, str) else job.data.train:
         directory = split_pattern(pattern, job.base_directory)[0]
-        for file in find_files(pattern, job.base_directory, lambda: None):
+        for file in find_files(job, pattern, lambda: None):
             url = join_url(directory, file.name)
             if file.size and (
                 get_file_format(job.data, url) != "parquet"
@@ -55,9 +56,8 @@ def find_vector_widths(job: Job) -> dict[str, int]:
 
 def read_vector_widths(url: str, dense_names: Sequence[str], widths: dict[str, int]) -> bool:
     """Add the widths that a Parquet file determines to `widths`. Return whether all are known."""
-    filesystem, path = resolve_filesystem(url)
-    with translate_read_errors(url), filesystem.open_input_file(path) as stream:
-        file = pq.ParquetFile(stream)
+    with translate_read_errors(url), create_handle(url).open_file() as stream:
+        file = pq.ParquetFile(stream, pre_buffer=False)
         schema = append_struct_fields(create_empty_record_batch(file.schema_arrow)).schema
         list_names = {
             field.name for field in schema if columns.is_any_list(columns.unwrap_type(field.type))
@@ -70,4 +70,6 @@ def read_vector_widths(url: str, dense_names: Sequence[str], widths: dict[str, i
                 if len(lengths := lengths.filter(pc.greater(lengths, 0))):
                     widths[name] = lengths[0].as_py()
                     break
+        # A column whose values are all None has the null type, and can be a vector in other files.
+        unknown_names |= {each.name for each in schema if each.type == pa.null()} & {*dense_names}
         return file.metadata.num_rows > 0 and unknown_names.issubset(widths)

@@ -13,11 +13,14 @@ from msgspec.structs import replace
 from shardembed.config.job import Job
 from shardembed.data.decode import check_schema
 from shardembed.data.files import (
+    SIGNATURE_BYTES,
     InputFile,
     check_signature,
     get_file_format,
     translate_read_errors,
 )
+from shardembed.data.handles import InputHandle
+from shardembed.data.input_storage import create_handle
 from shardembed.data.parquet import LeafSelector, ParquetSource
 from shardembed.data.partitions import find_partition_values
 from shardembed.data.patterns import join_url
@@ -37,11 +40,21 @@ class FileEntry(NamedTuple):
     name: str
     size: int
     change_time: int
+    real_path: str = ""
 
 
 def get_file_version(file: FileEntry | InputFile) -> tuple[int, str, int, int]:
     """An earlier description of a file is valid while this value is the same."""
     return file.pattern_index, file.name, file.size, file.change_time
+
+
+def get_entry_key(entry: FileEntry) -> tuple:
+    """Return a value that is equal only for one version of one file, with one partition.
+
+    Files in two directories can have the same name, size and change time.
+    """
+    partitions = [component for component in entry.directory.split("/") if "=" in component]
+    return *get_file_version(entry), entry.real_path, partitions
 
 
 def group_entries(entries: Sequence[FileEntry]) -> Iterator[Sequence[FileEntry]]:
@@ -87,17 +100,22 @@ class FileDescriber:
             return file
         url = join_url(entry.directory, entry.name)
         with translate_read_errors(url):
+            handle = create_handle(url, self._on_progress)
             if get_file_format(self._job.data, url) != "parquet":
-                check_signature(url, self._job.data)
-                return self._describe_text_file(file, url)
+                self._check_signature(handle)
+                return self._describe_text_file(file, handle)
             try:
-                return self._describe_parquet_file(file, url)
+                return self._describe_parquet_file(file, handle)
             except InvalidInputError:
-                check_signature(url, self._job.data)
+                self._check_signature(handle)
                 raise
 
-    def _describe_parquet_file(self, file: InputFile, url: str) -> InputFile:
-        source = ParquetSource(url)
+    def _check_signature(self, handle: InputHandle) -> None:
+        with handle.open_file() as file:
+            check_signature(handle.url, self._job.data, file.read(SIGNATURE_BYTES))
+
+    def _describe_parquet_file(self, file: InputFile, handle: InputHandle) -> InputFile:
+        source = ParquetSource(handle.url, handle)
         if not (row_counts := source.get_extent_row_counts()):
             return file
         schema = source.get_schema()
@@ -105,11 +123,11 @@ class FileDescriber:
         for name, _ in partition_values:
             schema = schema.append(pa.field(name, pa.string()))
         if not schema.equals(self._checked_schema):
-            check_schema(self._job, schema, url, self._has_labels)
+            check_schema(self._job, schema, handle.url, self._has_labels)
             self._checked_schema = schema
         content_checksum = None
         if self._hashes_content:
-            content_checksum = source.hash_content(self._leaf_selector, self._on_progress)
+            content_checksum = source.hash_content(self._leaf_selector)
         return replace(
             file,
             checksum=source.checksum,
@@ -118,11 +136,11 @@ class FileDescriber:
             partition_values=partition_values,
         )
 
-    def _describe_text_file(self, file: InputFile, url: str) -> InputFile:
-        source = TextSource(url, self._job.data)
+    def _describe_text_file(self, file: InputFile, handle: InputHandle) -> InputFile:
+        source = TextSource(handle, self._job.data)
         partition_values = find_partition_values(source, self._column_names)
         stored_names = [name for name in self._column_names if name not in dict(partition_values)]
-        blocks = source.list_blocks(stored_names, self._on_progress)
+        blocks = source.list_blocks(stored_names)
         row_counts = [block.row_count for block in blocks]
         return replace(
             file,

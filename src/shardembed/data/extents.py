@@ -4,21 +4,23 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.data.decode import RawRows, SampleDecoder
-from shardembed.data.files import (
-    InputFile,
-    get_file_format,
-    translate_read_errors,
-)
+from shardembed.data.files import InputFile, get_file_format, translate_read_errors
+from shardembed.data.group_decoder import GroupDecoder
+from shardembed.data.handles import InputHandle
+from shardembed.data.input_storage import create_handle
 from shardembed.data.listing import Listing, get_file_url, get_patterns
 from shardembed.data.page_decoder import PageDecoder
 from shardembed.data.parquet import ParquetFileCache, ParquetSource
 from shardembed.data.partitions import append_partition_columns, find_partition_values
 from shardembed.data.text import BlockIndex, TextSource
+from shardembed.data.verification import Rows, check_version, read_unchanged_rows
+from shardembed.errors import InvalidInputError
 
 
 class Extents(NamedTuple):
@@ -59,16 +61,32 @@ class InputReader:
         self.extra_columns = extra_columns
         self.decoder = SampleDecoder(job, has_labels, skips_unseen_ids)
         self.column_names = list(dict.fromkeys([*job.get_column_names(has_labels), *extra_columns]))
-        self.parquet_files = ParquetFileCache(self.column_names, job.get_column_names(has_labels))
+        self.parquet_files = ParquetFileCache(self.column_names)
         self.page_decoder = PageDecoder(self.decoder)
+        # With it, a row whose value of `evaluation.group_column` is invalid is an invalid row.
+        self.group_decoder: GroupDecoder | None = None
         self.uses_threads = False
+        # Called after each read, also of rows that are skipped. It may raise to cancel.
+        self.on_progress: Callable[[], None] = lambda: None
         self.block_indices: dict[str, BlockIndex] = {}
 
     @classmethod
     def create_for_listing(cls, job: Job, listing: Listing) -> "InputReader":
         # With data.eval_fraction, the evaluation rows are the end of the training files.
         is_evaluation = listing.source_key == "eval" or listing.row_start > 0
-        return cls(job, get_patterns(job, listing.source_key), skips_unseen_ids=is_evaluation)
+        group_column = job.evaluation.group_column if is_evaluation else None
+        patterns = get_patterns(job, listing.source_key)
+        reader = cls(job, patterns, True, [group_column] if group_column else (), is_evaluation)
+        reader.group_decoder = GroupDecoder(job) if group_column else None
+        return reader
+
+    def decode_rows(self, rows: RawRows) -> SampleBatch:
+        if self.group_decoder:
+            try:
+                self.group_decoder.decode_keys(rows)
+            except InvalidInputError as error:
+                raise InvalidInputError(f"evaluation.group_column: {error}") from error
+        return self.decoder.decode(rows)
 
     def read_batches(
         self,
@@ -79,23 +97,50 @@ class InputReader:
     ) -> Iterator[SampleBatch]:
         """Yield rows `start` to `stop` of `file` in non-empty batches of bounded size.
 
-        `decode` replaces `decoder.decode` for the rows that the page decoder declines.
+        `decode` replaces `decode_rows` for the rows that the page decoder declines.
         """
-        decode = decode or self.decoder.decode
+        unconfirmed_id_count = 0
+
+        def decode_pages(handle: InputHandle) -> Iterator[SampleBatch]:
+            nonlocal start, unconfirmed_id_count
+            # The unseen IDs of a batch that is read again must count once.
+            self.decoder.unseen_id_count -= unconfirmed_id_count
+            unconfirmed_id_count = 0
+            source = self.parquet_files.open_file(handle, file)[0]
+            while start < stop and not self.may_have_invalid_groups(source):
+                end = min(stop, source.group_starts[source.find_groups(start, stop).start + 1])
+                previous_id_count = self.decoder.unseen_id_count
+                # The suspended generator must not keep the batch alive.
+                batches = [*filter(None, [self.page_decoder.decode_rows(source, start, end)])]
+                if not batches:
+                    return
+                self.on_progress()
+                unconfirmed_id_count = self.decoder.unseen_id_count - previous_id_count
+                yield batches.pop()
+                start, unconfirmed_id_count = end, 0
+
         url = get_file_url(self.job, self.patterns[file.pattern_index], file.name)
         if get_file_format(self.job.data, url) == "parquet":
-            with translate_read_errors(url):
-                source = self.parquet_files.open_file(url, file)[0]
-                while start < stop:
-                    end = min(stop, source.group_starts[source.find_groups(start, stop).start + 1])
-                    # The suspended generator must not keep the batch alive.
-                    batches = [*filter(None, [self.page_decoder.decode_rows(source, start, end)])]
-                    if not batches:
-                        break
-                    yield batches.pop()
-                    start = end
+            yield from self.read_listed_file(url, file, decode_pages)
         if start < stop:
-            yield from map(decode, self.read_raw_rows(file, start, stop))
+            yield from map(decode or self.decode_rows, self.read_raw_rows(file, start, stop))
+
+    def read_listed_file(
+        self, url: str, file: InputFile, read: Callable[[InputHandle], Iterator[Rows]]
+    ) -> Iterator[Rows]:
+        def open_handle() -> InputHandle:
+            handle = create_handle(url, self.on_progress)
+            check_version(self.job, self.decoder.has_labels, handle, file)
+            return handle
+
+        with translate_read_errors(url):
+            yield from read_unchanged_rows(open_handle, read)
+
+    def may_have_invalid_groups(self, source: ParquetSource) -> bool:
+        if self.group_decoder is None:
+            return False
+        index = (schema := source.get_schema()).get_field_index(self.group_decoder.column_name)
+        return index < 0 or not pa.types.is_integer(schema.field(index).type)
 
     def get_partition_values(
         self, file: InputFile, source: ParquetSource | TextSource
@@ -105,17 +150,22 @@ class InputReader:
     def read_raw_rows(self, file: InputFile, start: int, stop: int) -> Iterator[RawRows]:
         """Like `read_batches`, but not decoded, and with `extra_columns`."""
         url = get_file_url(self.job, self.patterns[file.pattern_index], file.name)
-        with translate_read_errors(url):
+
+        def read_rows(handle: InputHandle) -> Iterator[RawRows]:
+            nonlocal start
             if get_file_format(self.job.data, url) == "parquet":
-                source, leaves = self.parquet_files.open_file(url, file)
+                source, leaves = self.parquet_files.open_file(handle, file)
                 partition_values = self.get_partition_values(file, source)
                 rows = source.read_rows(leaves, start, stop, self.uses_threads)
             else:
                 if url not in self.block_indices:
                     self.block_indices[url] = BlockIndex(file.text_blocks)
-                text = TextSource(url, self.job.data)
+                text = TextSource(handle, self.job.data)
                 partition_values = self.get_partition_values(file, text)
                 names = [name for name in self.column_names if name not in partition_values]
                 rows = text.read_rows(self.block_indices[url], names, start, stop)
             for raw_rows in rows:
                 yield append_partition_columns(raw_rows, partition_values)
+                start += raw_rows.batch.num_rows
+
+        return self.read_listed_file(url, file, read_rows)

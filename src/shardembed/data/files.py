@@ -12,7 +12,6 @@ from msgspec import Struct, field
 from pyarrow import fs
 
 from shardembed.config.job import DataConfig
-from shardembed.data.filesystem import resolve_filesystem
 from shardembed.errors import InvalidInputError, RecoverableError
 from shardembed.outages import is_outage
 
@@ -69,7 +68,7 @@ class InputFile(Struct, frozen=True, array_like=True, gc=False):
     """
 
     pattern_index: int
-    # Relative to the directory before the first wildcard of the pattern.
+    # Relative to the directory before the first wildcard, or the last component, of the pattern.
     name: str
     size: int
     # Of the footer of a Parquet file, or of the blocks of a text file.
@@ -83,8 +82,9 @@ class InputFile(Struct, frozen=True, array_like=True, gc=False):
     content_checksum: int | None = None
     # The job's columns that exist only in the path, as `name=value` directories.
     partition_values: tuple[tuple[str, str | None], ...] = ()
-    # The result of `get_change_time`. It may differ between hosts, so it identifies no content:
-    # another value only causes the checksums to be computed again.
+    # The result of `get_change_time`, or on S3 a hash of that time and the ETag. It may differ
+    # between hosts, so it identifies no content: another value only causes the checksums to be
+    # computed again.
     change_time: int = 0
 
     @property
@@ -125,7 +125,7 @@ def get_change_time(filesystem: fs.FileSystem, info: fs.FileInfo) -> int:
     """Return a timestamp that every write to the file changes."""
     if isinstance(filesystem, fs.LocalFileSystem):  # `cp -p` and tar preserve only the mtime.
         return os.stat(info.path).st_ctime_ns
-    # S3 reports milliseconds in a listing, but seconds for a single object.
+    # An object store may report milliseconds in a listing, but seconds for a single object.
     return (info.mtime_ns or 0) // 10**9
 
 
@@ -139,11 +139,8 @@ def check_compression(url: str) -> None:
         )
 
 
-def check_signature(url: str, data: DataConfig) -> None:
-    """Raise InvalidInputError if the first bytes of the file show why it cannot be read."""
-    filesystem, path = resolve_filesystem(url)
-    with filesystem.open_input_file(path) as file:
-        head = file.read(SIGNATURE_BYTES)
+def check_signature(url: str, data: DataConfig, head: bytes) -> None:
+    """Raise InvalidInputError if `head`, the first bytes of a file, show why it cannot be read."""
     if head.startswith(b"PAR1"):  # It may be named after its codec, as in a.parquet.snappy.
         return
     check_compression(url)

@@ -6,6 +6,7 @@ import os
 import pyarrow as pa
 from pyarrow import fs
 
+from shardembed.config.local_paths import get_absolute_path
 from shardembed.config.redaction import USER_INFO_PATTERN, redact_text
 from shardembed.errors import InvalidJobError
 
@@ -21,7 +22,7 @@ def resolve_filesystem(url: str | os.PathLike[str]) -> tuple[fs.FileSystem, str]
     """
     scheme, separator, path = os.fspath(url).partition("://")
     if not separator:
-        return fs.LocalFileSystem(), os.path.abspath(url)
+        return fs.LocalFileSystem(), get_absolute_path(url)
     if scheme == "s3" and USER_INFO_PATTERN.search(os.fspath(url)):
         # They would be sent as part of the bucket name, and repeated in error messages.
         raise InvalidJobError(

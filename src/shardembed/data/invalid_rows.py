@@ -123,14 +123,14 @@ def read_valid_batches(
     def decode_parts(rows: RawRows) -> list[SampleBatch]:
         nonlocal invalid_count
         try:
-            return [reader.decoder.decode(rows)]
+            return [reader.decode_rows(rows)]
         except InvalidInputError as error:
             message = str(error)
         if (row_count := rows.batch.num_rows) > 1:
             first = decode_parts(rows.slice_rows(0, row_count // 2))
             return first + decode_parts(rows.slice_rows(row_count // 2, row_count))
         if not rows.parse_error:
-            reader.decoder.decode(rows.slice_rows(0, 0))  # Raises an error of the whole schema.
+            reader.decode_rows(rows.slice_rows(0, 0))  # Raises an error of the whole schema.
         invalid_count += 1
         if invalid_count > job.data.max_invalid_rows:
             raise create_limit_error(job, message)

@@ -1,5 +1,7 @@
 """The listing: the input files of a job, fixed when the job starts."""
 
+import itertools
+import posixpath
 from collections.abc import Callable, Sequence
 from typing import Literal
 
@@ -84,7 +86,31 @@ def build_listing(job: Job, split: Split, files: tuple[InputFile, ...]) -> Listi
     return Listing(source_key, files, start, stop, hash_listing(files, start, stop), "natural")
 
 
+def remove_locations(files: Sequence[InputFile]) -> list[InputFile]:
+    """Return the files with rows, named relative to the common path of those of their pattern.
+
+    A name begins with that of the directory or file that the pattern names, such as a mount point.
+    """
+    results = []
+    files = [file for file in files if file.extent_runs]
+    for _, grouped_files in itertools.groupby(files, lambda file: file.pattern_index):
+        group = list(grouped_files)
+        prefix = posixpath.commonprefix([f"{file.name}/" for file in group])
+        results += [replace(file, name=file.name[prefix.rfind("/") + 1 :]) for file in group]
+    return results
+
+
 def hash_listing(files: Sequence[InputFile], row_start: int, row_stop: int) -> str:
+    return hash_files(remove_locations(files), row_start, row_stop)
+
+
+def has_fingerprint(listing: Listing, fingerprint: str) -> bool:
+    """Releases before 0.4.1 stored fingerprints that cover the complete names."""
+    earlier_fingerprint = hash_files(listing.files, listing.row_start, listing.row_stop)
+    return fingerprint in (listing.fingerprint, earlier_fingerprint)
+
+
+def hash_files(files: Sequence[InputFile], row_start: int, row_stop: int) -> str:
     contents = [replace(file, change_time=0) for file in files if file.extent_runs]
     return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((contents, row_start, row_stop)))
 
@@ -103,14 +129,21 @@ def find_entries(
     job: Job, patterns: Sequence[str], on_progress: Callable[[], None] = lambda: None
 ) -> list[FileEntry]:
     """Return the files of each pattern in turn, in natural order."""
-    entries: dict[str, FileEntry] = {}
+    entries, first_urls = [], dict[str, str]()
     for pattern_index, pattern in enumerate(patterns):
         directory = split_pattern(pattern, job.base_directory)[0]
-        for file in find_files(pattern, job.base_directory, on_progress):
-            if (url := join_url(directory, file.name)) in entries:
+        for file in find_files(job, pattern, on_progress):
+            url = join_url(directory, file.name)
+            if (first_url := first_urls.get(file.real_path)) == url:
                 raise InvalidInputError(f"{url} is listed twice, the second time by {pattern}.")
-            entries[url] = FileEntry(directory, pattern_index, *file)
-    return list(entries.values())
+            if first_url and file.size:
+                raise InvalidInputError(
+                    f"{first_url} is listed twice, the second time as {url} by {pattern}. Remove "
+                    "the symbolic link, or use a pattern that matches only one of the names."
+                )
+            first_urls[file.real_path] = url
+            entries.append(FileEntry(directory, pattern_index, *file))
+    return entries
 
 
 def list_files(
@@ -137,7 +170,25 @@ def get_content_key(file: InputFile) -> tuple:
 def has_same_content(stored: InputFile, current: InputFile) -> bool:
     if stored.content_checksum is None or current.content_checksum is None:
         current = replace(current, content_checksum=stored.content_checksum)
-    return stored == replace(current, change_time=stored.change_time)
+    return stored == replace(current, name=stored.name, change_time=stored.change_time)
+
+
+def list_differences(stored: Listing, current: Listing, ignores_location: bool) -> list[str]:
+    def index_files(listing: Listing) -> dict[tuple[int, str], InputFile]:
+        files = [file for file in listing.files if file.extent_runs]
+        keys = remove_locations(files) if ignores_location else files
+        return {(key.pattern_index, key.name): file for key, file in zip(keys, files, strict=True)}
+
+    old, new = index_files(stored), index_files(current)
+    return [
+        *(f"{old[key].name} is missing" for key in old if key not in new),
+        *(f"{new[key].name} is new" for key in new if key not in old),
+        *(
+            f"{new[key].name} has changed"
+            for key in old
+            if key in new and not has_same_content(old[key], new[key])
+        ),
+    ]
 
 
 def check_same_listing(stored: Listing, current: Listing) -> None:
@@ -147,19 +198,8 @@ def check_same_listing(stored: Listing, current: Listing) -> None:
     """
     if stored.fingerprint == current.fingerprint:
         return
-    old, new = (
-        {(file.pattern_index, file.name): file for file in listing.files if file.extent_runs}
-        for listing in (stored, current)
-    )
-    differences = [
-        *(f"{key[1]} is missing" for key in old if key not in new),
-        *(f"{key[1]} is new" for key in new if key not in old),
-        *(
-            f"{key[1]} has changed"
-            for key in old
-            if key in new and not has_same_content(old[key], new[key])
-        ),
-    ]
+    # An added or missing file can change the common path, and with it every relative name.
+    differences = min((list_differences(stored, current, each) for each in (False, True)), key=len)
     if not differences:
         if (stored.row_start, stored.row_stop) == (current.row_start, current.row_stop):
             return

@@ -30,7 +30,7 @@ MAX_LEVEL_COUNT = 12 << 20
 MAX_CHUNK_BYTES = 64 << 20
 # Column chunks that are at most this far apart are read together.
 MAX_GAP_BYTES = 8 << 10
-# Arrow sends the requests to an object store in parallel.
+# The other path sends its requests to an object store in parallel.
 MAX_REMOTE_READ_COUNT = 4
 
 
@@ -153,14 +153,14 @@ class PageDecoder:
     def _decode_columns(
         self, source: ParquetSource, plan: ColumnPlan, group: int, row_count: int
     ) -> SampleBatch | None:
-        if source.chunk_table is None:
-            source.chunk_table = read_chunk_table(source)
-        if source.chunk_table is None:
+        if not source.chunk_tables:
+            source.chunk_tables.append(read_chunk_table(source))
+        if (chunk_table := source.chunk_tables[0]) is None:
             return None
-        chunks, decoder = source.chunk_table[group, plan.feature_leaves], self._decoder
+        chunks, decoder = chunk_table[group, plan.feature_leaves], self._decoder
         if not supports_chunks(chunks, row_count, source.size):
             return None
-        with source.filesystem.open_input_file(source.path) as file:
+        with source.open_chunks(plan.number_leaves, [group]) as file:
             if (
                 content := read_chunks(file, chunks, source.filesystem.type_name != "local")
             ) is None:

@@ -2,9 +2,9 @@
 
 import bisect
 import collections
-import functools
+import copy
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -14,8 +14,9 @@ from numpy.typing import NDArray
 
 from shardembed.data import nested
 from shardembed.data.decode import RawRows
-from shardembed.data.files import InputFile, create_changed_file_error, get_change_time
-from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.files import InputFile, create_changed_file_error
+from shardembed.data.handles import ByteRange, InputHandle
+from shardembed.data.input_storage import create_handle
 from shardembed.data.parquet_schema import find_unsupported_column
 from shardembed.errors import InvalidInputError
 from shardembed.outages import is_outage
@@ -51,10 +52,11 @@ class ParquetLayout(NamedTuple):
 class ParquetSource:
     """The footer of a Parquet file. The file is open only during a read."""
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, handle: InputHandle | None = None) -> None:
         self.url = url
-        self.filesystem, self.path = resolve_filesystem(url)
-        with self.filesystem.open_input_file(self.path) as file:
+        self.handle = handle or create_handle(url)
+        self.filesystem, self.path = self.handle.filesystem, self.handle.path
+        with self.handle.open_file() as file:
             self.size = file.size()
             self.footer = footer = self.read_footer(file)
         self.checksum = xxhash.xxh3_64_intdigest(footer)
@@ -72,7 +74,8 @@ class ParquetSource:
             itertools.accumulate((group.num_rows for group in groups), initial=0)
         )
         self.group_byte_counts = [group.total_byte_size for group in groups]
-        self.chunk_table: NDArray | None = None  # Cached here by `data.page_decoder`.
+        # Filled by `data.page_decoder`, and shared by the copies of this object.
+        self.chunk_tables: list[NDArray | None] = []
 
     def read_footer(self, file: pa.NativeFile) -> bytes:
         trailer = file.read_at(TRAILER_BYTES, max(0, self.size - TRAILER_BYTES))
@@ -97,32 +100,34 @@ class ParquetSource:
                 start = stop
         return row_counts
 
-    def hash_content(
-        self, selector: "LeafSelector", on_progress: Callable[[], None] = lambda: None
-    ) -> int:
+    def hash_content(self, selector: "LeafSelector") -> int:
         """Return a checksum of the selected columns' bytes. The footer does not determine them."""
         checksum = xxhash.xxh3_64()
-        with self.filesystem.open_input_file(self.path) as file:
+        with self.handle.open_file() as file:
             for start, stop in self.find_byte_ranges(selector.select_leaves(self)):
                 for offset in range(start, stop, HASH_READ_BYTES):
                     checksum.update(file.read_at(min(HASH_READ_BYTES, stop - offset), offset))
-                    on_progress()
+                    self.handle.on_progress()
         return checksum.intdigest()
 
-    def find_byte_ranges(self, leaves: list[int]) -> list[tuple[int, int]]:
+    def find_byte_ranges(self, leaves: list[int]) -> list[ByteRange]:
         """Return ranges of the file that include all column chunks of `leaves`."""
         if self.size <= MAX_HASHED_GAP_BYTES or len(leaves) == self.metadata.num_columns:
             return [(0, self.size)]
-        ranges = [(0, 0)]
-        for group in map(self.metadata.row_group, range(self.metadata.num_row_groups)):
+        return merge_ranges(
+            [(0, 0), *self.iterate_chunks(leaves, range(self.metadata.num_row_groups))]
+        )
+
+    def iterate_chunks(self, leaves: list[int], groups: Iterable[int]) -> Iterator[ByteRange]:
+        for group in map(self.metadata.row_group, groups):
             for chunk in map(group.column, leaves):
                 offsets = (chunk.dictionary_page_offset or 0, chunk.data_page_offset)
                 start = min((offset for offset in offsets if offset > 0), default=0)
-                stop = min(start + chunk.total_compressed_size, self.size)
-                if 0 <= start - ranges[-1][1] <= MAX_HASHED_GAP_BYTES:
-                    start = ranges.pop()[0]
-                ranges.append((start, stop))
-        return ranges
+                yield start, min(start + chunk.total_compressed_size, self.size)
+
+    def open_chunks(self, leaves: list[int], groups: Iterable[int]) -> pa.NativeFile:
+        """Open the file to read these column chunks completely."""
+        return self.handle.open_file(lambda: merge_ranges(self.iterate_chunks(leaves, groups)))
 
     def read_column_names(self) -> list[str]:
         return self.get_schema().names
@@ -163,10 +168,11 @@ class ParquetSource:
         batch_size = min(MAX_BATCH_ROW_COUNT, stop - row, MAX_BATCH_BYTES * row_count // byte_count)
         is_streamed = byte_count > MAX_PREBUFFERED_BYTES
         buffer_bytes = max(MIN_STREAM_BUFFER_BYTES, MAX_BATCH_BYTES // 2 // max(1, len(leaves)))
-        with self.filesystem.open_input_file(self.path) as file:
+        with self.open_chunks(leaves, () if is_streamed else groups) as file:
             reader = self.create_arrow_reader(file, buffer_bytes if is_streamed else 0)
             uses_threads &= row_count >= MIN_THREADED_ROW_COUNT
             for batch in reader.iter_batches(max(1, batch_size), groups, leaves, uses_threads):
+                self.handle.on_progress()
                 first_row, row = row, row + batch.num_rows
                 if row > start:
                     if first_row < start or row > stop:
@@ -186,11 +192,20 @@ class ParquetSource:
             file,
             metadata=self.metadata,
             buffer_size=buffer_bytes,
-            pre_buffer=not buffer_bytes and self.filesystem.type_name != "local",
+            pre_buffer=not buffer_bytes and self.filesystem.type_name not in ("local", "s3"),
             page_checksum_verification=True,
             arrow_extensions_enabled=True,  # Distinguishes UUIDs from other 16-byte values.
         )
         return reader
+
+
+def merge_ranges(ranges: Iterable[ByteRange]) -> list[ByteRange]:
+    merged: list[ByteRange] = []
+    for start, stop in ranges:
+        if merged and 0 <= start - merged[-1][1] <= MAX_HASHED_GAP_BYTES:
+            start = merged.pop()[0]
+        merged.append((start, stop))
+    return merged
 
 
 def parse_footer(url: str, footer: bytes) -> pq.FileMetaData:
@@ -224,32 +239,22 @@ class LeafSelector:
 class ParquetFileCache:
     """The footers of recently read files, with the leaf indices of the job's columns."""
 
-    def __init__(self, column_names: list[str], hashed_column_names: list[str]) -> None:
+    def __init__(self, column_names: list[str]) -> None:
         self.leaf_selector = LeafSelector(column_names)
-        self.hashed_column_names = tuple(hashed_column_names)
-        self.get_footer = functools.lru_cache(CACHED_FOOTER_COUNT)(self.read_footer)
+        self.footers: dict[tuple[str, int], tuple[ParquetSource, list[int]]] = {}
 
-    def open_file(self, url: str, file: InputFile) -> tuple[ParquetSource, list[int]]:
-        """Raise InvalidInputError if the file at `url` is no longer the listed `file`."""
-        source, leaves = self.get_footer(url, file.size, file.checksum)
-        if file.content_checksum is not None:
-            info = source.filesystem.get_file_info(source.path)
-            change_time = get_change_time(source.filesystem, info)
-            if change_time != file.change_time:
-                checksums = hash_file_version(url, change_time, self.hashed_column_names)
-                if checksums != (file.checksum, file.content_checksum):
-                    raise create_changed_file_error(url)
-        return source, leaves
-
-    def read_footer(self, url: str, size: int, checksum: int) -> tuple[ParquetSource, list[int]]:
-        source = ParquetSource(url)
-        if (source.size, source.checksum) != (size, checksum):
-            raise create_changed_file_error(url)
-        return source, self.leaf_selector.select_leaves(source)
-
-
-@functools.cache
-def hash_file_version(url: str, change_time: int, column_names: tuple[str, ...]) -> tuple[int, int]:
-    """Return the checksums of the footer and the content. `change_time` is only a cache key."""
-    source = ParquetSource(url)
-    return source.checksum, source.hash_content(LeafSelector(list(column_names)))
+    def open_file(self, handle: InputHandle, file: InputFile) -> tuple[ParquetSource, list[int]]:
+        """Raise InvalidInputError if the footer of `handle` is not that of the listed `file`."""
+        key = (handle.url, handle.change_time)
+        if (cached := self.footers.pop(key, None)) is None:
+            source = ParquetSource(handle.url, handle)
+            cached = (source, self.leaf_selector.select_leaves(source))
+        if (cached[0].size, cached[0].checksum) != (file.size, file.checksum):
+            raise create_changed_file_error(handle.url)
+        self.footers[key] = cached
+        if len(self.footers) > CACHED_FOOTER_COUNT:
+            del self.footers[next(iter(self.footers))]
+        # Other extents of this file may be open, each with its own handle.
+        source = copy.copy(cached[0])
+        source.handle = handle
+        return source, cached[1]

@@ -7,11 +7,13 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from pyarrow import fs
-
+from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
-from shardembed.data.files import get_change_time, translate_read_errors
+from shardembed.data.directories import DirectoryEntry
+from shardembed.data.files import translate_read_errors
 from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.input_storage import create_directory_reader
+from shardembed.data.sidecars import is_sidecar
 from shardembed.data.table_formats import TableDetector
 from shardembed.errors import InvalidInputError
 
@@ -19,18 +21,6 @@ WILDCARD_PATTERN = re.compile(r"[*?[]")
 NUMBER_PATTERN = re.compile(r"0*([0-9]+)")
 # Writers such as Spark leave markers and checksums under these names: _SUCCESS, .part-0.crc.
 HIDDEN_PREFIXES = (".", "_")
-# Marker, schema, checksum and documentation files. Other JSON and text files may hold samples, so
-# skipping them could drop rows.
-SIDECAR_PATTERN = re.compile(
-    r".*\.(avsc|crc|done|ini|ipynb|md|md5|metadata|ok|pbtxt|proto|py|ready|schema|sh|sha1|sha256"
-    r"|sql|success|toml|ya?ml)"
-    r"|(done|licen[cs]e|(check|md5|sha\d+)sums?|readme|ready|schema|success|.*manifest)(\.txt)?"
-    r"|(.*[._-])?(info|manifest|metadata|schema|stats)\.json|thumbs\.db",
-    re.IGNORECASE,
-)
-MAX_SIDECAR_BYTES = 1 << 20
-# A smaller file cannot be Parquet with a label and a feature, so it need not be opened.
-MIN_PARQUET_BYTES = 128
 
 
 class FoundFile(NamedTuple):
@@ -38,6 +28,8 @@ class FoundFile(NamedTuple):
     name: str
     size: int
     change_time: int
+    # Without symbolic links.
+    real_path: str
 
 
 def split_pattern(pattern: str, base_directory: str) -> tuple[str, str]:
@@ -70,55 +62,58 @@ def get_sort_key(name: str, order: FileOrder = "natural") -> tuple[str, ...]:
     return NUMBER_PATTERN.sub(lambda match: f"{len(match[1]):04}{match[1]}", name), name
 
 
-def find_files(
-    pattern: str, base_directory: str, on_progress: Callable[[], None]
-) -> list[FoundFile]:
+def find_files(job: Job, pattern: str, on_progress: Callable[[], None]) -> list[FoundFile]:
     """Return the files of `pattern` in natural order. Each directory calls `on_progress`."""
-    directory, rest = split_pattern(pattern, base_directory)
+    directory, rest = split_pattern(pattern, job.base_directory)
     rest = unquote(rest) if is_percent_encoded(directory) else rest
-    filesystem, root = resolve_filesystem(directory or "/")
-    matcher = PatternMatcher(filesystem, on_progress)
     with translate_read_errors(pattern):
-        files = {
-            FoundFile(
-                info.path[len(root) :].lstrip("/"), info.size, get_change_time(filesystem, info)
-            )
-            for info in matcher.match_components(root, rest.split("/"))
+        matcher = PatternMatcher(job, directory, on_progress)
+        entries = {
+            entry.path: entry for entry in matcher.match_components(matcher.root, rest.split("/"))
         }
+        files = [
+            FoundFile(matcher.get_name(entry), entry.size, entry.change_time, entry.real_path)
+            for entry in entries.values()
+        ]
         if not files:
             has_escape = is_percent_encoded(pattern) and "%" in pattern
             hint = " In this URL, write a % of a file name as %25." if has_escape else ""
             raise InvalidInputError(f"No input file matches {pattern}.{hint}")
         # A file that is named exactly is read even if it belongs to a table.
         if {file.name for file in files} != {rest}:
-            paths = [posixpath.join(root, file.name) for file in files]
-            matcher.table_detector.check_files(paths, pattern)
+            matcher.table_detector.check_files(list(entries.values()), pattern)
     return sorted(files, key=lambda file: get_sort_key(file.name))
 
 
 class PatternMatcher:
-    def __init__(self, filesystem: fs.FileSystem, on_progress: Callable[[], None]) -> None:
-        self.filesystem = filesystem
+    """Finds files below the path or URL `directory`."""
+
+    def __init__(self, job: Job, directory: str, on_progress: Callable[[], None]) -> None:
+        self.job = job
+        self.directory = directory
         self.on_progress = on_progress
-        self.table_detector = TableDetector(filesystem)
+        filesystem, root = resolve_filesystem(directory or "/")
+        # A slash at the end of `directory` is part of S3 keys.
+        self.root = directory[5:] if directory.startswith("s3://") else root.rstrip("/")
+        self.reader = create_directory_reader(filesystem)
+        self.table_detector = TableDetector(self.reader)
+        # The real path and the remaining components of each directory that is being searched.
+        self.ancestors: list[tuple[str, list[str]]] = []
 
-    def is_skipped(self, info: fs.FileInfo, component: str) -> bool:
-        """Return whether the wildcards of `component` skip `info` although its name matches."""
-        name = info.base_name
-        if name.startswith(HIDDEN_PREFIXES) and not component.startswith(HIDDEN_PREFIXES):
+    def get_name(self, entry: DirectoryEntry) -> str:
+        return entry.path[len(self.root) + 1 :]
+
+    def get_url(self, entry: DirectoryEntry) -> str:
+        return join_url(self.directory, self.get_name(entry))
+
+    def is_skipped(self, entry: DirectoryEntry, component: str) -> bool:
+        """Return whether the wildcards of `component` skip `entry` although its name matches."""
+        if entry.name.startswith(HIDDEN_PREFIXES) and not component.startswith(HIDDEN_PREFIXES):
             return True
-        return component.endswith("*") and info.is_file and self.is_sidecar(info)
+        is_candidate = component.endswith("*") and entry.kind == "file"
+        return is_candidate and is_sidecar(self.job, self.get_url(entry), entry.name, entry.size)
 
-    def is_sidecar(self, info: fs.FileInfo) -> bool:
-        """The name alone does not decide: clicks.md and part-0.ready may hold samples."""
-        if info.size > MAX_SIDECAR_BYTES or not SIDECAR_PATTERN.fullmatch(info.base_name):
-            return False
-        if info.size < MIN_PARQUET_BYTES:
-            return True
-        with self.filesystem.open_input_file(info.path) as file:
-            return file.read(4) != b"PAR1"
-
-    def match_components(self, directory: str, components: list[str]) -> Iterator[fs.FileInfo]:
+    def match_components(self, directory: str, components: list[str]) -> Iterator[DirectoryEntry]:
         """Yield the files that match `components`, and all files in matching directories."""
         self.on_progress()
         component, *rest = components or ["*"]
@@ -127,20 +122,45 @@ class PatternMatcher:
             if not rest:
                 return
             component, rest = "*", components
-        entries = [self.filesystem.get_file_info(posixpath.join(directory, component))]
-        if entries[0].type == fs.FileType.NotFound and WILDCARD_PATTERN.search(component):
-            children = self.filesystem.get_file_info(
-                fs.FileSelector(directory, allow_not_found=True)
-            )
+        elif "**" in component:
+            prefix, _, suffix = component.partition("**")
+            prefix, suffix = f"{prefix}*", f"*{suffix.lstrip('*')}"
+            yield from self.match_components(directory, [prefix + suffix[1:], *rest])
+            component, rest = prefix, ["**", suffix, *rest]
+        entries = []
+        if "*" not in component:
+            entries = self.reader.find_entries(f"{directory}/{component}", bool(rest))
+        if not entries and WILDCARD_PATTERN.search(component):
+            children = self.reader.list_children(directory)
             self.table_detector.record_children(directory, children)
-            entries = [
-                entry
-                for entry in children
-                if fnmatch.fnmatchcase(entry.base_name, component)
-                and not self.is_skipped(entry, component)
-            ]
+            for entry in children:
+                if not entry.name:  # In an S3 key, as in a local path, `a//b` is in `a`.
+                    yield from self.match_components(entry.path, [component, *rest])
+                elif (
+                    (entry.kind != "file" or not rest)
+                    and (entry.name == component or fnmatch.fnmatchcase(entry.name, component))
+                    and not self.is_skipped(entry, component)
+                ):
+                    entries.append(entry)
         for entry in entries:
-            if entry.type == fs.FileType.Directory:
-                yield from self.match_components(entry.path, rest)
-            elif entry.is_file and not rest:
-                yield entry
+            yield from self.match_entry(entry, rest)
+
+    def match_entry(self, entry: DirectoryEntry, components: list[str]) -> Iterator[DirectoryEntry]:
+        if entry.kind == "broken_link":
+            raise InvalidInputError(
+                f"{self.get_url(entry)} is a symbolic link to {entry.real_path}, which does not "
+                "exist. Restore or mount the target, or remove the link."
+            )
+        if entry.kind == "directory":
+            # A link to an ancestor leads only to files that are found without it.
+            if (search := (entry.real_path, components)) not in self.ancestors:
+                self.ancestors.append(search)
+                yield from self.match_components(entry.path, components)
+                self.ancestors.pop()
+        elif not components:
+            if entry.kind == "special_file":
+                raise InvalidInputError(
+                    f"{self.get_url(entry)} is a pipe, socket or device. Input is read more than "
+                    "once: write it to a regular file, or exclude it with a pattern."
+                )
+            yield entry

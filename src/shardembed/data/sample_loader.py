@@ -120,6 +120,8 @@ class SampleLoader:
         self.start_step = start_step
         self.shuffle_buffer_size = job.data.shuffle_buffer_size
         self.codec = SampleCodec(job)
+        # Rises with each read, also while a thread skips to its first row.
+        self.activity_counter = 0
         self.condition = threading.Condition()
         # The following attributes are guarded by `condition`.
         self.next_step = start_step
@@ -127,7 +129,7 @@ class SampleLoader:
         self.states = []
         for _ in range(thread_count):
             reader = InputReader.create_for_listing(job, listing)
-            reader.uses_threads = thread_count > 1
+            reader.uses_threads, reader.on_progress = thread_count > 1, self.record_activity
             self.states.append(
                 DecoderState(reader, start_step, defaultdict(list), defaultdict(list))
             )
@@ -143,6 +145,11 @@ class SampleLoader:
     @property
     def unseen_id_count(self) -> int:
         return sum(state.reader.decoder.unseen_id_count for state in self.states)
+
+    def record_activity(self) -> None:
+        if self.is_closed:
+            raise AbortedError("The sample loader was closed.")
+        self.activity_counter += 1
 
     def get_source_hosts(self, step: int) -> list[int]:
         """Return the hosts, possibly this one too, that have samples of `step` for this host."""

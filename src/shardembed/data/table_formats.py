@@ -1,12 +1,10 @@
 """Refuses the directories of table formats, whose log determines which files are current."""
 
-import os
 import posixpath
 import re
 from collections.abc import Sequence
 
-from pyarrow import fs
-
+from shardembed.data.directories import DirectoryEntry, DirectoryReader
 from shardembed.errors import InvalidInputError
 
 LOG_DIRECTORY_FORMATS = {
@@ -21,26 +19,27 @@ LOG_FILE_PATTERNS = {
     "metadata": re.compile(r"(v\d+|\d+-[0-9a-f-]+)(\.gz)?\.metadata\.json(\.gz)?"),
     "snapshot": re.compile(r"snapshot-\d+"),
 }
+DENIAL_PATTERN = re.compile(r"_DENIED|AccessDenied|\b403\b")
+# The log of a transactional Hive table is in the metastore. Its directories are named by write IDs.
+HIVE_DIRECTORY_PATTERN = re.compile(r"(base|(delete_)?delta_\d{7})_\d{7}(_\d{4})?(_v\d+)?")
 
 
 class TableDetector:
-    def __init__(self, filesystem: fs.FileSystem) -> None:
-        self._filesystem = filesystem
+    def __init__(self, reader: DirectoryReader) -> None:
+        self._reader = reader
         self._log_names: dict[str, set[str]] = {}
 
-    def record_children(self, directory: str, children: list[fs.FileInfo]) -> None:
+    def record_children(self, directory: str, children: list[DirectoryEntry]) -> None:
         """A recorded directory needs no further request."""
         self._log_names[directory] = LOG_DIRECTORY_FORMATS.keys() & {
-            child.base_name for child in children
+            child.name for child in children
         }
 
-    def check_files(self, paths: Sequence[str], pattern: str) -> None:
-        """Raise InvalidInputError if one of `paths`, or its target, is below a table."""
-        directories = {posixpath.normpath(posixpath.dirname(path)) for path in paths}
-        if isinstance(self._filesystem, fs.LocalFileSystem):
-            links = filter(os.path.islink, paths)
-            directories |= {os.path.realpath(directory) for directory in directories}
-            directories |= {os.path.dirname(os.path.realpath(link)) for link in links}
+    def check_files(self, files: Sequence[DirectoryEntry], pattern: str) -> None:
+        """Raise InvalidInputError if one of `files`, or its target, is below a table."""
+        real_directories = {posixpath.dirname(file.real_path) for file in files}
+        check_hive_directories(real_directories, pattern)
+        directories = real_directories | {posixpath.dirname(file.path) for file in files}
         checked: set[str] = set()
         for directory in sorted(directories):
             while directory and directory not in checked:
@@ -58,15 +57,28 @@ class TableDetector:
 
     def _is_log(self, path: str) -> bool:
         try:
-            if self._filesystem.get_file_info(path).type != fs.FileType.Directory:
+            if all(entry.kind != "directory" for entry in self._reader.find_entries(path)):
                 return False
             file_pattern = LOG_FILE_PATTERNS.get(posixpath.basename(path))
             return file_pattern is None or any(
-                child.is_file and file_pattern.fullmatch(child.base_name)
-                for child in self._filesystem.get_file_info(fs.FileSelector(path))
+                child.kind == "file" and file_pattern.fullmatch(child.name)
+                for child in self._reader.list_children(path)
             )
         except OSError as error:
             # The credentials may be valid only below the pattern's directory.
-            if isinstance(error, PermissionError) or re.search("_DENIED|\\b403\\b", str(error)):
+            if isinstance(error, PermissionError) or DENIAL_PATTERN.search(str(error)):
                 return False
             raise
+
+
+def check_hive_directories(directories: set[str], pattern: str) -> None:
+    """A compaction copies rows to a new directory, and deletes the old ones only later."""
+    versions: dict[str, str] = {}
+    for parent, name in map(posixpath.split, sorted(directories)):
+        if HIVE_DIRECTORY_PATTERN.fullmatch(name) and versions.setdefault(parent, name) != name:
+            raise InvalidInputError(
+                f"{pattern} matches both {versions[parent]} and {name} of the transactional Hive "
+                f"table in {parent}. The metastore is not read, so compacted, deleted and "
+                "uncommitted rows would be included. Write a snapshot of the table as plain "
+                "Parquet, or list its current directories by name."
+            )

@@ -4,7 +4,7 @@ import csv
 import io
 import json
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -13,6 +13,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from shardembed.config.job import DataConfig
+from shardembed.config.suggestions import suggest_name
 from shardembed.data.decode import RawRows, check_columns
 from shardembed.data.files import (
     TextBlock,
@@ -20,9 +21,10 @@ from shardembed.data.files import (
     get_compression,
     get_file_format,
 )
-from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.handles import InputHandle
 from shardembed.data.kernels.records import (
     BACKSLASH_BEFORE_QUOTE,
+    NO_LINE,
     RECORDS_IN_QUOTES,
     TEXT_AFTER_QUOTE,
     RecordScan,
@@ -34,6 +36,7 @@ from shardembed.errors import InvalidInputError
 # Blocks are the extents of an uncompressed file, so this size is part of the shuffled order.
 BLOCK_BYTES = 4 << 20
 MAX_RECORD_BYTES = 32 << 20
+COMPRESSED_BUFFER_BYTES = 4 << 20
 COMMON_DELIMITERS = ",;\t|"
 RARE_DELIMITERS = "\x01\x1f^~: "
 UTF8_BYTE_ORDER_MARK = b"\xef\xbb\xbf"
@@ -68,17 +71,19 @@ class BlockIndex:
 class TextSource:
     """A delimited text file, read in blocks of complete records."""
 
-    def __init__(self, url: str, data: DataConfig) -> None:
-        self.url = url
+    def __init__(self, handle: InputHandle, data: DataConfig) -> None:
+        self.handle = handle
+        self.url = url = handle.url
         self.data = data
-        self.filesystem, self.path = resolve_filesystem(url)
+        self.path = handle.path
         self.compression = get_compression(url)
         self.delimiter = data.delimiter or ("\t" if get_file_format(data, url) == "tsv" else ",")
 
     def open_stream(self) -> pa.NativeFile:
-        if self.compression:
-            return self.filesystem.open_input_stream(self.path, compression=self.compression)
-        return self.filesystem.open_input_file(self.path)
+        file = self.handle.open_file()
+        if self.compression:  # Without a buffer, every 64 KiB would be one request to S3.
+            return pa.input_stream(file, self.compression, COMPRESSED_BUFFER_BYTES)
+        return file
 
     def scan(
         self,
@@ -87,10 +92,15 @@ class TextSource:
         is_erasing: bool = False,
         field_count: int = 0,
         delimiter: str = "",
+        backslash_line: int = NO_LINE,
     ) -> RecordScan:
         dialect = (ord(delimiter or self.delimiter), self.data.quoting, self.data.backslash_escapes)
         array = np.frombuffer(text, np.uint8)
-        return RecordScan(*scan_records(array, *dialect, field_count, max_record_count, is_erasing))
+        return RecordScan(
+            *scan_records(
+                array, *dialect, field_count, max_record_count, is_erasing, backslash_line
+            )
+        )
 
     def check_quotes(self, scan: RecordScan, previous_blocks: Sequence[TextBlock]) -> None:
         if scan.quote_problem and self.data.check_quotes:
@@ -123,18 +133,17 @@ class TextSource:
         scan = self.scan(text, 1)
         return self.parse_header(text[: scan.byte_count]) if len(scan.record_lines) else []
 
-    def list_blocks(
-        self, column_names: list[str], on_progress: Callable[[], None]
-    ) -> list[TextBlock]:
+    def list_blocks(self, column_names: list[str]) -> list[TextBlock]:
         """Read the whole file once, and check that it has the columns `column_names`."""
         with self.open_stream() as stream:
             text = bytearray()
             is_at_end = extend_text(text, stream)
             header, field_count = self.take_header(text, column_names)
-            blocks = [header]
+            blocks, backslash_line = [header], NO_LINE
             while True:
-                on_progress()
-                scan = self.scan(text, field_count=field_count)
+                self.handle.on_progress()
+                scan = self.scan(text, field_count=field_count, backslash_line=backslash_line)
+                backslash_line = scan.backslash_line
                 if len(blocks) == 1 and self.data.column_names:
                     self.check_delimiter(text, scan)
                 self.check_quotes(scan, blocks)
@@ -157,6 +166,7 @@ class TextSource:
                 raise InvalidInputError(f"{self.url} {problem}.")
         byte_count = len(UTF8_BYTE_ORDER_MARK) if text.startswith(UTF8_BYTE_ORDER_MARK) else 0
         line_count, field_count = 0, len(self.data.column_names)
+        self.check_column_names(column_names)
         if self.data.has_header:
             scan = self.scan(text[byte_count:], 1)
             byte_count, line_count = byte_count + scan.byte_count, scan.line_count
@@ -170,6 +180,16 @@ class TextSource:
         checksum = xxhash.xxh3_64_intdigest(text[:byte_count])
         del text[:byte_count]
         return TextBlock(byte_count, line_count, 0, checksum), field_count
+
+    def check_column_names(self, column_names: list[str]) -> None:
+        """Only the path of a file shows which of the job's columns are partition columns."""
+        names = self.data.column_names
+        for name in select_source_names(column_names, names) if names else ():
+            if name not in names:
+                raise InvalidInputError(
+                    f"The column {name!r} is not in data.column_names, and no directory of "
+                    f"{self.url} supplies it. {suggest_name(name, names)}"
+                )
 
     def describe_open_record(self, line: int) -> InvalidInputError:
         return InvalidInputError(
@@ -217,6 +237,7 @@ class TextSource:
             if self.compression:
                 for block in index.blocks[1:first]:
                     stream.read_buffer(block.byte_count)
+                    self.handle.on_progress()
             else:
                 stream.seek(index.byte_starts[first])
             for block_index in range(first, index.row_starts.searchsorted(stop)):
@@ -249,11 +270,20 @@ class TextSource:
         if start < len(field_counts):
             yield rows.slice_rows(start, len(field_counts))
 
+    def check_blocks(self, blocks: Sequence[TextBlock]) -> None:
+        """Raise InvalidInputError unless the file consists of `blocks`."""
+        with self.open_stream() as stream:
+            for block in blocks:
+                self.read_block(stream, block)
+            if stream.read(1):
+                raise create_changed_file_error(self.url)
+
     def read_block(self, stream: pa.NativeFile, block: TextBlock) -> bytearray:
         # The listing may have added a line feed to the last block. One more ends a trailing "\r".
         text = bytearray(stream.read(block.byte_count)).ljust(block.byte_count + 1, b"\n")
         if xxhash.xxh3_64_intdigest(memoryview(text)[:-1]) != block.checksum:
             raise create_changed_file_error(self.url)
+        self.handle.on_progress()
         return text
 
     def parse_block(
@@ -264,6 +294,8 @@ class TextSource:
         field_counts: NDArray[np.int32],
     ) -> pa.RecordBatch:
         """Return one row per record. Those that the scan erased for their field count are null."""
+        if text.startswith(UTF8_BYTE_ORDER_MARK):  # Arrow would remove it from this one value.
+            text = bytearray(b"\n") + text
         table = arrow_csv.read_csv(
             pa.BufferReader(text),
             arrow_csv.ReadOptions(use_threads=False, block_size=len(text), column_names=names),

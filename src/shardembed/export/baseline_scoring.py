@@ -89,7 +89,9 @@ def score_share(share: ScoringShare) -> bytes:
         check_download_size(index)
     os.environ.update(get_worker_environment(index.job))  # PyTorch reads these variables on import.
     data = replace(index.job.data, **{key: getattr(job.data, key) for key in SAMPLE_KEYS})
-    reading_job = replace(index.job, data=data, base_directory=job.base_directory)
+    reading_job = replace(
+        index.job, data=data, evaluation=job.evaluation, base_directory=job.base_directory
+    )
     listing = replace(
         listing,
         # The content checksums cover the columns of `job`.

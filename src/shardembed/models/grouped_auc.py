@@ -6,7 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from shardembed.data.groups import NO_GROUP, GroupReader
+from shardembed.data.group_decoder import NO_GROUP
+from shardembed.data.groups import GroupReader
 from shardembed.models.metrics import MetricAccumulator
 
 # Weights become integers up to this value in each group, so that their running sums are exact.
@@ -37,10 +38,6 @@ class GroupedScores:
         self._dtype = np.dtype([*scalars, *vectors])
         self._parts: list[NDArray[Any]] = []
         self._keys: list[NDArray[np.int64]] = []
-
-    @property
-    def read_batch_count(self) -> int:
-        return len(self._keys)
 
     def add_scores(
         self,

@@ -27,18 +27,24 @@ class Evaluator:
         self._engine, self._graph, self._raw_labels = engine, graph, raw_labels
         self._gather_values = functools.partial(gather.gather_values, engine)
         self._groups: GroupedScores | None = None
+        self._loader: SampleLoader | None = None
+        self._group_read_count = 0
 
     @property
     def activity_counter(self) -> int:
-        """Rises while group keys are read, when no task runs."""
-        return self._groups.read_batch_count if self._groups else 0
+        """Rises while samples and group keys are read, when no task may run."""
+        return self._group_read_count + (self._loader.activity_counter if self._loader else 0)
+
+    def _count_group_read(self) -> None:
+        self._group_read_count += 1
 
     def compute_metrics(self, loader: SampleLoader) -> EvaluationResult:
         """Score the samples of `loader`, which a forwarder passes to the graph."""
+        self._loader = loader
         job, schedule, label_names = loader.job, loader.schedule, loader.job.data.label_names
         if job.evaluation.group_column and self._groups is None:
             reader, host = (
-                GroupReader(job, schedule.listing),
+                GroupReader(job, schedule.listing, on_progress=self._count_group_read),
                 (loader.host_index, loader.host_count),
             )
             self._groups = GroupedScores(reader, len(label_names), *host, self._gather_values)

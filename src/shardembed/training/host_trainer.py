@@ -229,6 +229,7 @@ class HostTrainer:
             return Activity(0, waiting_for, 0.0)
         task_count = engine.monitor.get_counters().finished_task_count
         task_count += self._evaluator.activity_counter
+        task_count += self._loader.activity_counter if self._loader else 0
         return Activity(task_count, waiting_for, engine.monitor.get_longest_task_seconds())
 
     def get_counters(self) -> EngineCounters | None:

@@ -144,14 +144,17 @@ class Host:
         local_host_count = settings.min_host_count if settings.local_agent_count else 1
         description = describe_host(settings.worker_count, self.directory, local_host_count)
         listings = self.retry_storage(
-            lambda: self.listing_provider.load_listings(self.timeouts, settings.min_host_count)
+            lambda: self.listing_provider.load_listings(self.timeouts, settings.min_host_count),
+            self.listing_provider.get_progress,
         )
         listing = listings.train
         input_kernels = start_thread("kernels", load_input_kernels, listing, listings.eval)
         model = self._wait_for_kernels(start_thread("workers", workers.describe_model))
         self._wait_for_kernels(kernels)
         self._wait_for_kernels(input_kernels)
-        self.retry_storage(lambda: check_group_column(job, listings.eval))
+        self.retry_storage(
+            lambda: check_group_column(job, listings.eval, self.listing_provider.record_activity)
+        )
         if job.evaluation.interval_steps:
             from shardembed.telemetry.tensorboard import TensorBoardLog
 
@@ -176,14 +179,18 @@ class Host:
             completed_fingerprint=hash_value((identity.get_fingerprint(), job.warm_start)),
         )
 
-    def retry_storage(self, operation: Callable[[], Result]) -> Result:
+    def retry_storage(
+        self, operation: Callable[[], Result], get_progress: Callable[[], tuple[int, ...]] = tuple
+    ) -> Result:
         """Repeat a startup `operation` during a storage outage, for up to the wait timeout."""
 
         def report_wait(reason: str) -> None:
             self.startup_wait_reason = reason
             self.events.append(WaitingEvent(reason=reason))
 
-        result = retry_during_outage(operation, self.timeouts.wait_seconds, report_wait)
+        result = retry_during_outage(
+            operation, self.timeouts.wait_seconds, report_wait, get_progress=get_progress
+        )
         self.startup_wait_reason = ""
         return result
 

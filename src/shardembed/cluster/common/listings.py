@@ -27,7 +27,7 @@ from shardembed.cluster.common.rpc import ControlRpcClient
 from shardembed.cluster.common.settings import Timeouts
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
-from shardembed.data.description import FileDescriber, FileEntry, get_file_version, group_entries
+from shardembed.data.description import FileDescriber, FileEntry, get_entry_key, group_entries
 from shardembed.data.files import InputFile
 from shardembed.data.listing import (
     Listing,
@@ -70,7 +70,7 @@ class ListingProvider:
         self._events = events
         self._on_progress = on_progress
         self._cache = ListingCache(directory)
-        self._describer = FileDescriber(job, hashes_content=True, on_progress=self._record_activity)
+        self._describer = FileDescriber(job, hashes_content=True, on_progress=self.record_activity)
         self._queue: ListingQueue | None = None
         self._opened_file_count = 0
         self._min_poll_seconds = MIN_POLL_SECONDS
@@ -78,10 +78,12 @@ class ListingProvider:
         self.listings: Listings | None = None
         # Increases while this host lists, even within a large file.
         self.activity_counter = 0
+        self._attempt_start_counter = self._listed_file_count = 0
         control_rpc.register_method("listing", GroupRequest, self._handle_request)
 
     def load_listings(self, timeouts: Timeouts, host_count: int = 1) -> Listings:
         job, start_time = self._job, time.monotonic()
+        self._attempt_start_counter = self.activity_counter
         self._min_poll_seconds = max(MIN_POLL_SECONDS, host_count / MAX_POLLS_PER_SECOND)
         self._on_progress("finding input files")
         source_keys = dict.fromkeys(get_source_key(job, split) for split in SPLITS)
@@ -107,18 +109,22 @@ class ListingProvider:
         )
         return self.listings
 
-    def _record_activity(self) -> None:
+    def get_progress(self) -> tuple[int, int]:
+        """Return how far `load_listings` has come. Repeating a failed attempt does not raise it."""
+        return self._listed_file_count, self.activity_counter - self._attempt_start_counter
+
+    def record_activity(self) -> None:
         self.activity_counter += 1
 
     def _find_groups(self, source_key: Split) -> dict[str, Sequence[FileEntry]]:
         """Return the file groups by key. A key is a hash of all that determines the result."""
         job = self._job
-        entries = find_entries(job, get_patterns(job, source_key), self._record_activity)
+        entries = find_entries(job, get_patterns(job, source_key), self.record_activity)
         settings_hash = hash_value(
             (version("shardembed"), describe_arithmetic(job), job.get_column_names())
         )
         return {
-            hash_value((settings_hash, list(map(get_file_version, group)))): group
+            hash_value((settings_hash, list(map(get_entry_key, group)))): group
             for group in group_entries(entries)
         }
 
@@ -131,23 +137,24 @@ class ListingProvider:
         self._queue = queue = ListingQueue(groups, results, timeouts.host_seconds)
         missing = {key: group for key, group in groups.items() if key not in results}
         file_count = sum(map(len, groups.values()))
-        listed_count = sum(len(groups[key]) for key in results)
+        self._listed_file_count = sum(len(groups[key]) for key in results)
         unreported: dict[str, bytes] = {}
         task: Future[dict[str, bytes]] | None = None
         start_time = reply_time = report_time = time.monotonic()
 
         def add_results(new_results: Mapping[str, bytes]) -> None:
-            nonlocal listed_count
             queue.add_results(new_results)
             for key in new_results.keys() & missing.keys():
                 results[key] = new_results[key]
                 self._cache.save_result(key, results[key])
-                listed_count += len(missing.pop(key))
+                self._listed_file_count += len(missing.pop(key))
 
         while missing:
             if time.monotonic() >= report_time:
                 report_time = time.monotonic() + PROGRESS_INTERVAL_SECONDS
-                self._on_progress(f"listed {listed_count:,} of {file_count:,} input files")
+                self._on_progress(
+                    f"listed {self._listed_file_count:,} of {file_count:,} input files"
+                )
             if task and task.done():
                 add_results(task.result())
                 unreported |= task.result()

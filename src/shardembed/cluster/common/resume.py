@@ -8,6 +8,7 @@ from shardembed.cluster.common.host import PreparedJob
 from shardembed.cluster.common.identity import JobIdentity, check_resumable
 from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
+from shardembed.data.listing import has_fingerprint
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
@@ -99,5 +100,6 @@ def check_commit(
         check_same_definition(manifest.dense_layout, prepared.dense_layout)
     check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     check_step_count(manifest, job, prepared.step_count)
-    if cluster_state.baseline:
-        cluster_state.baseline.check_listing(job, prepared.eval_listing.fingerprint)
+    baseline = cluster_state.baseline
+    if baseline and not has_fingerprint(prepared.eval_listing, baseline.listing_fingerprint):
+        baseline.check_listing(job, prepared.eval_listing.fingerprint)

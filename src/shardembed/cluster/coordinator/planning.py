@@ -345,6 +345,9 @@ class Planning:
         # Other plan settings may need other statistics.
         if cluster_state and cluster_state.plan_settings == describe_plan_settings(self._host.job):
             return cluster_state.statistics
+        # The storage may have recovered since an earlier attempt failed.
+        if (attempt := self._initial_statistics) and attempt.done() and attempt.exception():
+            self._initial_statistics = None
         self.start_statistics()
         assert self._initial_statistics
         return self._initial_statistics.result()

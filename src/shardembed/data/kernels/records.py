@@ -8,7 +8,10 @@ from numpy.typing import NDArray
 from shardembed.jit.compilation import inline_kernel, kernel
 
 LINE_FEED, CARRIAGE_RETURN, QUOTE, SPACE, TAB, BACKSLASH, NULL_LETTER = b'\n\r" \t\\N'
-ZERO, NINE, PERIOD = b"09."
+ZERO, NINE, PERIOD, PLUS, MINUS, EXPONENT_LETTER = b"09.+-e"
+TRUE_TEXT, FALSE_TEXT = tuple(b"true"), tuple(b"false")
+LOWERCASE_BIT = 0x20
+NO_LINE = -(2**62)
 NO_PROBLEM, TEXT_AFTER_QUOTE, BACKSLASH_BEFORE_QUOTE, RECORDS_IN_QUOTES = range(4)
 MAX_CHANCE_LINE_COUNT = 3
 
@@ -23,6 +26,9 @@ class RecordScan(NamedTuple):
     # The first quoted value that is probably misread, and the line index of its opening quote.
     quote_problem: int
     problem_line: int
+    # If the last quoted value of the complete records ends with a backslash, the index of its first
+    # line, counted from the end of those records. Otherwise NO_LINE.
+    backslash_line: int
 
 
 @inline_kernel
@@ -47,22 +53,46 @@ def is_field_end(text: NDArray[np.uint8], index: int, delimiter: int) -> bool:
 
 
 @inline_kernel
+def equals_word(field: NDArray[np.uint8], word: tuple[int, ...]) -> bool:
+    equal_count = 0
+    for index in range(len(word) if len(field) == len(word) else 0):
+        equal_count += field[index] | LOWERCASE_BIT == word[index]
+    return equal_count == len(word)
+
+
+@kernel
+def is_label(field: NDArray[np.uint8]) -> bool:
+    """Return whether `field` looks like a number or a boolean."""
+    start, stop = 0, len(field)
+    while start < stop and field[start] <= SPACE:
+        start += 1
+    while start < stop and field[stop - 1] <= SPACE:
+        stop -= 1
+    digit_count = symbol_count = 0
+    for byte in field[start:stop]:
+        digit_count += ZERO <= byte <= NINE
+        symbol_count += byte in (PERIOD, PLUS, MINUS) or byte | LOWERCASE_BIT == EXPONENT_LETTER
+    if digit_count and digit_count + symbol_count == stop - start:
+        return True
+    return equals_word(field[start:stop], TRUE_TEXT) or equals_word(field[start:stop], FALSE_TEXT)
+
+
+@inline_kernel
 def contains_records(value: NDArray[np.uint8], delimiter: int, field_count: int) -> bool:
     """Return whether at least half of the lines of a quoted `value` have `field_count` fields.
 
     The first and the last line count as one: between stray quotes, each is a partial record.
-    A few lines of prose can match by chance, so these must also have a numeric field.
+    A few lines of prose can match by chance, so these must also have a field that can be a label.
     """
     first_line_count = -1
     line_count = 1
     delimiter_count = record_count = line_start = 0
-    has_number, digit_count, field_start = False, 0, 0
+    has_label, field_start = False, 0
     for index, byte in enumerate(value):
         delimiter_count += byte == delimiter
-        digit_count += ZERO <= byte <= NINE or byte == PERIOD
         if byte in (delimiter, LINE_FEED, CARRIAGE_RETURN):
-            has_number |= 0 < digit_count == index - field_start
-            digit_count, field_start = 0, index + 1
+            has_label |= is_label(value[field_start:index])
+            field_start = index + 1
         if byte in (LINE_FEED, CARRIAGE_RETURN):
             if first_line_count < 0:
                 first_line_count = delimiter_count
@@ -71,7 +101,7 @@ def contains_records(value: NDArray[np.uint8], delimiter: int, field_count: int)
                 record_count += delimiter_count + 1 == field_count
             delimiter_count, line_start = 0, index + 1
     record_count += first_line_count + delimiter_count + 1 == field_count
-    return 2 * record_count >= line_count and (has_number or record_count > MAX_CHANCE_LINE_COUNT)
+    return 2 * record_count >= line_count and (has_label or record_count > MAX_CHANCE_LINE_COUNT)
 
 
 @kernel
@@ -83,18 +113,20 @@ def scan_records(
     field_count: int,
     max_record_count: int,
     is_erasing: bool,
-) -> tuple[NDArray[np.int32], NDArray[np.int32], int, int, int, int]:
+    backslash_line: int,
+) -> tuple[NDArray[np.int32], NDArray[np.int32], int, int, int, int, int]:
     """Return the fields of a RecordScan. `field_count` is that of the header, or 0 if unknown.
 
     A record without any value, as spreadsheets write for an empty row, is not counted. With
     `is_erasing` it is overwritten with line feeds, which Arrow skips, and so is a record with
-    another `field_count`.
+    another `field_count`. `backslash_line` is that of the scan of the preceding records.
     """
     record_lines = np.empty(min(max_record_count, len(text) // 2 + 1), np.int32)
     field_counts = np.empty_like(record_lines)
     record_count = record_start = record_line = line = delimiter_count = 0
     quote_start = quote_line = problem_line = outer_delimiter_count = 0
-    quote_stop = escaped_index = -2
+    escaped_index = -2
+    record_backslash_line = backslash_line
     first_problem = NO_PROBLEM
     is_quoted = False
     max_special_byte = BACKSLASH if is_escaping else QUOTE
@@ -121,7 +153,8 @@ def scan_records(
             if is_quoted and index + 1 < len(text) and text[index + 1] == QUOTE:
                 escaped_index = index + 1
             elif is_quoted:
-                is_quoted, quote_stop, delimiter_count = False, index, outer_delimiter_count
+                is_quoted, delimiter_count = False, outer_delimiter_count
+                backslash_line = quote_line if text[index - 1] == BACKSLASH else NO_LINE
                 if not is_field_end(text, index + 1, delimiter):
                     problem = TEXT_AFTER_QUOTE
                 elif line > quote_line and contains_records(
@@ -133,8 +166,8 @@ def scan_records(
             ):
                 is_quoted, quote_start, quote_line = True, index, line
                 outer_delimiter_count = delimiter_count
-            elif not is_escaping and quote_stop > 0 and text[quote_stop - 1] == BACKSLASH:
-                problem = BACKSLASH_BEFORE_QUOTE
+            elif not is_escaping and backslash_line != NO_LINE:
+                problem, quote_line = BACKSLASH_BEFORE_QUOTE, backslash_line
             if problem and not first_problem:
                 first_problem, problem_line = problem, quote_line
         elif byte == LINE_FEED or (
@@ -157,6 +190,7 @@ def scan_records(
             if is_erasing and not (has_value and field_count in (0, delimiter_count + 1)):
                 text[record_start:index] = LINE_FEED
             record_start, record_line, delimiter_count = index + 1, line, 0
+            record_backslash_line = backslash_line
             if record_count == max_record_count:
                 break
     return (
@@ -166,4 +200,5 @@ def scan_records(
         record_line,
         first_problem,
         problem_line,
+        NO_LINE if record_backslash_line == NO_LINE else record_backslash_line - record_line,
     )

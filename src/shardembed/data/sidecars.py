@@ -1,0 +1,57 @@
+"""Recognizes the marker, schema, checksum and documentation files among input files."""
+
+import contextlib
+import csv
+import re
+
+from shardembed.config.job import Job
+from shardembed.data.input_storage import create_handle
+from shardembed.data.nested import get_vector_name
+
+# Other JSON and text files may hold samples, so skipping them could drop rows.
+SIDECAR_PATTERN = re.compile(
+    r".*\.(avsc|crc|done|ini|ipynb|md|md5|metadata|ok|pbtxt|proto|py|ready|schema|sh|sha1|sha256"
+    r"|sql|success|toml|ya?ml)"
+    r"|(done|licen[cs]e|(check|md5|sha\d+)sums?|readme|ready|schema|success|.*manifest)(\.txt)?"
+    r"|(.*[._-])?(info|manifest|metadata|schema|stats)\.json|thumbs\.db",
+    re.IGNORECASE,
+)
+MAX_SIDECAR_BYTES = 1 << 20
+LABEL_PATTERN = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?|true|false", re.IGNORECASE)
+
+
+def is_sidecar(job: Job, url: str, name: str, size: int) -> bool:
+    """The name alone does not decide: clicks.md and part-0.ready may hold samples."""
+    if size > MAX_SIDECAR_BYTES or not SIDECAR_PATTERN.fullmatch(name):
+        return False
+    if not size:
+        return True
+    with create_handle(url).open_file() as file:
+        content = file.read(size)
+    if content.startswith(b"PAR1"):
+        return False
+    lines = list(filter(str.strip, content.decode("utf-8-sig", "replace").splitlines()))
+    return not any(has_samples(job, lines, delimiter) for delimiter in job.data.delimiter or ",\t")
+
+
+def has_samples(job: Job, lines: list[str], delimiter: str) -> bool:
+    """Return whether a line has one field per column, and a value of a label in each of those."""
+    data = job.data
+    records = csv.reader(
+        lines,
+        delimiter=delimiter,
+        quoting=csv.QUOTE_MINIMAL if data.quoting else csv.QUOTE_NONE,
+        escapechar="\\" if data.backslash_escapes else None,
+    )
+    with contextlib.suppress(csv.Error):
+        names = [name.strip() for name in list(data.column_names) or next(records, [])]
+        used_names = job.get_column_names()
+        if {*used_names, *map(get_vector_name, used_names)}.isdisjoint(names):
+            return False
+        indices = [index for index, name in enumerate(names) if name in data.label_names]
+        return any(
+            len(record) == len(names)
+            and all(LABEL_PATTERN.fullmatch(record[index].strip()) for index in indices)
+            for record in records
+        )
+    return False
