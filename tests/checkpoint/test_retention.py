@@ -1,3 +1,4 @@
+import errno
 import gc
 import os
 import threading
@@ -15,8 +16,15 @@ from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
+from shardembed.checkpoint.redundancy.retention import PIN_SECONDS
 from shardembed.errors import PeerError
-from tests.support.checkpoints import CheckpointCluster, build_job, build_row_wise_plan, flip_byte
+from tests.support.checkpoints import (
+    CheckpointCluster,
+    build_job,
+    build_row_wise_plan,
+    flip_byte,
+    inject_faults,
+)
 
 
 def measure_process():
@@ -70,12 +78,42 @@ def test_pinned_commit_stays_readable_while_training_continues(cluster):
     assert cluster.list_unreferenced_files() == []
 
 
-def test_expired_pin_is_ignored(cluster):
+def write_pin(cluster, expiry_time, age_seconds):
+    """Commit once, and add a pin as a reader does whose clock gives `expiry_time`."""
     cluster.begin_generation([0])
     cluster.train()
-    (cluster.directory / "host-0" / "commits" / "pin-c99-t1000-ab").touch()
+    path = cluster.directory / "host-0" / "commits" / f"pin-c99-t{expiry_time}-ab"
+    path.touch()
+    os.utime(path, (path.stat().st_mtime - age_seconds,) * 2)
+    return path
+
+
+@pytest.mark.parametrize("expiry_time", [1000, 2**40])
+def test_expired_pin_is_ignored(cluster, expiry_time):
+    write_pin(cluster, expiry_time, PIN_SECONDS + 60)
     cluster.train(fraction=1.0)
     assert cluster.list_unreferenced_files() == []
+
+
+def test_new_pin_of_a_reader_with_a_slow_clock_holds(cluster):
+    path = write_pin(cluster, 1000, 0)
+    cluster.train(fraction=1.0)
+    assert path.exists() and len(cluster.list_files("*-h0-*.full")) == 2
+
+
+@pytest.mark.parametrize("pattern", ["pin-*", "*-c000000-*-head", "*-c000000-*-h0-*"])
+def test_undeletable_file_does_not_stop_other_deletions(cluster, pattern, caplog):
+    (path,) = write_pin(cluster, 1000, PIN_SECONDS + 60).parent.glob(pattern)
+
+    def deny_deletion(name, **context):
+        if name == "commit.delete" and context["path"] == path:
+            raise PermissionError(errno.EPERM, "Operation not permitted", str(path))
+
+    with inject_faults(deny_deletion):
+        cluster.train(2, fraction=1.0)
+        cluster.members[0].checkpointer.maintainer.wait_for_deletions()
+    assert [each for each in path.parent.iterdir() if "-c000002-" not in each.name] == [path]
+    assert path.name in caplog.text
 
 
 def test_foreign_files_are_never_deleted(cluster):

@@ -137,6 +137,11 @@ class CommitDirectory:
                         sizes[entry.name] = entry.stat().st_size
         return sizes
 
+    def get_modification_time(self, name: str) -> float | None:
+        with contextlib.suppress(FileNotFoundError):
+            return (self.path / name).stat().st_mtime
+        return None
+
     def delete_file(self, name: str) -> None:
         reach_fault_point("commit.delete", path=self.path / name)
         (self.path / name).unlink(missing_ok=True)

@@ -50,6 +50,9 @@ class ManagedFileStore(FileStore, Protocol):
     def list_files(self) -> dict[str, int]:
         """Return the size of each file by name."""
 
+    def get_modification_time(self, name: str) -> float | None:
+        """Return Unix seconds by the store's own clock, or None if there is no such file."""
+
     def publish_file(self, name: str, content: bytes) -> None:
         """Write a small file durably. It appears complete or not at all."""
 

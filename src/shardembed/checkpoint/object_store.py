@@ -99,6 +99,10 @@ class ObjectStore:
     def list_files(self) -> dict[str, int]:
         return list_file_sizes(self._filesystem, self._path)
 
+    def get_modification_time(self, name: str) -> float | None:
+        modification_time = self._filesystem.get_file_info(f"{self._path}/{name}").mtime
+        return modification_time.timestamp() if modification_time else None
+
     def delete_file(self, name: str) -> None:
         reach_fault_point("commit.delete", path=Path(self._path, name))
         delete_if_exists(self._filesystem, f"{self._path}/{name}")

@@ -1,10 +1,12 @@
 """Background verification and deletion of one agent's files."""
 
 import contextlib
+import logging
 import threading
 import time
 from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
 
 from shardembed.checkpoint.files import STORE_ERRORS, ManagedFileStore, verify_file
 from shardembed.checkpoint.format.records import CommitHead
@@ -14,6 +16,8 @@ from shardembed.errors import AbortedError
 VERIFICATION_INTERVAL_SECONDS = 600
 VERIFICATION_BYTES_PER_SECOND = 2**26
 POLL_SECONDS = 1
+
+logger = logging.getLogger(__name__)
 
 
 class FileMaintainer:
@@ -28,6 +32,7 @@ class FileMaintainer:
         self._reported_files: frozenset[str] = frozenset()
         self._is_closed = threading.Event()
         self._deleter = ThreadPoolExecutor(1, "commit-delete")
+        self._deletion_errors: dict[str, str] = {}  # The last one by location, to log it once.
         self._deletions: dict[str, Future[None]] = {}
         self._retained_sequence = -1
         self._thread = threading.Thread(
@@ -106,7 +111,7 @@ class FileMaintainer:
                 if previous := self._deletions.get(store.location):
                     previous.cancel()
                 self._deletions[store.location] = self._deleter.submit(
-                    delete_obsolete_files, store, head, referenced_files, candidates
+                    self._delete_files, store, head, referenced_files, candidates
                 )
 
     def retain_files(self, sequence: int) -> None:
@@ -122,6 +127,15 @@ class FileMaintainer:
         with self._lock:
             self._is_closed.set()
         self._deleter.shutdown()
+
+    def _delete_files(self, store: ManagedFileStore, *arguments: Any) -> None:
+        try:
+            delete_obsolete_files(store, *arguments)
+            self._deletion_errors.pop(store.location, None)
+        except OSError as error:
+            if self._deletion_errors.get(store.location) != str(error):
+                logger.warning("Cannot delete an obsolete file in %s: %s", store.location, error)
+            self._deletion_errors[store.location] = str(error)
 
     def _report_own_corruption(self, name: str) -> None:
         if name in self._referenced_sizes:  # Otherwise a later commit has made it obsolete.

@@ -14,8 +14,9 @@ from shardembed.checkpoint.files import (
 )
 from shardembed.checkpoint.format.names import HEAD_LABEL, FileName, get_job_tag, parse_file_name
 from shardembed.checkpoint.format.records import CommitHead, decode_record, encode_record
+from shardembed.outages import is_outage
 
-# A pin keeps the files of all commits up to a sequence until a Unix time.
+# A pin keeps the files of all commits up to a sequence. Only releases before 0.4.1 read its time.
 PIN_PATTERN = re.compile(r"pin-c([0-9]+)-t([0-9]+)-[0-9a-f]+")
 PIN_SECONDS = 1800
 
@@ -65,6 +66,26 @@ def create_pin(store: ManagedFileStore, sequence: int) -> str:
     return name
 
 
+def is_pin_expired(store: ManagedFileStore, name: str, head: CommitHead) -> bool:
+    """Compare two times of the store itself: the clocks of a reader and of a host may differ."""
+    pin_time, head_time = map(store.get_modification_time, (name, get_head_name(head)))
+    return pin_time is not None and head_time is not None and head_time - pin_time > PIN_SECONDS
+
+
+def delete_files(store: ManagedFileStore, names: Iterable[str]) -> None:
+    """Continue after a file that cannot be deleted, and then raise the first error."""
+    errors = []
+    for name in names:
+        try:
+            store.delete_file(name)
+        except OSError as error:
+            errors.append(error)
+            if is_outage(error):
+                break  # Each further request would wait for its timeouts.
+    if errors:
+        raise errors[0]
+
+
 def delete_obsolete_files(
     store: ManagedFileStore,
     head: CommitHead,
@@ -79,17 +100,18 @@ def delete_obsolete_files(
     `candidates` is given, no other file is deleted.
     """
     names = store.list_files()
-    pinned_sequence = -1
+    pinned_sequence, obsolete_names = -1, []
     for match in filter(None, map(PIN_PATTERN.fullmatch, names)):
-        if int(match[2]) < time.time():
-            store.delete_file(match[0])
+        if is_pin_expired(store, match[0], head):
+            obsolete_names.append(match[0])
         else:
             pinned_sequence = max(pinned_sequence, int(match[1]))
     for name, parsed in select_job_files(names, get_job_tag(head.job_id)).items():
         is_referenced = name in referenced_files or name == get_head_name(head)
         is_obsolete = not is_referenced and (candidates is None or name in candidates)
         if pinned_sequence < parsed.sequence <= head.sequence and is_obsolete:
-            store.delete_file(name)
+            obsolete_names.append(name)
+    delete_files(store, obsolete_names)
 
 
 def delete_abandoned_files(
