@@ -1,3 +1,4 @@
+import contextlib
 import errno
 import os
 
@@ -5,11 +6,11 @@ import numpy as np
 import pytest
 
 from shardembed.config.progress import TrainingProgress
-from shardembed.export.index import OutputFullError
+from shardembed.export.index import ExportError, OutputFullError
 from shardembed.export.inspection import verify_export
 from shardembed.export.rollback import describe_history, restore_previous_export
 from shardembed.export.rows import build_array_source, get_table_region
-from shardembed.export.writer import delete_failed_attempts, write_export
+from shardembed.export.writer import create_attempt_id, register_attempt, write_export
 from shardembed.outages import get_exit_status
 from shardembed.telemetry.summary import Summary
 from tests.support.exports import draw_model_values, write_host_parts, write_sharded_export
@@ -20,6 +21,11 @@ TABLES = [{"name": "item", "num_embeddings": 4000, "embedding_dim": 32}]
 
 def count_bytes(directory):
     return sum(path.stat().st_size for path in directory.iterdir())
+
+
+def delete_failed_attempts(directory):
+    with register_attempt(str(directory), create_attempt_id()):
+        pass
 
 
 def export_values(directory, values):
@@ -64,7 +70,7 @@ def test_deleting_failed_attempts_keeps_every_stored_export(tmp_path):
     restore_previous_export(directory)
     history, names = describe_history(directory), set(os.listdir(directory))
     write_host_parts(directory, values, np.random.default_rng(0))
-    delete_failed_attempts(str(directory), job)
+    delete_failed_attempts(directory)
     assert (describe_history(directory), set(os.listdir(directory))) == (history, names)
 
 
@@ -77,5 +83,6 @@ def test_nothing_is_deleted_before_an_export_replaces_a_damaged_index(tmp_path, 
     if content:
         (directory / "model.json").write_bytes(content)
     names = set(os.listdir(directory))
-    delete_failed_attempts(str(directory), job)
+    with pytest.raises(ExportError) if content else contextlib.nullcontext():
+        delete_failed_attempts(directory)
     assert set(os.listdir(directory)) == names

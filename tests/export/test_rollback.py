@@ -6,7 +6,7 @@ import pytest
 
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.file_names import get_export_id
-from shardembed.export.index import ExportError, InvalidExportError
+from shardembed.export.index import ExportError, InvalidExportError, replace_publication
 from shardembed.export.inspection import verify_export
 from shardembed.export.rollback import describe_history, restore_previous_export
 from tests.support.exports import run_command, write_sharded_export
@@ -86,6 +86,8 @@ def test_export_that_release_0_3_withdrew_is_skipped(tmp_path):
     bad_index = (directory / "model.json").read_bytes()
     restore_previous_export(directory)
     next(directory.glob("*.withdrawn")).unlink()
+    index_path = directory / "model.json"
+    index_path.write_bytes(replace_publication(index_path.read_bytes(), None))
     good_id = ExportDirectory(directory).read_index().export_id
     (directory / f"export-{good_id}-index.previous").write_bytes(bad_index)
     assert get_states(directory) == {good: "published", bad: "withdrawn"}

@@ -29,8 +29,8 @@ from shardembed.export.rows import build_array_source
 from shardembed.export.writer import (
     check_output,
     create_attempt_id,
-    delete_failed_attempts,
     publish_export,
+    register_attempt,
     write_part,
 )
 from shardembed.numerics.digest import format_digest
@@ -231,26 +231,30 @@ def export_commit(commit: StoredCommit, output_url: str) -> Summary:
     """Write the commit as an export, which is published only if its digest is the commit's."""
     check_output(output_url)
     head, manifest, attempt_id = commit.head, commit.manifest, create_attempt_id()
-    delete_failed_attempts(output_url, manifest.job)
-    parts = []
-    for index, shards in enumerate(iterate_restored_shards(commit)):
-        sources = [build_array_source(local.shard, local.weights, local.state) for local in shards]
-        parts += write_part(output_url, manifest.job, commit.layouts, attempt_id, index, sources)
-    summary = Summary(
-        committed_step=head.step,
-        committed_samples=head.sample_count,
-        model_digest=head.model_digest,
-        stop_reason="exported_commit",
-        train_loss=manifest.progress.train_loss,
-    )
-    publish_export(
-        output_url,
-        manifest.job,
-        commit.layouts,
-        manifest.dense_layout,
-        parts,
-        summary,
-        manifest.progress,
-        decode_provenance(manifest.cluster_state),
-    )
+    with register_attempt(output_url, attempt_id):
+        parts = []
+        for index, shards in enumerate(iterate_restored_shards(commit)):
+            sources = [
+                build_array_source(local.shard, local.weights, local.state) for local in shards
+            ]
+            parts += write_part(
+                output_url, manifest.job, commit.layouts, attempt_id, index, sources
+            )
+        summary = Summary(
+            committed_step=head.step,
+            committed_samples=head.sample_count,
+            model_digest=head.model_digest,
+            stop_reason="exported_commit",
+            train_loss=manifest.progress.train_loss,
+        )
+        publish_export(
+            output_url,
+            manifest.job,
+            commit.layouts,
+            manifest.dense_layout,
+            parts,
+            summary,
+            manifest.progress,
+            decode_provenance(manifest.cluster_state),
+        )
     return summary

@@ -32,5 +32,4 @@ def run_rollback(
     if lists_exports:
         print_json({"exports": describe_history(export_url)})
         return
-    restore_previous_export(export_url, target)
-    print_json(describe_history(export_url)[0])
+    print_json(restore_previous_export(export_url, target))

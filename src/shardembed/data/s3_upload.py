@@ -11,6 +11,7 @@ import functools
 import hashlib
 import io
 import os
+import secrets
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
@@ -25,7 +26,7 @@ from shardembed.data.filesystem import (
     S3_REQUEST_TIMEOUT_SECONDS,
     get_s3_endpoint,
 )
-from shardembed.outages import OUTAGE_HTTP_STATUSES
+from shardembed.outages import OUTAGE_HTTP_STATUSES, is_outage
 
 MIN_PART_BYTES = 10 * 2**20
 MAX_PART_BYTES = 5 * 2**30
@@ -33,6 +34,9 @@ MAX_PART_BYTES = 5 * 2**30
 EQUAL_PART_COUNT = 5000
 PARTS_PER_DOUBLING = 500
 UPLOAD_THREAD_COUNT = 3
+# 412: the condition is false. 409: a concurrent write won. 404: If-Match found no object.
+CONFLICT_HTTP_STATUSES = (404, 409, 412)
+UPLOAD_TOKEN_KEY = "upload-token"
 
 
 def get_part_size(part_index: int) -> int:
@@ -41,12 +45,12 @@ def get_part_size(part_index: int) -> int:
 
 
 @functools.cache
-def create_client(region: str, aws_environment: frozenset[tuple[str, str]]) -> Any:
+def create_client(region: str, aws_environment: frozenset[tuple[str, str]], is_brief: bool) -> Any:
     """`aws_environment` is only a cache key: boto3 reads the credentials and the CA itself."""
     config = botocore.config.Config(
         connect_timeout=S3_CONNECT_TIMEOUT_SECONDS,
-        read_timeout=S3_REQUEST_TIMEOUT_SECONDS,
-        retries={"mode": "standard"},
+        read_timeout=S3_CONNECT_TIMEOUT_SECONDS if is_brief else S3_REQUEST_TIMEOUT_SECONDS,
+        retries={"mode": "standard"} | ({"total_max_attempts": 1} if is_brief else {}),
         request_checksum_calculation="when_required",
     )
     try:
@@ -55,9 +59,10 @@ def create_client(region: str, aws_environment: frozenset[tuple[str, str]]) -> A
         raise OSError(str(error)) from error
 
 
-def get_client(filesystem: fs.S3FileSystem) -> Any:
+def get_client(filesystem: fs.S3FileSystem, is_brief: bool = False) -> Any:
+    """With `is_brief`, a request is sent once and has a short timeout."""
     environment = frozenset(item for item in os.environ.items() if item[0].startswith("AWS_"))
-    return create_client(filesystem.region, environment)
+    return create_client(filesystem.region, environment, is_brief)
 
 
 def split_path(path: str) -> dict[str, str]:
@@ -65,7 +70,7 @@ def split_path(path: str) -> dict[str, str]:
     return {"Bucket": bucket, "Key": key}
 
 
-def describe_body(content: bytearray) -> dict[str, Any]:
+def describe_body(content: bytes | bytearray) -> dict[str, Any]:
     """Content-MD5 is the checksum that all S3-compatible stores accept."""
     digest = hashlib.md5(content, usedforsecurity=False).digest()
     return {"Body": content, "ContentMD5": base64.b64encode(digest).decode()}
@@ -107,6 +112,52 @@ def copy_object(filesystem: fs.S3FileSystem, source_path: str, target_path: str)
     )
 
 
+def put_object_if(client: Any, path: str, content: bytes, etag: str | None) -> bool:
+    """Write the object only if it has `etag`, or for None if it is absent."""
+    condition = {"IfNoneMatch": "*"} if etag is None else {"IfMatch": etag}
+    try:
+        client.put_object(**split_path(path), **describe_body(content), **condition)
+    except botocore.exceptions.ClientError as error:
+        is_conflict = error.response["ResponseMetadata"]["HTTPStatusCode"] in CONFLICT_HTTP_STATUSES
+        if is_conflict and error.response["Error"].get("Code") != "NoSuchBucket":
+            return False
+        raise
+    return True
+
+
+@translate_client_errors()
+def swap_object(
+    filesystem: fs.S3FileSystem, path: str, content: bytes, expected_content: bytes | None
+) -> bool:
+    """Write the object only if it has `expected_content`, or for None if it is absent.
+
+    The result is also False if the write was applied, but repeated because its reply was lost.
+    """
+    client, etag = get_client(filesystem), None
+    if expected_content is not None:
+        try:
+            reply = client.get_object(**split_path(path))
+        except client.exceptions.NoSuchKey:
+            return False
+        if reply["Body"].read() != expected_content:
+            return False
+        etag = reply["ETag"]
+    return put_object_if(client, path, content, etag)
+
+
+@translate_client_errors()
+def has_conditional_writes(filesystem: fs.S3FileSystem, probe_path: str) -> bool:
+    """Some S3-compatible stores ignore the conditions. This creates the object `probe_path`."""
+    client = get_client(filesystem)
+    try:
+        put_object_if(client, probe_path, b"", None)
+        return not put_object_if(client, probe_path, b"", f'"{"0" * 32}"')
+    except botocore.exceptions.ClientError as error:
+        if error.response["ResponseMetadata"]["HTTPStatusCode"] == 501:
+            return False
+        raise
+
+
 class S3Upload(io.RawIOBase):
     """A stream that replaces the object `path` atomically in `complete`. Methods raise OSError.
 
@@ -114,12 +165,19 @@ class S3Upload(io.RawIOBase):
     """
 
     def __init__(self, filesystem: fs.S3FileSystem, path: str) -> None:
+        self._filesystem = filesystem
         self._target = split_path(path)
+        self._token = secrets.token_hex(8)
         self._buffer = bytearray()
         self._parts: list[Future[dict[str, Any]]] = []
         self._executor = ThreadPoolExecutor(UPLOAD_THREAD_COUNT)
         with translate_client_errors():
             self._client = get_client(filesystem)
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
+        if error and is_outage(error):  # Retries of the abort would delay the report of `error`.
+            self._client = get_client(self._filesystem, is_brief=True)
+        self.close()
 
     def writable(self) -> bool:
         return True
@@ -141,7 +199,7 @@ class S3Upload(io.RawIOBase):
                 {"PartNumber": part_number, "ETag": part.result()["ETag"]}
                 for part_number, part in enumerate(self._parts, 1)
             ]
-            self._client.complete_multipart_upload(**self._target, MultipartUpload={"Parts": parts})
+            self._complete_parts(parts)
             del self._target["UploadId"]
         else:
             self._client.put_object(**self._target, **describe_body(self._buffer))
@@ -154,10 +212,23 @@ class S3Upload(io.RawIOBase):
                 self._client.abort_multipart_upload(**self._target, UploadId=upload_id)
         super().close()
 
+    def _complete_parts(self, parts: list[dict[str, Any]]) -> None:
+        try:
+            self._client.complete_multipart_upload(**self._target, MultipartUpload={"Parts": parts})
+        except botocore.exceptions.ClientError as error:
+            if error.response["Error"].get("Code") != "NoSuchUpload":
+                raise
+            # The client repeats a completion whose reply was lost.
+            reply = self._client.head_object(Bucket=self._target["Bucket"], Key=self._target["Key"])
+            metadata = {key.lower(): value for key, value in reply["Metadata"].items()}
+            if metadata.get(UPLOAD_TOKEN_KEY) != self._token:
+                raise
+
     @translate_client_errors()
     def _submit_part(self, content: bytearray) -> None:
         if not self._parts:
-            reply = self._client.create_multipart_upload(**self._target)
+            metadata = {UPLOAD_TOKEN_KEY: self._token}
+            reply = self._client.create_multipart_upload(**self._target, Metadata=metadata)
             self._target["UploadId"] = reply["UploadId"]
         if len(self._parts) >= UPLOAD_THREAD_COUNT:
             self._parts[-UPLOAD_THREAD_COUNT].result()

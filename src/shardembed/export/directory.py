@@ -1,7 +1,9 @@
 """Durable file operations in the directory of an export, which is local or behind a URL."""
 
 import contextlib
+import errno
 import os
+import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from shardembed.data.file_operations import (
     write_with_backpressure,
 )
 from shardembed.data.filesystem import resolve_filesystem
+from shardembed.export.file_names import get_file_name
 from shardembed.export.index import (
     INDEX_FILE_NAME,
     ExportIndex,
@@ -49,6 +52,7 @@ class ExportDirectory:
         self.url = os.fspath(url).rstrip("/") or "/"
         self.filesystem, self.path = resolve_filesystem(self.url)
         self.is_local = isinstance(self.filesystem, pyarrow.fs.LocalFileSystem)
+        self.is_s3 = isinstance(self.filesystem, pyarrow.fs.S3FileSystem)
 
     def get_path(self, name: str) -> str:
         return f"{self.path}/{name}"
@@ -72,6 +76,34 @@ class ExportDirectory:
         with self.create_file(name) as file:
             file.write(content)
 
+    def create_empty_file(self, name: str) -> None:
+        with contextlib.suppress(FileExistsError):
+            self.write_file(name, b"")
+
+    def replace_object(self, name: str, content: bytes, expected_content: bytes | None) -> bool:
+        """Write the S3 object only if it has `expected_content`, or for None if it is absent."""
+        from shardembed.data.s3_upload import swap_object  # boto3 is slow to import.
+
+        reach_fault_point("export.rename", file_name=name)
+        return swap_object(self.filesystem, self.get_path(name), content, expected_content)
+
+    def check_conditional_writes(self) -> None:
+        """Raise OSError if this is an S3-compatible store on which `replace_object` is unsafe."""
+        if not self.is_s3:
+            return
+        from shardembed.data.s3_upload import has_conditional_writes
+
+        name = get_file_name(secrets.token_hex(8), "probe.pending")
+        is_supported = has_conditional_writes(self.filesystem, self.get_path(name))
+        self.delete(name)
+        if not is_supported:
+            raise OSError(
+                errno.ENOTSUP,
+                "the store does not support PutObject with If-Match and If-None-Match, without "
+                "which an older model can overwrite a newer one. Upgrade the store, or use a "
+                "shared directory as the output",
+            )
+
     def sync(self) -> None:
         if self.is_local:
             sync_directory(Path(self.path))
@@ -89,6 +121,12 @@ class ExportDirectory:
         """Return the size of each file by name."""
         return list_file_sizes(self.filesystem, self.path)
 
+    def list_write_times(self) -> dict[str, float]:
+        """Return the Unix time of the last change of each file, by the clock of the storage."""
+        selector = pyarrow.fs.FileSelector(self.path, allow_not_found=True)
+        entries = self.filesystem.get_file_info(selector)
+        return {each.base_name: (each.mtime_ns or 0) / 1e9 for each in entries if each.is_file}
+
     def has_file(self, name: str) -> bool:
         return self.filesystem.get_file_info(self.get_path(name)).is_file
 
@@ -96,16 +134,49 @@ class ExportDirectory:
         with self.filesystem.open_input_file(self.get_path(name)) as file:
             return file.read()
 
+    def read_file_if_exists(self, name: str) -> bytes | None:
+        try:
+            return self.read_file(name)
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+
+    def find_index(self, name: str) -> tuple[bytes, ExportIndex] | None:
+        """Return the bytes and the index in the file `name`, or None if there is no such file.
+
+        Raise InvalidExportError if the file exists, but cannot be read or is not a valid index.
+        """
+        url, invalid_content = self.get_url(name), None
+        while True:
+            try:
+                content = self.read_file_if_exists(name)
+            except OSError as error:
+                raise InvalidExportError(f"cannot read {url}: {error}") from error
+            try:
+                return None if content is None else (content, decode_index(content, url))
+            except InvalidExportError:
+                # Arrow asks for the size first, so it truncates an object that is replaced then.
+                if content == invalid_content:
+                    raise
+                invalid_content = content
+
     def read_index(self) -> ExportIndex:
         """Raise InvalidExportError unless the directory has a valid index."""
-        url = self.get_url(INDEX_FILE_NAME)
-        try:
-            return decode_index(self.read_file(INDEX_FILE_NAME), url)
-        except (FileNotFoundError, NotADirectoryError) as error:
-            message = f"{self.url} is not a complete export: {INDEX_FILE_NAME} does not exist"
-            raise InvalidExportError(message) from error
-        except OSError as error:
-            raise InvalidExportError(f"cannot read {url}: {error}") from error
+        if found := self.find_index(INDEX_FILE_NAME):
+            return found[1]
+        message = f"{self.url} is not a complete export: {INDEX_FILE_NAME} does not exist"
+        raise InvalidExportError(message)
+
+    def read_complete_index(self) -> ExportIndex:
+        """Also check the sizes of the files, which a concurrent publication may evict."""
+        index = self.read_index()
+        while True:
+            try:
+                self.check_file_sizes(index.get_files())
+                return index
+            except InvalidExportError:
+                checked_index, index = index, self.read_index()
+                if index == checked_index:
+                    raise
 
     def read_verified(self, name: str, offset: int, byte_count: int, checksum: str) -> memoryview:
         """Read a range. Raise InvalidExportError unless it has `checksum`."""

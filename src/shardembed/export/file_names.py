@@ -4,7 +4,7 @@ import re
 
 # Only files that match this pattern, and markers of rollbacks, are ever deleted.
 FILE_NAME_PATTERN = re.compile(
-    r"export-([0-9a-f]{16})-[\w.-]+\.(?:safetensors|previous|withdrawn|pending|tombstone)"
+    r"export-([0-9a-f]{16})-[\w.-]+\.(?:safetensors|previous|withdrawn|pending|tombstone|attempt)"
 )
 
 

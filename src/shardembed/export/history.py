@@ -1,94 +1,145 @@
-"""The exports that a directory keeps besides the published one, and their withdrawal.
+"""The state of an output: its published, kept and withdrawn exports. See journal/publication.md.
 
-Each export links to the one that it replaced, through a copy of that export's index. The one rename
-of `model.json` therefore switches the whole history. See journal/publication.md.
+`model.json` records all of it under `publication`, so one replacement of that file switches it.
 """
 
-from collections.abc import Collection, Iterator
-from typing import Any, NamedTuple
-
-import msgspec
+from collections import defaultdict
+from collections.abc import Collection
+from typing import Literal, NamedTuple
 
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.file_names import get_export_id, get_file_name
-from shardembed.export.index import INDEX_FILE_NAME, compute_checksum
+from shardembed.export.file_names import get_export_id
+from shardembed.export.index import (
+    INDEX_FILE_NAME,
+    ExportIndex,
+    InvalidExportError,
+    Publication,
+    PublishedResult,
+    StoredExport,
+)
+from shardembed.export.model_identity import ModelIdentity, get_legacy_marker_name, identify_export
 
+PREVIOUS_SUFFIX = "index.previous"
 WITHDRAWN_SUFFIX = "index.withdrawn"
+MARKER_SUFFIX = ".rolled-back"
+DAMAGED_INDEX_ADVICE = (
+    "Restore that file from a backup. Or delete it, which gives up its export and keeps the others"
+)
+
+ExportState = Literal["published", "kept", "withdrawn"]
 
 
-class ModelIdentity(NamedTuple):
-    """Equal for two exports of the same weights, model settings and model code."""
+class OutputState(NamedTuple):
+    # Both are None if `model.json` does not exist.
+    content: bytes | None
+    published: ExportIndex | None
+    publication: Publication
 
-    digest: str
-    definition_hash: str
+    @property
+    def is_recorded(self) -> bool:
+        """Whether `publication` was read from `model.json`, not rebuilt from the other files."""
+        return bool(self.published and self.published.publication)
 
-    def get_marker_names(self) -> tuple[str, str]:
-        """Return the names of the markers for these weights, and for them with this definition."""
-        return get_marker_name(self.digest), get_marker_name("/".join(self))
+    def is_withdrawn(self, identity: ModelIdentity) -> bool:
+        return any(name in self.publication.marker_names for name in identity.get_marker_names())
 
-    def is_withdrawn(self, file_names: Collection[str]) -> bool:
-        return any(name in file_names for name in self.get_marker_names())
-
-
-class EncodedIndex(NamedTuple):
-    content: bytes
-    export_id: str
-    identity: ModelIdentity
-
-
-def get_marker_name(key: str) -> str:
-    """Return the name of the empty file that records a rollback of the model with this key."""
-    return f"model-{compute_checksum(key.encode())}.rolled-back"
-
-
-def get_previous_index_name(export_id: str) -> str:
-    return get_file_name(export_id, "index.previous")
-
-
-def identify_model(digest: str, model_settings: Any, dense_layout: Any) -> ModelIdentity:
-    definition = msgspec.json.encode(
-        msgspec.to_builtins((model_settings, dense_layout)), order="sorted"
-    )
-    return ModelIdentity(digest, compute_checksum(definition))
+    def list_exports(self) -> list[tuple[StoredExport, ExportState]]:
+        """Return each stored export with its state, the latest first."""
+        exports: list[tuple[StoredExport, ExportState]] = []
+        is_older = self.published is None
+        for export in self.publication.exports:
+            if self.published and export.export_id == self.published.export_id:
+                exports.append((export, "published"))
+                is_older = True
+            else:
+                is_kept = is_older and not self.is_withdrawn(get_identity(export))
+                exports.append((export, "kept" if is_kept else "withdrawn"))
+        return exports
 
 
-def identify_index(content: bytes) -> EncodedIndex:
-    """Read only a few keys, so that an export of a later release is retained as well."""
-    document = msgspec.json.decode(content)
-    digest = document["summary"].get("model_digest") or document["export_id"]
-    identity = identify_model(digest, document["job"]["model"], document["dense_layout"])
-    return EncodedIndex(content, document["export_id"], identity)
+def get_identity(export: StoredExport) -> ModelIdentity:
+    return ModelIdentity(export.model_digest, export.definition_hash)
 
 
-def read_encoded_index(directory: ExportDirectory, name: str) -> EncodedIndex | None:
-    """Return None if the file is absent or is not an index. A failed read raises OSError."""
+def describe_stored_export(index: ExportIndex, index_name: str | None) -> StoredExport:
+    identity = identify_export(index)
+    return StoredExport(index.export_id, identity.digest, str(identity.definition_hash), index_name)
+
+
+def describe_result(index: ExportIndex) -> PublishedResult:
+    provenance = None if index.is_exported_commit else index.provenance
+    result_key = provenance.get_result_key(index.job) if provenance else None
+    return PublishedResult(index.model_digest, result_key)
+
+
+def find_exports_with_files(file_names: Collection[str]) -> set[str | None]:
+    return {get_export_id(name) for name in file_names if name.endswith(".safetensors")}
+
+
+def read_output_state(directory: ExportDirectory) -> OutputState:
+    """Raise InvalidExportError if an index exists but cannot be read or is invalid."""
+    content, index = directory.find_index(INDEX_FILE_NAME) or (None, None)
+    if index and index.publication:
+        return OutputState(content, index, index.publication)
     try:
-        content = directory.read_file(name)
-    except FileNotFoundError:
-        return None
-    try:
-        return identify_index(content)
-    except (msgspec.DecodeError, UnicodeDecodeError, AttributeError, KeyError, TypeError):
-        return None
+        file_names = directory.list_files()
+    except OSError as error:
+        raise InvalidExportError(f"cannot read {directory.url}: {error}") from error
+    return OutputState(content, index, rebuild_publication(directory, index, file_names))
 
 
-def iterate_history(
-    directory: ExportDirectory, name: str = INDEX_FILE_NAME
-) -> Iterator[EncodedIndex]:
-    """Yield the index in the file `name`, then the one that it replaced, and so on.
-
-    The files of an export that is not the first may have been deleted.
-    """
-    # A rollback of release 0.3.0 linked two exports to each other.
-    visited_ids = set()
-    while (index := read_encoded_index(directory, name)) and index.export_id not in visited_ids:
-        visited_ids.add(index.export_id)
-        yield index
-        name = get_previous_index_name(index.export_id)
-
-
-def read_withdrawn_indexes(
+def read_index_copies(
     directory: ExportDirectory, file_names: Collection[str]
-) -> list[EncodedIndex]:
-    names = (name for name in file_names if name.endswith(WITHDRAWN_SUFFIX) and get_export_id(name))
-    return [index for name in names if (index := read_encoded_index(directory, name))]
+) -> dict[str, ExportIndex]:
+    suffixes = (PREVIOUS_SUFFIX, WITHDRAWN_SUFFIX)
+    names = sorted(name for name in file_names if name.endswith(suffixes) and get_export_id(name))
+    return {name: found[1] for name in names if (found := directory.find_index(name))}
+
+
+def count_predecessors(export_id: str, copies: dict[str, ExportIndex]) -> int:
+    """Follow the `index.previous` files. A rollback of release 0.3.0 made a cycle of them."""
+    links = defaultdict(set)
+    for name, index in copies.items():
+        if name.endswith(PREVIOUS_SUFFIX):
+            links[get_export_id(name)].add(index.export_id)
+    visited_ids, new_ids = set[str](), {export_id}
+    while new_ids:
+        visited_ids |= new_ids
+        new_ids = {target for source in new_ids for target in links[source]} - visited_ids
+    return len(visited_ids) - 1
+
+
+def rebuild_publication(
+    directory: ExportDirectory, published: ExportIndex | None, file_names: Collection[str]
+) -> Publication:
+    """Derive the record for a `model.json` that was deleted, or written before release 0.4.1."""
+    copies, stored_ids = (
+        read_index_copies(directory, file_names),
+        find_exports_with_files(file_names),
+    )
+    copy_names = {index.export_id: name for name, index in copies.items()}
+    indexes = {index.export_id: index for index in copies.values() if index.export_id in stored_ids}
+    marker_names = {name for name in file_names if name.endswith(MARKER_SUFFIX)}
+    withdrawn_ids = set()
+    for index in indexes.values():
+        weights_marker, definition_marker = identify_export(index).get_marker_names()
+        legacy_marker = get_legacy_marker_name(index.model_digest, index.job, index.dense_layout)
+        if marker_names & {weights_marker, definition_marker, legacy_marker}:
+            withdrawn_ids.add(index.export_id)
+            marker_names.add(definition_marker)
+    if published:
+        # After an interrupted rollback, or two of release 0.3.0, the published model has a marker.
+        marker_names -= set(identify_export(published).get_marker_names())
+        withdrawn_ids.discard(published.export_id)
+        indexes[published.export_id] = published
+
+    def get_order(index: ExportIndex) -> tuple[int, bool]:
+        return count_predecessors(index.export_id, copies), index.export_id in withdrawn_ids
+
+    history = sorted(indexes.values(), key=get_order, reverse=True)
+    return Publication(
+        keep_count=max((index.job.export.keep_count for index in history), default=1),
+        exports=tuple(describe_stored_export(i, copy_names.get(i.export_id)) for i in history),
+        marker_names=tuple(sorted(marker_names)),
+        results=tuple(map(describe_result, history)),
+    )

@@ -81,6 +81,30 @@ class PartInfo(Struct, frozen=True):
     tensor_slices: tuple[TensorSlice, ...] = msgspec.field(name="pieces")
 
 
+class StoredExport(Struct, frozen=True):
+    export_id: str
+    model_digest: str
+    definition_hash: str
+    # The file with a copy of its index. None until the export is first replaced.
+    index_name: Annotated[str, Meta(pattern=r"^[\w.-]+\Z")] | None
+
+
+class PublishedResult(Struct, frozen=True, array_like=True):
+    model_digest: str
+    result_key: str | None  # See `Provenance.get_result_key`. None unless a job published it.
+
+
+class Publication(Struct, frozen=True):
+    """The state of the output around the published export. All sequences have the latest first."""
+
+    keep_count: PositiveInt
+    exports: tuple[StoredExport, ...]  # Those whose files must exist.
+    # The withdrawn models, sorted.
+    marker_names: tuple[Annotated[str, Meta(pattern=r"^[\w.-]+\.rolled-back\Z")], ...]
+    results: tuple[PublishedResult, ...]  # The models that the output has had.
+    change_ids: tuple[Annotated[str, Meta(pattern=r"^\w+\Z")], ...] = ("initial",)
+
+
 class FormatHeader(Struct, frozen=True):
     format: str
     version: int
@@ -97,6 +121,11 @@ class ExportIndex(FormatHeader, frozen=True):
     dense_file: FileInfo
     parts: tuple[PartInfo, ...]
     provenance: Provenance | None = None  # None for an import, and before release 0.4.0.
+    publication: Publication | None = None  # Only in `model.json`, since release 0.4.1.
+
+    @property
+    def is_exported_commit(self) -> bool:
+        return self.summary.get("stop_reason") == "exported_commit"
 
     @property
     def model_digest(self) -> str:
@@ -193,7 +222,18 @@ def encode_index(index: ExportIndex) -> bytes:
     document = msgspec.json.decode(msgspec.json.encode(index))
     # These sections do not affect the model, and older readers would refuse a new key in them.
     del document["job"]["plan"], document["job"]["commit"]
+    return encode_document(document)
+
+
+def encode_document(document: dict[str, Any]) -> bytes:
     return msgspec.json.encode(document | {"checksum": compute_document_checksum(document)}) + b"\n"
+
+
+def replace_publication(content: bytes, publication: Publication | None) -> bytes:
+    """Keep the other keys of the valid index `content` as they are, whichever release wrote it."""
+    document = msgspec.json.decode(content)
+    del document["checksum"]
+    return encode_document(document | {"publication": msgspec.to_builtins(publication)})
 
 
 def decode_index(content: bytes, url: str) -> ExportIndex:

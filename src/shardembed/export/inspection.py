@@ -96,10 +96,8 @@ def compute_digest(directory: ExportDirectory, index: ExportIndex) -> str:
     return format_digest(sum(map_lazily(hash_block, blocks)))
 
 
-def verify_export(url: str | os.PathLike[str]) -> dict[str, Any]:
-    """Verify every byte, and recompute the model digest. Raise InvalidExportError on a mismatch."""
-    directory = ExportDirectory(url)
-    index = directory.read_index()
+def verify_files(directory: ExportDirectory, index: ExportIndex) -> str:
+    """Verify every byte, and return the recomputed digest. A mismatch is an InvalidExportError."""
     files = index.get_files()
     directory.check_file_sizes(files)
     for file in files:
@@ -109,6 +107,14 @@ def verify_export(url: str | os.PathLike[str]) -> dict[str, Any]:
         raise InvalidExportError(
             f"the values in {directory.url} have the model digest {digest}, expected {expected}"
         )
+    return digest
+
+
+def verify_export(url: str | os.PathLike[str]) -> dict[str, Any]:
+    """Verify the published export. Raise InvalidExportError on a mismatch."""
+    directory = ExportDirectory(url)
+    index = directory.read_index()
+    files, digest = index.get_files(), verify_files(directory, index)
     return {
         "kind": "export",
         "step": index.progress.step,

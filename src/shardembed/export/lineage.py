@@ -1,17 +1,28 @@
 """Decides from provenances whether a job has already run, and whether it may replace an export."""
 
+import contextlib
 import datetime
+import math
 from typing import NamedTuple
 
 import msgspec
 
 from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
-from shardembed.errors import InvalidJobError
+from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.history import ModelIdentity, get_marker_name
-from shardembed.export.index import ExportIndex, InvalidExportError
+from shardembed.export.history import OutputState, read_index_copies, read_output_state
+from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError
+from shardembed.export.model_identity import (
+    ModelIdentity,
+    get_legacy_marker_name,
+    get_marker_name,
+    hash_definition,
+    identify_export,
+    identify_model,
+)
 from shardembed.export.provenance import Ancestor, Provenance
+from shardembed.models.layout import DenseLayout
 from shardembed.outages import is_outage
 from shardembed.telemetry.summary import Summary
 
@@ -24,102 +35,234 @@ class EarlierResult(NamedTuple):
 
 
 def read_published_index(url: str) -> ExportIndex | None:
-    """Return None if `url` has no valid export. An outage raises InvalidExportError."""
-    try:
-        return ExportDirectory(url).read_index()
-    except InvalidExportError as error:
-        if is_outage(error):
-            raise
-        return None
+    """Return None if `url` has no index. One that cannot be read raises InvalidExportError."""
+    found = ExportDirectory(url).find_index(INDEX_FILE_NAME)
+    return found[1] if found else None
 
 
 def list_lineage(index: ExportIndex) -> tuple[Ancestor, ...]:
     """Return the model of `index`, followed by its ancestors."""
-    if index.provenance is None:
-        return (Ancestor(index.model_digest, None),)
-    own = Ancestor(index.model_digest, index.provenance.training_hash)
-    return own, *index.provenance.ancestors
+    provenance = index.provenance
+    own = Ancestor(
+        index.model_digest,
+        provenance.training_hash if provenance else None,
+        identify_export(index).definition_hash,
+        index.progress.step if index.is_exported_commit else None,
+    )
+    return own, *(provenance.ancestors if provenance else ())
+
+
+def identify_ancestor(ancestor: Ancestor) -> ModelIdentity:
+    return ModelIdentity(ancestor.model_digest, ancestor.definition_hash)
+
+
+def contains_model(ancestors: tuple[Ancestor, ...], identity: ModelIdentity) -> bool:
+    return any(identify_ancestor(ancestor).matches(identity) for ancestor in ancestors)
+
+
+def add_predecessors(
+    provenance: Provenance, warm_start: ExportIndex | None, output_url: str | None
+) -> Provenance:
+    """Record the ancestors of a new job, and order it after the jobs whose models it can see."""
+    predecessors = [warm_start]
+    with contextlib.suppress(OSError, ShardembedError):  # Training needs no output.
+        if output_url and INDEX_FILE_NAME in ExportDirectory(output_url).list_files():
+            predecessors.append(read_published_index(output_url))
+    for index in predecessors:
+        if index and index.provenance:
+            provenance = provenance.order_after(index.provenance)
+    return provenance.add_ancestors(list_lineage(warm_start) if warm_start else ())
+
+
+def recover_ancestors(job: Job, warm_start_id: str | None) -> tuple[Ancestor, ...]:
+    """Look up the warm start of a commit without a provenance, if its location still has it."""
+    if job.warm_start:
+        with contextlib.suppress(OSError, ShardembedError):  # A resumed job does not need it.
+            directory = ExportDirectory(job.warm_start.path)
+            copies = read_index_copies(directory, directory.list_files())
+            for index in (directory.read_index(), *copies.values()):
+                if index.export_id == warm_start_id:
+                    return list_lineage(index)
+    return ()
 
 
 def build_earlier_result(index: ExportIndex, message: str) -> EarlierResult:
     return EarlierResult(message, msgspec.convert(index.summary, Summary))
 
 
-def find_earlier_result(
+def find_in_output(warm_start: ExportIndex, output_url: str | None) -> ExportIndex | None:
+    published = read_published_index(output_url) if output_url else None
+    is_same = published and identify_export(published) == identify_export(warm_start)
+    return published if is_same else None
+
+
+def has_replaced_own_warm_start(job: Job, warm_start: ExportIndex) -> bool:
+    """An export that has not is another stage of a pipeline, unless it is in the job's output."""
+    paths = zip(get_warm_start_paths(job), get_warm_start_paths(warm_start.job), strict=True)
+    return any(path == stored_path for path, stored_path in paths)
+
+
+def check_new_files(
     job: Job, provenance: Provenance, warm_start: ExportIndex, output_url: str | None
+) -> None:
+    """Refuse the retry of a job with added files, which would train the others a second time."""
+    if not (warm_start.provenance and provenance.repeats_files(warm_start.provenance)):
+        return
+    if has_replaced_own_warm_start(job, warm_start) or find_in_output(warm_start, output_url):
+        raise InvalidJobError(
+            "warm_start.path is the result of a job with the same settings, and data.train "
+            "includes all files of that job, which would be trained on twice. Set data.train to "
+            "the new files only, or start from the export before it, for example after "
+            "`shardembed rollback`."
+        )
+
+
+def find_earlier_result(
+    job: Job,
+    dense_layout: DenseLayout,
+    step_count: int,
+    provenance: Provenance,
+    warm_start: ExportIndex,
+    output_url: str | None,
 ) -> EarlierResult | None:
     """Recognize the retry of a job whose result has become its own `warm_start`."""
-    assert job.warm_start
-    hashes = [ancestor.training_hash for ancestor in list_lineage(warm_start)]
-    if provenance.training_hash not in hashes:
+    lineage = list_lineage(warm_start)
+    result = next((a for a in lineage if a.training_hash == provenance.training_hash), None)
+    is_result = result is lineage[0]
+    has_same_definition = hash_definition(job, dense_layout) == lineage[0].definition_hash
+    # A job without steps applies no sample twice. It may return to the code of an earlier one.
+    if not step_count and not (is_result and has_same_definition):
         return None
-    is_result = hashes[0] == provenance.training_hash
-    subject = "is the result" if is_result else "continues the result"
-    finding = f"warm_start.path {subject} of a job with the same settings and training files"
-    message = f"Nothing was trained or published, because {finding}."
-    published = read_published_index(output_url) if output_url else None
-    if published and published.model_digest == warm_start.model_digest:
-        return build_earlier_result(published, message)
-    # Otherwise the export is another stage of a pipeline, unless it replaced its own warm start.
-    paths = zip(get_warm_start_paths(job), get_warm_start_paths(warm_start.job), strict=True)
-    if not is_result or all(path != stored_path for path, stored_path in paths):
+    if result is None:
+        check_new_files(job, provenance, warm_start, output_url)
         return None
-    if output_url is None:
-        return build_earlier_result(warm_start, message)
+    published = find_in_output(warm_start, output_url)
+    if not (published or (is_result and has_replaced_own_warm_start(job, warm_start))):
+        return None
+    subject = "is" if is_result else "continues"
+    origin = "a job with the same settings and training files"
+    if result.exported_step is not None and result.exported_step < step_count:
+        raise InvalidJobError(
+            f"warm_start.path {subject} an export of step {result.exported_step:,} of the "
+            f"{step_count:,} steps of {origin}. Resume that job from its state directory, or start "
+            "from the export before it, for example after `shardembed rollback`."
+        )
+    finding = f"warm_start.path {subject} the result of {origin}"
+    if is_result and dense_layout.raw_labels != warm_start.dense_layout.raw_labels:
+        raise InvalidJobError(
+            f"{finding}, but with other model.raw_outputs. To publish its weights with this "
+            "setting, add training.max_steps = 0."
+        )
+    if published or output_url is None:
+        message = f"Nothing was trained or published, because {finding}."
+        return build_earlier_result(published or warm_start, message)
     raise InvalidJobError(
         f"{finding}, which would be trained on twice. Copy that export to the output, or set "
         "warm_start.path to the export before it."
     )
 
 
-def describe_replacement(
-    url: str, model_digest: str | None, commit_time: float, identity: ModelIdentity | None = None
-) -> str | None:
-    """Return why a repeated run must leave the published export in place, or None.
+def get_creation_time(index: ExportIndex) -> float:
+    return datetime.datetime.fromisoformat(index.created_at).timestamp()
 
-    `commit_time` is the Unix time of the job's last commit.
-    """
-    if (index := read_published_index(url)) is None:
-        return None
-    directory, is_published = ExportDirectory(url), index.model_digest == model_digest
-    markers = [] if is_published else [get_marker_name(str(model_digest))]
-    markers += identity.get_marker_names()[1:] if identity else ()
-    created_time = datetime.datetime.fromisoformat(index.created_at).timestamp()
-    if any(map(directory.has_file, markers)):
-        reason = f"it was rolled back in {directory.url}"
-    elif created_time > commit_time and not is_published:
-        reason = f"{directory.url} has a model that was published after this job had finished"
-    else:
-        return None
+
+def format_refusal(url: str, is_withdrawn: bool) -> str:
+    reason = f"{url} has a model that was published after this job had finished"
+    if is_withdrawn:
+        reason = f"it was rolled back in {url}"
     return f"The model was not published, because {reason}. `shardembed export` publishes it."
 
 
-def find_withdrawn_ancestor(url: str, provenance: Provenance) -> str | None:
-    """Return the digest of an ancestor that a rollback has removed from the model at `url`."""
-    if (published := read_published_index(url)) is None:
+def describe_replacement(url: str, model_digest: str | None, commit_time: float) -> str | None:
+    """Return why a job that has ended with status 0 must leave the output as it is, or None.
+
+    `commit_time` is the Unix time of the job's last commit.
+    """
+    state = read_output_state(ExportDirectory(url))
+    if get_marker_name(str(model_digest)) in state.publication.marker_names:
+        return format_refusal(url, is_withdrawn=True)
+    if state.published is None or state.published.model_digest == model_digest:
         return None
-    accepted_digests = {ancestor.model_digest for ancestor in list_lineage(published)}
-    names = ExportDirectory(url).list_files()
-    for digest in (ancestor.model_digest for ancestor in provenance.ancestors):
-        if digest in accepted_digests:
-            break
-        if get_marker_name(digest) in names:
-            return digest
+    was_published = any(each.model_digest == model_digest for each in state.publication.results)
+    is_replaced = was_published or get_creation_time(state.published) > commit_time
+    return format_refusal(url, is_withdrawn=False) if is_replaced else None
+
+
+def is_result_replaced(
+    published: ExportIndex, provenance: Provenance, identity: ModelIdentity, was_published: bool
+) -> bool:
+    """Return whether `published` follows the result of the job with `provenance`."""
+    other = published.provenance
+    if other and other.start_time == provenance.start_time:  # An export of the same job.
+        return False
+    if was_published:
+        return True
+    if contains_model(provenance.ancestors, identify_export(published)):
+        return False
+    if other and contains_model(other.ancestors, identity):
+        return True
+    # The jobs are unrelated, and the output has never had this result. Only clocks remain.
+    is_later_job = other is None or other.get_order() > provenance.get_order()
+    return is_later_job and get_creation_time(published) > (provenance.finish_time or math.inf)
+
+
+def describe_outdated_result(
+    job: Job,
+    dense_layout: DenseLayout,
+    provenance: Provenance,
+    digest: str,
+    url: str,
+    state: OutputState,
+) -> str | None:
+    """Return why the job's result was withdrawn or replaced in the output `url`, or None."""
+    identity, publication = identify_model(digest, job, dense_layout), state.publication
+    if state.published and identify_export(state.published) == identity:
+        return None
+    # A job that its deadline has ended gets a new digest from the steps of each rerun.
+    result_key = provenance.get_result_key(job)
+    digests = [each.model_digest for each in publication.results if each.result_key == result_key]
+    marker_names = (
+        get_legacy_marker_name(digest, job, dense_layout),
+        *map(get_marker_name, digests),
+    )
+    if state.is_withdrawn(identity) or set(marker_names) & set(publication.marker_names):
+        return format_refusal(url, is_withdrawn=True)
+    if state.published and is_result_replaced(state.published, provenance, identity, bool(digests)):
+        return format_refusal(url, is_withdrawn=False)
     return None
 
 
-def describe_lineage_conflict(job: Job, provenance: Provenance, output_url: str) -> str | None:
-    """Return why the model's warm start forbids publishing it, or None."""
+def describe_withdrawn_ancestor(url: str, state: OutputState, provenance: Provenance) -> str | None:
+    """Name an ancestor that a rollback has removed from the model at `url`."""
+    accepted = list_lineage(state.published) if state.published else ()
+    for identity in map(identify_ancestor, provenance.ancestors):
+        if contains_model(accepted, identity):
+            break
+        if state.is_withdrawn(identity):
+            return f"it descends from the model {identity.digest}, which was rolled back in {url}"
+    return None
+
+
+def describe_lineage_conflict(
+    job: Job, provenance: Provenance, output_url: str, state: OutputState
+) -> str | None:
+    """Return why the model's warm start forbids replacing `state` of the output, or None."""
     if job.warm_start is None:
         return None
-    published = read_published_index(output_url)
-    if published and published.provenance:
-        other = published.provenance
-        if other.start_time > provenance.start_time and (
-            other.training_hash != provenance.training_hash
-        ):
-            return f"{output_url} has the model of a job that started after this one"
-    for url in dict.fromkeys((output_url, job.warm_start.path)):
-        if digest := find_withdrawn_ancestor(url, provenance):
-            return f"it descends from the model {digest}, which was rolled back in {url}"
-    return None
+    if (
+        state.published
+        and (other := state.published.provenance)
+        and other.get_order() > provenance.get_order()
+        and other.training_hash != provenance.training_hash
+        and not contains_model(provenance.ancestors, identify_export(state.published))
+    ):
+        return f"{output_url} has the model of a job that started after this one"
+    reason, url = describe_withdrawn_ancestor(output_url, state, provenance), job.warm_start.path
+    if reason or url == output_url:
+        return reason
+    try:
+        return describe_withdrawn_ancestor(url, read_output_state(ExportDirectory(url)), provenance)
+    except InvalidExportError as error:
+        if is_outage(error):
+            raise
+        return f"it is unknown whether its warm start was rolled back: {error}"

@@ -1,5 +1,8 @@
 """Which job, data and earlier models a model came from. Every commit and export stores it."""
 
+import math
+from collections import Counter
+
 import msgspec
 import xxhash
 from msgspec import Struct
@@ -10,11 +13,14 @@ from shardembed.data.listing import Listing, get_content_key
 from shardembed.models.layout import DenseLayout
 
 MAX_ANCESTOR_COUNT = 400
+FILE_HASH_BYTES = 8
 
 
 class Ancestor(Struct, frozen=True, array_like=True):
     model_digest: str
     training_hash: str | None
+    definition_hash: str | None = None  # See `model_identity`. None before release 0.4.1.
+    exported_step: int | None = None  # Set if `shardembed export` wrote it, so it may be partial.
 
 
 class Provenance(Struct, frozen=True):
@@ -25,6 +31,34 @@ class Provenance(Struct, frozen=True):
     start_time: float  # The Unix time of the job's first generation.
     # The warm start, then its warm start, and so on.
     ancestors: tuple[Ancestor, ...] = ()
+    # Exceeds the order of each job whose model existed at the start, whatever their clocks showed.
+    min_order_time: float = 0.0
+    # If a run began with no step left, the Unix time at which the last step was first committed.
+    finish_time: float | None = None
+    # The parts of `training_hash`: all but the files, and FILE_HASH_BYTES for each training file.
+    settings_hash: str | None = None
+    file_hashes: bytes = b""
+
+    def get_order(self) -> tuple[float, float]:
+        """Return a key that sorts jobs by their start. Clocks decide only if the jobs overlap."""
+        return max(self.start_time, self.min_order_time), self.start_time
+
+    def order_after(self, other: "Provenance") -> "Provenance":
+        order_time = max(self.min_order_time, math.nextafter(other.get_order()[0], math.inf))
+        return msgspec.structs.replace(self, min_order_time=order_time)
+
+    def get_result_key(self, job: Job) -> str:
+        """Return a key that is equal for the runs of one job, until it is given more steps."""
+        deadline = job.training.deadline if job.training.stop_at_deadline else None
+        return hash_document((self.start_time, self.training_hash, deadline))
+
+    def repeats_files(self, other: "Provenance") -> bool:
+        """Return whether this job has the settings and all the training files of `other`."""
+        files, other_files = (
+            Counter(hashes[i : i + FILE_HASH_BYTES] for i in range(0, len(hashes), FILE_HASH_BYTES))
+            for hashes in (self.file_hashes, other.file_hashes)
+        )
+        return self.settings_hash == other.settings_hash and Counter() < other_files <= files
 
     def add_ancestors(self, ancestors: tuple[Ancestor, ...]) -> "Provenance":
         return msgspec.structs.replace(self, ancestors=ancestors[:MAX_ANCESTOR_COUNT])
@@ -54,25 +88,37 @@ def hash_samples(listing: Listing) -> str:
     return hash_document((keys, listing.row_start, listing.row_stop))
 
 
+def hash_files(listing: Listing) -> bytes:
+    keys = (get_content_key(file) for file in listing.files if file.extent_runs)
+    return b"".join(bytes.fromhex(hash_document(key))[:FILE_HASH_BYTES] for key in keys)
+
+
 def build_provenance(
     job: Job,
     dense_layout: DenseLayout,
     listings: tuple[Listing, Listing],
     start_time: float,
+    arithmetic: dict[str, str] | None = None,
 ) -> Provenance:
-    """`listings` are those of training and evaluation, with content checksums."""
-    settings = describe_arithmetic(job)
+    """`listings` are those of training and evaluation, with content checksums.
+
+    `arithmetic` describes the job as it was loaded, if it has since taken over unrecorded settings.
+    """
+    settings = dict(arithmetic or describe_arithmetic(job))
     del settings["training.portable_arithmetic"]  # A retry on other CPU types enables it.
     sources = dense_layout.code.sources if dense_layout.code else {}
     train_hash, evaluation_hash = map(hash_samples, listings)
-    training_hash = hash_document(
-        (
-            settings,
-            (job.training.epochs, job.training.max_steps, job.warm_start is not None),
-            {name: fingerprint.syntax_hash for name, fingerprint in sources.items()},
-            train_hash,
-        )
+    definition = (
+        settings,
+        (job.training.epochs, job.training.max_steps, job.warm_start is not None),
+        {name: fingerprint.syntax_hash for name, fingerprint in sources.items()},
     )
     train_keys, evaluation_keys = (set(map(get_content_key, each.files)) for each in listings)
     is_in_sample = not job.data.eval_fraction and train_keys == evaluation_keys
-    return Provenance(training_hash, None if is_in_sample else evaluation_hash, start_time)
+    return Provenance(
+        hash_document((*definition, train_hash)),
+        None if is_in_sample else evaluation_hash,
+        start_time,
+        settings_hash=hash_document(definition),
+        file_hashes=hash_files(listings[0]),
+    )

@@ -1,146 +1,199 @@
-"""Replacement of `model.json`, and deletion of the files of other attempts, without a lock.
+"""Replacement of `model.json` by a compare-and-swap, without a lock.
 
-Invariant: once `model.json` exists, every file that it references exists. It must hold even if a
-paused coordinator of an earlier generation continues its own publication at any moment.
+A writer reads the state of the output, decides, and replaces `model.json` only if that file is
+unchanged. Each version has a new random change ID, so no content recurs, and a writer whose reply
+was lost finds its own ID. See `attempts` for the deletion of files.
 
-    To publish attempt A:                     To delete attempt A:
-    1. write A's pending index                1. create a tombstone for A
-    2. stop if A has a tombstone              2. delete A's pending indexes
-    3. stop unless all of A's files exist     3. stop if `model.json` references A
-    4. rename the pending index               4. delete A's files, then the tombstone
-
-If the pending index was written before the deleter's step 2, then either the rename fails or the
-deleter's step 3 sees it. Otherwise the publisher sees the tombstone, or the files are gone.
-
-Before step 1, the publisher saves the index that it replaces as A's previous index. `model.json`
-also references the exports that these links keep. A rollback publishes one by the same steps.
+To publish attempt A:
+1. write A's pending index, whose name has the change ID that it expects
+2. stop if A has a tombstone
+3. stop unless all of A's files exist
+4. compare and swap
 """
 
+import contextlib
 import secrets
-from collections.abc import Collection
-from typing import NamedTuple
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.file_names import get_export_id, get_file_name
 from shardembed.export.history import (
-    WITHDRAWN_SUFFIX,
-    EncodedIndex,
-    ModelIdentity,
-    get_previous_index_name,
-    identify_index,
-    iterate_history,
-    read_encoded_index,
+    MARKER_SUFFIX,
+    PREVIOUS_SUFFIX,
+    OutputState,
+    describe_result,
+    describe_stored_export,
+    get_identity,
+    read_output_state,
 )
 from shardembed.export.index import (
     INDEX_FILE_NAME,
     ExportError,
     ExportIndex,
-    FileInfo,
+    Publication,
+    StoredExport,
     encode_index,
+    replace_publication,
 )
+from shardembed.export.model_identity import identify_export
+
+PENDING_INDEX_SUFFIX = "index.pending"
+MAX_CHANGE_ID_COUNT = 32
+MAX_RESULT_COUNT = 400
+MAX_SWAP_COUNT = 20
+MAX_CONFLICT_DELAY_SECONDS = 0.02
+
+# Returns whether the export may replace the one in this state of the output.
+Precondition = Callable[[OutputState], bool]
 
 
-class Retention(NamedTuple):
-    export_ids: set[str]
-    # Withdrawn exports whose previous index leads to a kept export.
-    link_ids: set[str]
+def create_change_id() -> str:
+    return secrets.token_hex(8)
 
 
-def list_attempt_files(directory: ExportDirectory, export_ids: set[str], *kinds: str) -> list[str]:
-    return [
-        name
-        for name in directory.list_files()
-        if get_export_id(name) in export_ids and name.endswith(kinds)
-    ]
+def get_expected_change_id(pending_name: str) -> str:
+    return pending_name.split("-")[2]
 
 
-def write_pending_file(directory: ExportDirectory, export_id: str, content: bytes) -> str:
-    name = get_file_name(export_id, f"{secrets.token_hex(8)}.pending")
-    directory.write_file(name, content)
-    return name
+def write_index_copy(directory: ExportDirectory, name: str, content: bytes) -> None:
+    """The copy has no `publication`, which would be outdated if the file were restored by hand."""
+    pending_name = f"{name}.{secrets.token_hex(8)}.pending"
+    directory.write_file(pending_name, replace_publication(content, None))
+    directory.rename(pending_name, name)
 
 
-def write_index_copy(directory: ExportDirectory, export_id: str, name: str, content: bytes) -> None:
-    directory.rename(write_pending_file(directory, export_id, content), name)
+def swap_index(
+    directory: ExportDirectory,
+    state: OutputState,
+    change_id: str,
+    export_id: str,
+    content: bytes,
+    publication: Publication,
+    check_files: Callable[[], None] = lambda: None,
+) -> bool:
+    """Replace the `model.json` of `state` by the index `content`, with `publication` as its record.
 
-
-def replace_index(
-    directory: ExportDirectory, index: EncodedIndex, required_files: list[FileInfo]
-) -> None:
-    pending_name = write_pending_file(directory, index.export_id, index.content)
+    After False or an error, the change may still have been applied: look for `change_id`.
+    """
+    change_ids = state.publication.change_ids
+    publication = replace(publication, change_ids=(change_id, *change_ids)[:MAX_CHANGE_ID_COUNT])
+    content = replace_publication(content, publication)
+    suffix = f"{change_ids[0]}-{secrets.token_hex(8)}-{PENDING_INDEX_SUFFIX}"
+    directory.write_file(pending_name := get_file_name(export_id, suffix), content)
     directory.sync()
-    if list_attempt_files(directory, {index.export_id}, "tombstone"):
-        raise ExportError(f"another export to {directory.url} superseded export {index.export_id}")
-    directory.check_file_sizes(required_files)
-    directory.rename(pending_name, INDEX_FILE_NAME)
-    delete_markers(directory, index.identity)
+    check_files()
+    if directory.is_s3:
+        is_replaced = directory.replace_object(INDEX_FILE_NAME, content, state.content)
+    elif is_replaced := rename_pending_index(directory, pending_name, state.content):
+        return True
+    with contextlib.suppress(OSError):  # It is deleted with the other files of its export.
+        directory.delete(pending_name)
+    return is_replaced
 
 
-def delete_markers(directory: ExportDirectory, identity: ModelIdentity) -> None:
-    for name in filter(directory.has_file, identity.get_marker_names()):
-        directory.delete(name)
+def rename_pending_index(
+    directory: ExportDirectory, pending_name: str, expected_content: bytes | None
+) -> bool:
+    """Of two writers, at least one lists the other's pending index, and deletes it.
+
+    Then the other's rename fails, or it has already happened and this comparison fails.
+    """
+    for name in directory.list_files():
+        if name.endswith(PENDING_INDEX_SUFFIX) and get_export_id(name) and name != pending_name:
+            directory.delete(name)
+    if directory.read_file_if_exists(INDEX_FILE_NAME) != expected_content:
+        return False
+    try:
+        directory.rename(pending_name, INDEX_FILE_NAME)
+    except FileNotFoundError:
+        return False
+    return True
 
 
-def publish_index(directory: ExportDirectory, index: ExportIndex) -> None:
-    encoded = identify_index(encode_index(index))
-    if previous := read_encoded_index(directory, INDEX_FILE_NAME):
-        # After an interrupted rollback, or two of release 0.3.0, the published model has a marker.
-        delete_markers(directory, previous.identity)
-        # A repeated export of one model, as after a failover, must not evict an earlier model.
-        if previous.identity == encoded.identity:
-            previous = read_encoded_index(directory, get_previous_index_name(previous.export_id))
-    if previous:
-        name = get_previous_index_name(index.export_id)
-        write_index_copy(directory, index.export_id, name, previous.content)
-    replace_index(directory, encoded, index.get_files())
+def wait_after_conflict(directory: ExportDirectory, swap_count: int) -> None:
+    if swap_count >= MAX_SWAP_COUNT:
+        raise ExportError(
+            f"other writers changed {directory.get_url(INDEX_FILE_NAME)} during each of "
+            f"{swap_count} attempts to replace it"
+        )
+    time.sleep(secrets.SystemRandom().uniform(0, MAX_CONFLICT_DELAY_SECONDS * (swap_count - 1)))
 
 
-def find_retention(
-    directory: ExportDirectory, file_names: Collection[str], keep_count: int
-) -> Retention | None:
-    """Return None if `model.json` does not tell which files are in use."""
-    retention = Retention(set(), set())
-    for index in iterate_history(directory):
-        if retention.export_ids and index.identity.is_withdrawn(file_names):
-            retention.link_ids.add(index.export_id)
-            continue
-        retention.export_ids.add(index.export_id)
-        if len(retention.export_ids) == keep_count:
-            break
-    had_index = any(name == INDEX_FILE_NAME or name.endswith(".previous") for name in file_names)
-    return None if had_index and not retention.export_ids else retention
-
-
-def delete_unused_exports(
-    directory: ExportDirectory, keep_count: int, keeps_withdrawn: bool
-) -> None:
-    """Delete unfinished attempts, and all but the latest `keep_count` exports of the history."""
-
-    def find_unused_ids(export_ids: set[str] | None) -> tuple[set[str], set[str]]:
-        """Return the unused ones among `export_ids` or all, and the `link_ids`."""
-        names = directory.list_files()
-        if (retention := find_retention(directory, names, keep_count)) is None:
-            return set(), set()
-        if export_ids is None:
-            export_ids = set(filter(None, map(get_export_id, names)))
-        withdrawn_names = (name for name in names if name.endswith(WITHDRAWN_SUFFIX))
-        withdrawn_ids = set(map(get_export_id, withdrawn_names)) if keeps_withdrawn else set()
-        return export_ids - retention.export_ids - withdrawn_ids, retention.link_ids
-
-    if not (export_ids := find_unused_ids(None)[0]):
+def write_marker_files(directory: ExportDirectory) -> None:
+    """Copy `marker_names` to empty files. They count only if `model.json` has no record."""
+    file_names = {name for name in directory.list_files() if name.endswith(MARKER_SUFFIX)}
+    if not (state := read_output_state(directory)).is_recorded:
         return
-    own_tombstones = [
-        get_file_name(export_id, f"{secrets.token_hex(8)}.tombstone") for export_id in export_ids
-    ]
-    for name in own_tombstones:
-        directory.write_file(name, b"")
-    for name in list_attempt_files(directory, export_ids, "pending"):
+    marker_names = set(state.publication.marker_names)
+    for name in marker_names - file_names:
+        directory.create_empty_file(name)
+    for name in file_names - marker_names:
         directory.delete(name)
-    export_ids, link_ids = find_unused_ids(export_ids)
-    directory.sync()  # The index that was just read may be another process's unsynced rename.
-    for name in list_attempt_files(directory, export_ids, "withdrawn", "safetensors"):
-        directory.delete(name)
-    for name in list_attempt_files(directory, export_ids - link_ids, "previous"):
-        directory.delete(name)
-    for name in {*own_tombstones, *list_attempt_files(directory, export_ids, "tombstone")}:
-        directory.delete(name)
+
+
+def link_previous_export(
+    directory: ExportDirectory, state: OutputState, export_id: str, previous: StoredExport
+) -> StoredExport:
+    """Copy the index of `previous` to the `index.previous` file of the export `export_id`."""
+    content = state.content
+    if not (state.published and state.published.export_id == previous.export_id):
+        found = directory.find_index(str(previous.index_name))
+        content = found[0] if found else None
+    if content is None:
+        return previous
+    name = get_file_name(export_id, PREVIOUS_SUFFIX)
+    # After a conflict. A delayed request of the first write could overwrite a second one.
+    if directory.has_file(name):
+        name = get_file_name(export_id, f"{secrets.token_hex(4)}-{PREVIOUS_SUFFIX}")
+    write_index_copy(directory, name, content)
+    return replace(previous, index_name=name)
+
+
+def add_export(directory: ExportDirectory, state: OutputState, index: ExportIndex) -> Publication:
+    """Return the record in which `index` is published, and withdrawn and old exports are gone."""
+    identity, result, current = identify_export(index), describe_result(index), state.publication
+    keep_count = index.job.export.keep_count
+    if index.is_exported_commit:  # The job's setting may have been raised since its commit.
+        keep_count = max(keep_count, current.keep_count)
+    kept = [export for export, export_state in state.list_exports() if export_state != "withdrawn"]
+    # A repeated export of one model, as after a failover, must not evict an earlier model.
+    if kept and get_identity(kept[0]) == identity:
+        del kept[0]
+    if kept:
+        kept[0] = link_previous_export(directory, state, index.export_id, kept[0])
+    restored_names = identity.get_marker_names()
+    return Publication(
+        keep_count=keep_count,
+        exports=(describe_stored_export(index, None), *kept)[:keep_count],
+        marker_names=tuple(name for name in current.marker_names if name not in restored_names),
+        results=tuple(dict.fromkeys((result, *current.results)))[:MAX_RESULT_COUNT],
+    )
+
+
+def publish_index(
+    directory: ExportDirectory, index: ExportIndex, precondition: Precondition | None
+) -> None:
+    """Publish `index`, unless `precondition` refuses the state that it would replace."""
+    change_id, export_id, swap_count = create_change_id(), index.export_id, 0
+
+    def check_files() -> None:
+        tombstones = (name for name in directory.list_files() if name.endswith(".tombstone"))
+        if export_id in map(get_export_id, tombstones):
+            raise ExportError(f"another export to {directory.url} superseded export {export_id}")
+        directory.check_file_sizes(index.get_files())
+
+    while True:
+        state = read_output_state(directory)
+        stored_ids = {export.export_id for export in state.publication.exports}
+        if change_id in state.publication.change_ids or export_id in stored_ids:
+            directory.sync()
+            return
+        if precondition and not precondition(state):
+            return
+        change = (change_id, export_id, encode_index(index), add_export(directory, state, index))
+        if swap_index(directory, state, *change, check_files):
+            return
+        wait_after_conflict(directory, swap_count := swap_count + 1)

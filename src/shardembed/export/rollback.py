@@ -1,103 +1,201 @@
 """Publishing a kept export again, and withdrawing those after it."""
 
+import contextlib
+import itertools
+import logging
 import os
-from typing import Any, Literal, NamedTuple
+from typing import Any
+
+from msgspec.structs import replace
 
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.file_names import get_export_id, get_file_name
+from shardembed.export.file_names import get_file_name
 from shardembed.export.history import (
+    DAMAGED_INDEX_ADVICE,
     WITHDRAWN_SUFFIX,
-    EncodedIndex,
-    get_previous_index_name,
-    iterate_history,
-    read_withdrawn_indexes,
+    ExportState,
+    OutputState,
+    find_exports_with_files,
+    get_identity,
+    read_output_state,
 )
-from shardembed.export.index import ExportIndex, InvalidExportError, decode_index
-from shardembed.export.inspection import verify_weights
-from shardembed.export.publication import replace_index, write_index_copy
+from shardembed.export.index import (
+    ExportError,
+    ExportIndex,
+    InvalidExportError,
+    Publication,
+    StoredExport,
+)
+from shardembed.export.inspection import verify_files
+from shardembed.export.publication import (
+    create_change_id,
+    swap_index,
+    wait_after_conflict,
+    write_index_copy,
+    write_marker_files,
+)
 from shardembed.export.writer import translate_write_errors
 
-ExportState = Literal["published", "kept", "withdrawn"]
+logger = logging.getLogger(__name__)
 
 
-class StoredExport(NamedTuple):
-    encoded: EncodedIndex
-    state: ExportState
-
-    def decode_index(self, directory: ExportDirectory) -> ExportIndex:
-        name = f"the index of export {self.encoded.export_id} in {directory.url}"
-        return decode_index(self.encoded.content, name)
-
-
-def list_stored_exports(directory: ExportDirectory) -> list[StoredExport]:
-    """Return the history from the published export on, then the withdrawn exports outside it."""
+def read_state_or_advise(directory: ExportDirectory) -> OutputState:
     try:
-        history = list(iterate_history(directory))
-        if not history:
-            directory.read_index()  # Reports an absent or invalid index.
-        names = directory.list_files()
-        withdrawn = read_withdrawn_indexes(directory, names)
+        return read_output_state(directory)
+    except InvalidExportError as error:
+        if isinstance(error.__cause__, OSError):
+            raise
+        raise InvalidExportError(f"{error}. {DAMAGED_INDEX_ADVICE}") from error
+
+
+def list_stored_exports(
+    directory: ExportDirectory, state: OutputState
+) -> list[tuple[StoredExport, ExportState]]:
+    """Return the history from the published export on, then the withdrawn exports after it."""
+    if not (exports := state.list_exports()):
+        directory.read_index()  # Reports the absent index.
+    try:
+        stored_ids = find_exports_with_files(directory.list_files())
     except OSError as error:
         raise InvalidExportError(f"cannot read {directory.url}: {error}") from error
-    stored_ids = {get_export_id(name) for name in names if name.endswith(".safetensors")}
-    exports = {history[0].export_id: StoredExport(history[0], "published")}
-    for index in (*history, *withdrawn):
-        is_kept = index in history and not index.identity.is_withdrawn(names)
-        if index.export_id in stored_ids:
-            state: ExportState = "kept" if is_kept else "withdrawn"
-            exports.setdefault(index.export_id, StoredExport(index, state))
-    return list(exports.values())
+    newer = list(itertools.takewhile(lambda item: item[1] == "withdrawn", exports))
+    return [
+        (export, export_state)
+        for export, export_state in (*exports[len(newer) :], *newer)
+        if export_state == "published" or export.export_id in stored_ids
+    ]
+
+
+def find_stored_index(
+    directory: ExportDirectory, state: OutputState, export: StoredExport
+) -> tuple[bytes, ExportIndex] | None:
+    """Return None if the export has been evicted since `state` was read."""
+    if state.content and state.published and state.published.export_id == export.export_id:
+        return state.content, state.published
+    found = directory.find_index(str(export.index_name))
+    return found if found and found[1].export_id == export.export_id else None
+
+
+def describe_index(index: ExportIndex, export_state: ExportState) -> dict[str, Any]:
+    return {
+        "export_id": index.export_id,
+        "created_at": index.created_at,
+        "step": index.progress.step,
+        "model_digest": index.summary.get("model_digest"),
+        "state": export_state,
+    }
 
 
 def describe_history(url: str | os.PathLike[str]) -> list[dict[str, Any]]:
     """Return a JSON-serializable description of each stored export."""
     directory = ExportDirectory(url)
+    state = read_state_or_advise(directory)
     return [
-        {
-            "export_id": index.export_id,
-            "created_at": index.created_at,
-            "step": index.progress.step,
-            "model_digest": index.summary.get("model_digest"),
-            "state": export.state,
-        }
-        for export in list_stored_exports(directory)
-        for index in [export.decode_index(directory)]
+        describe_index(found[1], export_state)
+        for export, export_state in list_stored_exports(directory, state)
+        if (found := find_stored_index(directory, state, export))
     ]
 
 
-def select_export(exports: list[StoredExport], target: str | None, url: str) -> StoredExport:
-    for export in exports:
-        keys = (export.encoded.export_id, export.encoded.identity.digest)
-        if (export.state == "kept") if target is None else (target in keys):
+def select_export(
+    exports: list[tuple[StoredExport, ExportState]], target: str | None, url: str
+) -> StoredExport:
+    for export, export_state in exports:
+        keys = (export.export_id, export.model_digest)
+        if (export_state == "kept") if target is None else (target in keys):
             return export
     problem = "no previous export to restore" if target is None else f"no export {target!r}"
-    stored = ", ".join(f"{export.encoded.export_id} ({export.state})" for export in exports)
+    stored = ", ".join(f"{export.export_id} ({export_state})" for export, export_state in exports)
     raise InvalidExportError(f"{url} has {problem}. --to accepts {stored}.")
 
 
-def withdraw_export(directory: ExportDirectory, index: EncodedIndex, restored_digest: str) -> None:
-    name = get_file_name(index.export_id, WITHDRAWN_SUFFIX)
-    write_index_copy(directory, index.export_id, name, index.content)
-    weights_marker, definition_marker = index.identity.get_marker_names()
-    marker = definition_marker if index.identity.digest == restored_digest else weights_marker
-    if not directory.has_file(marker):
-        directory.write_file(marker, b"")
+def withdraw_exports(
+    directory: ExportDirectory, state: OutputState, selected: StoredExport
+) -> Publication:
+    """Return the record in which `selected` is published, and the later exports are withdrawn."""
+    exports, marker_names = list(state.publication.exports), set(state.publication.marker_names)
+    later_count = exports.index(selected)
+    remaining_digests = {export.model_digest for export in exports[later_count:]}
+    for position, export in enumerate(exports):
+        if position < later_count:
+            weights_marker, definition_marker = get_identity(export).get_marker_names()
+            marker_names.add(definition_marker)
+            if export.model_digest not in remaining_digests:
+                marker_names.add(weights_marker)
+        if state.content and state.published and state.published.export_id == export.export_id:
+            name = get_file_name(export.export_id, WITHDRAWN_SUFFIX)
+            if export != selected and (position < later_count or export.index_name is None):
+                write_index_copy(directory, name, state.content)
+                exports[position] = replace(export, index_name=name)
+    marker_names -= set(get_identity(selected).get_marker_names())
+    return replace(
+        state.publication, exports=tuple(exports), marker_names=tuple(sorted(marker_names))
+    )
 
 
-def restore_previous_export(url: str | os.PathLike[str], target: str | None = None) -> None:
-    """Publish the latest kept export, or the one whose ID or digest is `target`.
+def swap_until_applied(
+    directory: ExportDirectory, state: OutputState, change: tuple[str, str, bytes, Publication]
+) -> bool:
+    """Return False if another change has replaced `state`."""
+    for swap_count in itertools.count(1):
+        if swap_index(directory, state, *change):
+            break
+        if (current := read_output_state(directory)).content != state.content:
+            return change[0] in current.publication.change_ids
+        wait_after_conflict(directory, swap_count)
+    return True
+
+
+def apply_rollback(
+    directory: ExportDirectory, state: OutputState, selected: StoredExport, content: bytes
+) -> None:
+    """No failure after the swap has begun has status 75: a repetition would go back further."""
+    change_id, export_id = create_change_id(), selected.export_id
+    with translate_write_errors(directory.url):
+        change = (change_id, export_id, content, withdraw_exports(directory, state, selected))
+    remedy = f"Run `shardembed rollback {directory.url} --to {export_id}`"
+    is_applied = failure = None
+    try:
+        is_applied = swap_until_applied(directory, state, change)
+    except (OSError, ExportError) as error:
+        failure = str(error)
+        with contextlib.suppress(OSError, ExportError):
+            if change_id in read_output_state(directory).publication.change_ids:
+                directory.sync()
+                is_applied = True
+    if is_applied is None:
+        raise ExportError(
+            f"It is unknown whether the rollback took effect: {failure}. {remedy}, which is safe "
+            "to repeat."
+        )
+    if not is_applied:
+        raise InvalidExportError(
+            f"Nothing was rolled back, because another command changed {directory.url} meanwhile. "
+            f"{remedy} to withdraw all later exports, or --list to see them."
+        )
+
+
+def restore_previous_export(
+    url: str | os.PathLike[str], target: str | None = None
+) -> dict[str, Any]:
+    """Publish the latest kept export, or the one whose ID or digest is `target`, and describe it.
 
     The exports of the history that are newer are withdrawn. No weights are deleted.
     """
     directory = ExportDirectory(url)
-    exports = list_stored_exports(directory)
-    selected = select_export(exports, target, directory.url)
-    index = selected.decode_index(directory)
-    verify_weights(directory, index)
-    with translate_write_errors(directory.url):
-        earlier = iterate_history(directory, get_previous_index_name(index.export_id))
-        remaining_ids = {index.export_id, *(each.export_id for each in earlier)}
-        for export in exports[: exports.index(selected)]:
-            if export.encoded.export_id not in remaining_ids:
-                withdraw_export(directory, export.encoded, selected.encoded.identity.digest)
-        replace_index(directory, selected.encoded, [part.weight_file for part in index.parts])
+    state = read_state_or_advise(directory)
+    selected = select_export(list_stored_exports(directory, state), target, directory.url)
+    if (found := find_stored_index(directory, state, selected)) is None:
+        raise InvalidExportError(f"{directory.get_url(str(selected.index_name))} does not exist")
+    content, index = found
+    try:
+        directory.check_conditional_writes()
+        verify_files(directory, index)
+    except OSError as error:
+        raise InvalidExportError(f"cannot roll back {directory.url}: {error}") from error
+    apply_rollback(directory, state, selected, content)
+    try:
+        write_marker_files(directory)
+    except (OSError, ExportError) as error:
+        logger.warning("The rollback took effect, but its marker files are outdated: %s", error)
+    return describe_index(index, "published")

@@ -24,8 +24,8 @@ from shardembed.export.warm_start import WarmStartEntry
 from shardembed.export.writer import (
     check_output,
     create_attempt_id,
-    delete_failed_attempts,
     publish_export,
+    register_attempt,
     write_part,
 )
 from shardembed.models.code_description import build_stored_layout
@@ -214,15 +214,16 @@ def import_checkpoint(
         for tensor in runner.layout.tensors
     ]
     check_output(output_url)
-    delete_failed_attempts(output_url, job)
-    attempt_id = create_attempt_id()
-    state = np.zeros((len(values), layouts[-1].get_state_width(values.shape[1])), np.float32)
-    dense_source = build_array_source(get_table_region(len(job.tables), layouts[-1]), values, state)
-    parts = write_part(output_url, job, layouts, attempt_id, len(job.tables), [dense_source])
-    for table_index, keys in enumerate(table_keys):
-        sources = [build_table_source(checkpoint, table_index, layouts[table_index], keys)]
-        parts += write_part(output_url, job, layouts, attempt_id, table_index, sources)
-        del sources  # Free this table before the next one is read.
-    summary = Summary(stop_reason="imported")
-    publish_export(output_url, job, layouts, dense_layout, parts, summary, TrainingProgress())
+    with register_attempt(output_url, attempt_id := create_attempt_id()):
+        state = np.zeros((len(values), layouts[-1].get_state_width(values.shape[1])), np.float32)
+        dense_source = build_array_source(
+            get_table_region(len(job.tables), layouts[-1]), values, state
+        )
+        parts = write_part(output_url, job, layouts, attempt_id, len(job.tables), [dense_source])
+        for table_index, keys in enumerate(table_keys):
+            sources = [build_table_source(checkpoint, table_index, layouts[table_index], keys)]
+            parts += write_part(output_url, job, layouts, attempt_id, table_index, sources)
+            del sources  # Free this table before the next one is read.
+        summary = Summary(stop_reason="imported")
+        publish_export(output_url, job, layouts, dense_layout, parts, summary, TrainingProgress())
     return entries

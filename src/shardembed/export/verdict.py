@@ -1,18 +1,22 @@
 """Combines the checks that decide whether a trained model replaces the published one."""
 
-import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 from shardembed.config.job import Job
 from shardembed.errors import QualityGateError
 from shardembed.export.baseline import Baseline, read_recorded_evaluation, starts_as_export
-from shardembed.export.history import identify_model
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.history import OutputState, read_output_state
+from shardembed.export.index import ExportIndex
 from shardembed.export.lineage import (
+    contains_model,
     describe_lineage_conflict,
-    describe_replacement,
-    read_published_index,
+    describe_outdated_result,
 )
+from shardembed.export.model_identity import identify_export
 from shardembed.export.provenance import Provenance
+from shardembed.export.publication import Precondition
 from shardembed.export.quality_gate import describe_inactive_gate, find_gate_failure, find_shortfall
 from shardembed.models.evaluation_result import EvaluationResult
 from shardembed.models.layout import DenseLayout
@@ -30,8 +34,6 @@ class Candidate(NamedTuple):
     evaluation: EvaluationResult | None
     baseline: Baseline | None
     planned_step_count: int
-    # If the run trained no step, the Unix time of the job's last commit.
-    finish_time: float = math.inf
 
 
 class Verdict(NamedTuple):
@@ -50,15 +52,15 @@ def withhold_model(reason: str, is_final: bool) -> Verdict:
     return Verdict(False, message, QualityGateError.exit_status, is_final)
 
 
-def describe_early_stop(candidate: Candidate, output_url: str) -> str | None:
+def describe_early_stop(candidate: Candidate, published: ExportIndex | None) -> str | None:
     """Return why a model that `training.deadline` cut short must not replace the published one."""
     job, summary = candidate.job, candidate.summary
-    if summary.stop_reason != "deadline" or candidate.baseline:
+    is_checked = job.export.max_log_loss_increase != "off"
+    if summary.stop_reason != "deadline" or published is None or not is_checked:
         return None
-    published = read_published_index(output_url)
-    if published is None or job.export.max_log_loss_increase == "off":
-        return None
-    if job.warm_start and starts_as_export(job, candidate.dense_layout, published):
+    if contains_model(candidate.provenance.ancestors[:1], identify_export(published)) and (
+        candidate.baseline or starts_as_export(job, candidate.dense_layout, published)
+    ):
         return None
     step = summary.committed_step or 0
     # A job may use its deadline as a time budget, and never reach its last step.
@@ -81,18 +83,41 @@ def describe_early_stop(candidate: Candidate, output_url: str) -> str | None:
     )
 
 
-def judge_candidate(candidate: Candidate, output_url: str | None) -> Verdict:
-    """The result depends on the output's current state, so call it again just before publishing."""
+def judge_replacement(candidate: Candidate, output_url: str, state: OutputState) -> Verdict:
+    """Decide whether a model that has passed the quality gate may replace `state`."""
     job, provenance, digest = candidate.job, candidate.provenance, candidate.summary.model_digest
+    model = (job, candidate.dense_layout, provenance, str(digest))
+    if message := describe_outdated_result(*model, output_url, state):
+        return Verdict(False, message)
+    reason = describe_lineage_conflict(job, provenance, output_url, state)
+    if reason := reason or describe_early_stop(candidate, state.published):
+        return withhold_model(reason, is_final=False)
+    return Verdict(True, describe_inactive_gate(job, candidate.baseline is not None) or "")
+
+
+def judge_candidate(candidate: Candidate, output_url: str | None) -> Verdict:
     evaluations = (candidate.evaluation, candidate.baseline)
-    if reason := find_gate_failure(job, *evaluations, provenance.evaluation_hash):
+    evaluation_hash = candidate.provenance.evaluation_hash
+    if reason := find_gate_failure(candidate.job, *evaluations, evaluation_hash):
         return withhold_model(reason, is_final=True)
     if output_url is None:
         return Verdict(False)
-    identity = identify_model(str(digest), job.model, candidate.dense_layout)
-    if message := describe_replacement(output_url, digest, candidate.finish_time, identity):
-        return Verdict(False, message)
-    reason = describe_lineage_conflict(job, provenance, output_url)
-    if reason := reason or describe_early_stop(candidate, output_url):
-        return withhold_model(reason, is_final=False)
-    return Verdict(True, describe_inactive_gate(job, candidate.baseline is not None) or "")
+    return judge_replacement(candidate, output_url, read_output_state(ExportDirectory(output_url)))
+
+
+def publish_candidate(
+    candidate: Candidate,
+    output_url: str | None,
+    export_model: Callable[[str, Precondition], None],
+) -> Verdict:
+    """Call `export_model` unless a check forbids it. The last verdict is on the replaced state."""
+    verdict = judge_candidate(candidate, output_url)
+
+    def is_publishable(state: OutputState) -> bool:
+        nonlocal verdict
+        verdict = judge_replacement(candidate, str(output_url), state)
+        return verdict.is_publishable
+
+    if output_url and verdict.is_publishable:
+        export_model(output_url, is_publishable)
+    return verdict

@@ -112,8 +112,7 @@ def read_warm_start_index(job: Job) -> ExportIndex:
     assert job.warm_start is not None
     directory = ExportDirectory(job.warm_start.path)
     try:
-        index = directory.read_index()
-        directory.check_file_sizes(index.get_files())
+        index = directory.read_complete_index()
     except (InvalidExportError, OSError) as error:
         raise InvalidJobError(f"warm_start.path: {error}") from error
     return index

@@ -15,8 +15,10 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.config.redaction import redact_exported_job
 from shardembed.config.tables import TableLayout
 from shardembed.errors import InvalidJobError
+from shardembed.export.attempts import AttemptOwner, create_owner, delete_unused_exports
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.file_names import get_export_id, get_file_name
+from shardembed.export.history import DAMAGED_INDEX_ADVICE, read_output_state
 from shardembed.export.index import (
     FORMAT_NAME,
     FORMAT_VERSION,
@@ -33,14 +35,16 @@ from shardembed.export.index import (
 )
 from shardembed.export.parts import RowRange, divide_sources, write_row_ranges
 from shardembed.export.provenance import Provenance
-from shardembed.export.publication import delete_unused_exports, publish_index
+from shardembed.export.publication import Precondition, publish_index, write_marker_files
 from shardembed.export.reader import create_table_readers, verify_part
 from shardembed.export.rows import RowSource
 from shardembed.models.layout import DenseLayout
+from shardembed.outages import is_outage
 from shardembed.telemetry.summary import Summary
 
 # While one thread waits in fsync, the others copy into the page cache. See journal/export.md.
 WRITER_THREAD_COUNT = 4
+WRITE_ERRORS = (OSError, InvalidExportError)
 
 
 def create_attempt_id() -> str:
@@ -51,7 +55,7 @@ def create_attempt_id() -> str:
 def translate_write_errors(output_url: str) -> Iterator[None]:
     try:
         yield
-    except (OSError, InvalidExportError) as error:
+    except WRITE_ERRORS as error:
         is_full = getattr(error, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
         error_type = OutputFullError if is_full else ExportError
         raise error_type(f"cannot write the export to {output_url}: {error}") from error
@@ -70,37 +74,77 @@ def check_writable(url: str, setting: str) -> None:
 
 
 def check_output(output_url: str) -> None:
-    """Raise InvalidJobError unless an export can be written without overwriting foreign files."""
+    """Raise InvalidJobError unless an export can be written without losing other files."""
     check_writable(output_url, "output")
     directory = ExportDirectory(output_url)
-    names = directory.list_files()
-    if INDEX_FILE_NAME in names and not any(map(get_export_id, names)):
-        try:
-            directory.read_index()
-        except InvalidExportError as error:
-            raise InvalidJobError(
-                f"output {output_url} has a {INDEX_FILE_NAME} that is not the index of an export; "
-                "choose another output directory"
-            ) from error
+    try:
+        directory.check_conditional_writes()
+        names = directory.list_files()
+    except OSError as error:
+        raise InvalidJobError(f"output {output_url} cannot be used: {error}") from error
+    if INDEX_FILE_NAME not in names and not any(map(get_export_id, names)):
+        return
+    try:
+        read_output_state(directory)
+    except InvalidExportError as error:
+        if isinstance(error.__cause__, OSError):
+            raise InvalidJobError(f"output: {error}") from error
+        if any(map(get_export_id, names)):
+            raise InvalidJobError(f"output: {error}. {DAMAGED_INDEX_ADVICE}") from error
+        raise InvalidJobError(
+            f"output {output_url} has a {INDEX_FILE_NAME} that is not the index of an export; "
+            "choose another output directory"
+        ) from error
 
 
-def delete_failed_attempts(output_url: str, job: Job) -> None:
-    """Free the space of unpublished parts. Call it before the first `write_part` of an attempt."""
-    with translate_write_errors(output_url):
-        directory = ExportDirectory(output_url)
-        delete_unused_exports(directory, job.export.keep_count, keeps_withdrawn=True)
+def compute_export_id(attempt_id: str) -> str:
+    return compute_checksum(attempt_id.encode())
 
 
 @contextlib.contextmanager
-def delete_on_write_error(directory: ExportDirectory, prefixes: list[str]) -> Iterator[None]:
+def register_attempt(
+    output_url: str,
+    attempt_id: str,
+    owner: AttemptOwner | None = None,
+    on_progress: Callable[[], None] = lambda: None,
+) -> Iterator[None]:
+    """Protect the parts of this attempt from other writers, and delete abandoned attempts.
+
+    Enter it before the first `write_part`, in the process that calls `publish_export`.
+    """
+    owner = owner or create_owner()
+    name = owner.get_file_name(compute_export_id(attempt_id))
+    with (
+        translate_write_errors(output_url),
+        contextlib.ExitStack() as stack,
+    ):
+        directory = ExportDirectory(output_url)
+        directory.create()
+        stack.enter_context(delete_on_error(directory, [name]))
+        directory.write_file(name, b"")
+        delete_unused_exports(directory, owner, on_progress=on_progress)
+        cleanup = stack.pop_all()
+    with cleanup:
+        yield
+    with contextlib.suppress(OSError):  # The file only delays the deletion of its export.
+        directory.delete(name)
+
+
+@contextlib.contextmanager
+def delete_on_error(
+    directory: ExportDirectory,
+    prefixes: list[str],
+    error_types: tuple[type[BaseException], ...] = (BaseException,),
+) -> Iterator[None]:
     """`prefixes` selects the files to delete. It may grow until the context ends."""
     try:
         yield
-    except (OSError, InvalidExportError):
-        with contextlib.suppress(OSError):  # The next attempt deletes what remains.
-            for name in directory.list_files():
-                if name.startswith(tuple(prefixes)):
-                    directory.delete(name)
+    except error_types as error:
+        if not is_outage(error):  # Further timeouts would only delay the report of the outage.
+            with contextlib.suppress(OSError):  # A later attempt deletes what remains.
+                for name in directory.list_files():
+                    if name.startswith(tuple(prefixes)):
+                        directory.delete(name)
         raise
 
 
@@ -119,7 +163,7 @@ def write_part(
     with the size of each written block, and with 0 for each verified block. It may raise to cancel.
     No thread reads from `sources` after this function has returned or raised.
     """
-    export_id = compute_checksum(attempt_id.encode())
+    export_id = compute_export_id(attempt_id)
     has_failed = threading.Event()
     prefixes: list[str] = []
 
@@ -141,7 +185,7 @@ def write_part(
 
     with (
         translate_write_errors(output_url),
-        delete_on_write_error(directory := ExportDirectory(output_url), prefixes),
+        delete_on_error(directory := ExportDirectory(output_url), prefixes, WRITE_ERRORS),
         ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor,
     ):
         directory.create()
@@ -167,8 +211,13 @@ def publish_export(
     summary: Summary,
     progress: TrainingProgress,
     provenance: Provenance | None = None,
+    precondition: Precondition | None = None,
+    on_progress: Callable[[], None] = lambda: None,
 ) -> None:
-    """Make the `parts` of all hosts the directory's export, and apply `export.keep_count`."""
+    """Make the `parts` of all hosts the directory's export, and apply `export.keep_count`.
+
+    If `precondition` refuses the state of the output, the parts are deleted instead.
+    """
     if reason := find_inconsistency(layouts, parts):
         raise ExportError(f"cannot publish the export to {output_url}: {reason}")
     export_id, *other_ids = {get_export_id(part.weight_file.name) for part in parts}
@@ -196,8 +245,9 @@ def publish_export(
             parts=tuple(parts),
             provenance=provenance,
         )
-        publish_index(directory, index)
-        delete_unused_exports(directory, job.export.keep_count, keeps_withdrawn=False)
+        publish_index(directory, index, precondition)
+        write_marker_files(directory)
+        delete_unused_exports(directory, ended_id=export_id, on_progress=on_progress)
 
 
 def write_export(
@@ -209,11 +259,13 @@ def write_export(
     summary: Summary,
     progress: TrainingProgress,
     provenance: Provenance | None = None,
+    precondition: Precondition | None = None,
 ) -> None:
     """Write and publish an export from one process."""
-    delete_failed_attempts(output_url, job)
-    parts = write_part(output_url, job, layouts, create_attempt_id(), 0, sources)
-    publish_export(output_url, job, layouts, dense_layout, parts, summary, progress, provenance)
+    with register_attempt(output_url, attempt_id := create_attempt_id()):
+        parts = write_part(output_url, job, layouts, attempt_id, 0, sources)
+        model = (job, layouts, dense_layout, parts, summary, progress)
+        publish_export(output_url, *model, provenance, precondition)
 
 
 def write_dense_file(

@@ -36,11 +36,12 @@ from shardembed.errors import QualityGateError
 from shardembed.export.baseline import build_baseline
 from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
 from shardembed.export.index import ExportIndex
-from shardembed.export.lineage import find_earlier_result, list_lineage
+from shardembed.export.lineage import add_predecessors, find_earlier_result
 from shardembed.export.model import isolate_torch_state
 from shardembed.export.provenance import Provenance, build_provenance
+from shardembed.export.publication import Precondition
 from shardembed.export.rows import RowChunk, build_sparse_source, get_table_region
-from shardembed.export.verdict import Candidate, judge_candidate
+from shardembed.export.verdict import Candidate, publish_candidate
 from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import check_output, write_export
 from shardembed.models.environment import apply_arithmetic_environment
@@ -206,11 +207,15 @@ class ReferenceTrainer:
         return format_digest(total % 2**64)
 
     def export_model(
-        self, output: str, summary: Summary, provenance: Provenance | None = None
+        self,
+        output: str,
+        summary: Summary,
+        provenance: Provenance | None = None,
+        precondition: Precondition | None = None,
     ) -> None:
         sources = list(map(build_sparse_source, self.layouts, self.get_chunks()))
-        layouts = (self.layouts, self.dense_layout)
-        write_export(output, self.job, *layouts, sources, summary, self.progress, provenance)
+        model = (self.job, self.layouts, self.dense_layout, sources, summary, self.progress)
+        write_export(output, *model, provenance, precondition)
 
     def _load_warm_start(self, warm_start: WarmStart) -> None:
         for index, layout in enumerate(self.layouts):
@@ -365,11 +370,11 @@ def run_reference(
         trainer = ReferenceTrainer(job, step_count)
         layout, index, baseline = trainer.dense_layout, trainer.warm_start_index, None
         provenance = build_provenance(job, layout, (train_listing, eval_listing), time.time())
-        if index and (earlier := find_earlier_result(job, provenance, index, output)):
+        model = (job, layout, step_count, provenance)
+        if index and (earlier := find_earlier_result(*model, index, output)):
             logger.warning(earlier.message)
             return add_wall_seconds(earlier.summary, launch_time)
-        if index:
-            provenance = provenance.add_ancestors(list_lineage(index))
+        provenance = add_predecessors(provenance, index, output)
         if index and eval_listing.sample_count:
             baseline = build_baseline(
                 job,
@@ -420,9 +425,9 @@ def run_reference(
             committed_samples_per_second=progress.sample_count / (step_times[-1] - step_times[0]),
         )
     candidate = Candidate(job, layout, provenance, summary, evaluation, baseline, step_count)
-    verdict = judge_candidate(candidate, output)
-    if output is not None and verdict.is_publishable:
-        trainer.export_model(output, summary, provenance)
+    verdict = publish_candidate(
+        candidate, output, lambda url, check: trainer.export_model(url, summary, provenance, check)
+    )
     if verdict.exit_status:
         raise QualityGateError(verdict.message, add_wall_seconds(summary, launch_time))
     if verdict.message:

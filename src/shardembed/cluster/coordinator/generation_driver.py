@@ -277,8 +277,6 @@ class GenerationDriver:
         placement: MemberPlacement,
         cluster_state: ClusterState,
     ) -> None:
-        if self._state.head and progress.step == self._host.get_prepared_job().step_count:
-            self._update_state(finish_time=self._state.head.time)
         self._update_state(start_step=progress.step)
         histories = [result.commit_history for result in results]
         history = merge_histories(
@@ -467,6 +465,7 @@ class GenerationDriver:
             evaluation,
             lambda: self._enter_phase("exporting"),
             self._check_generation,
+            lambda: self._update_state(activity_counter=self._state.activity_counter + 1),
         )
         self._enter_phase("finished")
         return outcome

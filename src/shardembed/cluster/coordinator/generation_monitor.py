@@ -146,7 +146,8 @@ class GenerationMonitor:
         """Return the seconds without progress of the generation, or of its running commit."""
         now, state = self._host.clock.get_time(), self.state
         commit_activity = (state.commit_count, sum(b.commit_activity_counter for b in heartbeats))
-        activity = (state.phase, sum(beat.activity_counter for beat in heartbeats))
+        counters = (state.activity_counter, *(beat.activity_counter for beat in heartbeats))
+        activity = (state.phase, sum(counters))
         is_commit_running = any(beat.is_commit_running for beat in heartbeats)
         if commit_activity != self._commit_activity or not is_commit_running:
             self._commit_activity_time = now

@@ -1,6 +1,5 @@
 """What the driver of a generation reports to the control loop."""
 
-import math
 import time
 
 import msgspec
@@ -52,8 +51,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     empty_file_count: int = 0
     baseline: Baseline | None = None
     deadline: Deadline | None = None  # Also None until the manifest has been read.
-    # If this generation runs no step, the Unix time of the job's last commit.
-    finish_time: float = math.inf
+    activity_counter: int = 0  # Of the driver's own work, such as deleting an evicted export.
     warm_start_report: tuple[str, ...] = ()
     # Set when training has stopped.
     progress: TrainingProgress | None = None

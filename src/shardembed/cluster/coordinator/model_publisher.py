@@ -21,27 +21,34 @@ from shardembed.cluster.common.messages import (
     ReturnRows,
     ScoreWarmStart,
 )
+from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.config.deadline import Deadline, check_deadline
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.overlap import check_held_out
-from shardembed.errors import InvalidJobError, ShardembedError
+from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+from shardembed.export.attempts import create_owner
 from shardembed.export.baseline import Baseline, build_baseline
 from shardembed.export.baseline_scoring import ShareResult, merge_shares
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.history import OutputState, read_output_state
 from shardembed.export.index import ExportIndex, PartInfo
 from shardembed.export.lineage import (
     EarlierResult,
+    add_predecessors,
     build_earlier_result,
     describe_lineage_conflict,
+    describe_outdated_result,
     find_earlier_result,
-    list_lineage,
-    read_published_index,
+    recover_ancestors,
 )
-from shardembed.export.provenance import Provenance, build_provenance
+from shardembed.export.model_identity import identify_export, identify_model
+from shardembed.export.provenance import Provenance, build_provenance, hash_document
+from shardembed.export.publication import Precondition
 from shardembed.export.quality_gate import find_data_shift
-from shardembed.export.verdict import Candidate, Verdict, judge_candidate
+from shardembed.export.verdict import Candidate, Verdict, publish_candidate
 from shardembed.export.warm_start import read_warm_start_index
-from shardembed.export.writer import delete_failed_attempts, publish_export
+from shardembed.export.writer import publish_export, register_attempt
 from shardembed.models.evaluation_result import EvaluationResult
 from shardembed.storage.slots import has_relocation
 from shardembed.telemetry.outcome import Outcome
@@ -67,7 +74,9 @@ class ModelPublisher:
         """Fix the provenance and the deadline. Return an outcome if the job has nothing to do."""
         host, prepared = self._host, self._host.get_prepared_job()
         job, listings = host.job, (prepared.listing, prepared.eval_listing)
-        self.provenance = build_provenance(job, prepared.dense_layout, listings, time.time())
+        self.provenance = build_provenance(
+            job, prepared.dense_layout, listings, time.time(), prepared.identity.arithmetic
+        )
         self.deadline = None
         if job.training.deadline and host.deadline_time:
             self.deadline = Deadline(job.training.deadline, host.deadline_time)
@@ -80,41 +89,65 @@ class ModelPublisher:
 
     def _start_job(self) -> EarlierResult | None:
         host, prepared = self._host, self._host.get_prepared_job()
+        output = host.settings.output
         if host.job.warm_start:
             self._warm_start = index = read_warm_start_index(host.job)
-            if result := find_earlier_result(
-                host.job, self.provenance, index, host.settings.output
-            ):
+            model = (host.job, prepared.dense_layout, prepared.step_count, self.provenance)
+            if result := find_earlier_result(*model, index, output):
                 return result
-            self.provenance = self.provenance.add_ancestors(list_lineage(index))
+        self.provenance = add_predecessors(self.provenance, self._warm_start, output)
         check_held_out(host.job, prepared.listing, prepared.eval_listing)
         check_deadline(host.job.training, host.deadline_time)
         return None
 
     def _resume_job(self, head: CommitHead, cluster_state: ClusterState) -> EarlierResult | None:
-        host, output = self._host, self._host.settings.output
-        if stored := cluster_state.provenance:
-            self.provenance = replace(self.provenance, start_time=stored.start_time)
-            self.provenance = self.provenance.add_ancestors(stored.ancestors)
-        deadline = cluster_state.deadline
-        if deadline is None or deadline.text != host.job.training.deadline:
-            return None
-        self.deadline, host.deadline_time = deadline, deadline.time
-        if not (output and host.job.training.stop_at_deadline and deadline.time <= time.time()):
-            return None
-        published = read_published_index(output)
-        if published is None or published.model_digest != head.model_digest:
-            return None
+        host, output, deadline = self._host, self._host.settings.output, cluster_state.deadline
+        has_same_deadline = False
+        if deadline and deadline.text == host.job.training.deadline:
+            self.deadline, host.deadline_time, has_same_deadline = deadline, deadline.time, True
+        is_due = self.deadline is not None and self.deadline.time <= time.time()
+        is_expired = is_due and host.job.training.stop_at_deadline
+        stored = cluster_state.provenance or replace(  # A commit of a release before 0.4.0.
+            self.provenance,
+            start_time=head.time,
+            ancestors=recover_ancestors(host.job, cluster_state.warm_start_id),
+        )
+        is_finished = is_expired or head.step == host.get_prepared_job().step_count
+        self.provenance = replace(
+            self.provenance,
+            start_time=stored.start_time,
+            ancestors=stored.ancestors,
+            min_order_time=stored.min_order_time,
+            # A rerun may commit the same step again, with a later `head.time`.
+            finish_time=(stored.finish_time or head.time) if is_finished else None,
+        )
+        if output and is_expired and has_same_deadline:
+            return self._find_deadline_result(head, output)
+        return None
+
+    def _find_deadline_result(self, head: CommitHead, output: str) -> EarlierResult | None:
+        """Return a result unless the job has yet to publish one."""
+        job, layout = self._host.job, self._host.get_prepared_job().dense_layout
+        state, digest = read_output_state(ExportDirectory(output)), head.model_digest
         message = "Nothing was trained, because training.deadline has passed."
-        return build_earlier_result(published, f"{message} The last commit is already published.")
+        if state.published and identify_export(state.published) == identify_model(
+            digest, job, layout
+        ):
+            message += " The last commit is already published."
+            return build_earlier_result(state.published, message)
+        if refusal := describe_outdated_result(job, layout, self.provenance, digest, output, state):
+            return EarlierResult(f"{message} {refusal}", build_summary(head, "deadline", 0))
+        return None
 
     def build_initial_progress(self, results: Sequence[RestoreResult]) -> TrainingProgress:
         warm_start_ids = {result.warm_start_id for result in results}
         warm_start_ids.add(self._warm_start.export_id if self._warm_start else None)
         if len(warm_start_ids) > 1:
+            if read_warm_start_index(self._host.job) != self._warm_start:
+                raise RecoverableError("warm_start.path was replaced while the hosts read it")
             raise InvalidJobError(
                 f"warm_start.path has {len(warm_start_ids)} different exports on the hosts of this "
-                "job, or was replaced while they read it."
+                "job."
             )
         return TrainingProgress(adam_step_offsets=results[0].adam_step_offsets)
 
@@ -138,9 +171,10 @@ class ModelPublisher:
         job, output, reason = self._host.job, self._host.settings.output, None
         if baseline and job.export.max_log_loss_increase != "off":
             reason = find_data_shift(job, baseline)
-        if output and not reason:
+        if output and job.warm_start and not reason:
             with contextlib.suppress(OSError, ShardembedError):  # Training needs no output.
-                reason = describe_lineage_conflict(job, self.provenance, output)
+                state = read_output_state(ExportDirectory(output))
+                reason = describe_lineage_conflict(job, self.provenance, output, state)
         if reason:
             logger.warning("This job's model may not be published: %s.", reason)
 
@@ -152,11 +186,13 @@ class ModelPublisher:
         evaluation: EvaluationResult | None,
         begin_export: Callable[[], None],
         check_generation: Callable[[], None],
+        on_progress: Callable[[], None],
     ) -> Outcome:
         """Export the last commit unless a check forbids it, and return the job's outcome."""
         job, output = self._host.job, self._host.settings.output
         prepared, progress = self._host.get_prepared_job(), state.progress
-        assert progress
+        generation = state.generation
+        assert progress and generation
         candidate = Candidate(
             job,
             prepared.dense_layout,
@@ -165,22 +201,23 @@ class ModelPublisher:
             evaluation,
             state.baseline,
             prepared.step_count,
-            state.finish_time,
         )
+
+        def export_model(url: str, is_publishable: Precondition) -> None:
+            def check_output_state(output_state: OutputState) -> bool:
+                check_generation()
+                return is_publishable(output_state)
+
+            job_key = hash_document((self._host.settings.job_id, self.provenance.start_time))
+            owner = create_owner(job_key, generation.number)
+            with register_attempt(url, generation.generation_id, owner, on_progress):
+                parts = self._write_parts(commits, url)
+                model = (job, prepared.layouts, prepared.dense_layout, parts, summary, progress)
+                publish_export(url, *model, self.provenance, check_output_state, on_progress)
+
         if output:
             begin_export()  # The checks read the output, so its outage belongs to this phase.
-        verdict = judge_candidate(candidate, output)
-        if output and verdict.is_publishable:
-            delete_failed_attempts(output, job)
-            parts = self._write_parts(commits, output)
-            verdict = judge_candidate(candidate, output)  # A rollback may have happened meanwhile.
-            check_generation()
-            if verdict.is_publishable:
-                layouts = (prepared.layouts, prepared.dense_layout)
-                publish_export(output, job, *layouts, parts, summary, progress, self.provenance)
-            else:
-                delete_failed_attempts(output, job)
-        return self._build_outcome(verdict, summary)
+        return self._build_outcome(publish_candidate(candidate, output, export_model), summary)
 
     def _write_parts(self, commits: CommitCoordinator, output: str) -> list[PartInfo]:
         if commits.manifest and has_relocation(commits.manifest.plan):
