@@ -1,18 +1,32 @@
 import csv
 import io
+import json
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from shardembed import load_model
 from shardembed.errors import ShardembedError
 from shardembed.export.atomic_output import open_atomic_output
 from shardembed.export.csv_escaping import escape_formulas
 from tests.support.exports import run_command, write_sharded_export
-from tests.support.jobs import create_job
+from tests.support.jobs import create_job, write_job
 
 FORMULAS = ["=1+1", "==1", "+A1", "-1+2", "@SUM(A1)", "\t=1", "\r=1", " =1", "-1\n=2"]
 PLAIN_VALUES = ["-7", "+1.5e3", "a=b", "a\n=b", "größe", "", None]
+PRINTING_MODEL = """
+import torch
+
+class Model(torch.nn.Linear):
+    def __init__(self, spec):
+        super().__init__(spec.padded_width, 1)
+        print("constructor")
+
+    def forward(self, dense, embeddings):
+        print("forward")
+        return super().forward(embeddings.get_padded())
+"""
 
 
 @pytest.mark.parametrize(
@@ -55,3 +69,60 @@ def test_failed_rename_keeps_the_old_and_the_new_file(tmp_path, fault_handlers):
     (temporary_path,) = tmp_path.glob(".scores.csv.*")
     assert str(temporary_path) in str(error.value)
     assert (path.read_bytes(), temporary_path.read_bytes()) == (b"old", b"new")
+
+
+def test_kept_columns_of_differing_types_keep_their_values(tmp_path):
+    write_sharded_export(tmp_path / "model", create_job(tmp_path))
+    files = [
+        {
+            "sku": [5],
+            "bid": pa.array([1.5], "float32"),
+            "note": [None],
+            "id": pa.array([1], "int8"),
+        },
+        {"sku": ["007"], "bid": [1234567.89], "note": [["a"]], "id": [2**60 + 1]},
+    ]
+    for index, columns in enumerate(files):
+        samples = pq.read_table(tmp_path / "eval")[:1]
+        for name, values in columns.items():
+            samples = samples.append_column(name, pa.array(values))
+        pq.write_table(samples, tmp_path / f"requests-{index}.parquet")
+    options = [f"--keep={name}" for name in files[0]] + ["--output", tmp_path / "scores.parquet"]
+    run_command("predict", tmp_path / "model", tmp_path / "requests-*.parquet", *options)
+    assert pq.read_table(tmp_path / "scores.parquet", columns=list(files[0])).to_pydict() == {
+        "sku": ["5", "007"],
+        "bid": [1.5, 1234567.89],
+        "note": [None, ["a"]],
+        "id": [1, 2**60 + 1],
+    }
+
+
+def test_what_a_model_prints_stays_out_of_the_results(tmp_path):
+    (tmp_path / "printing_model.py").write_text(PRINTING_MODEL)
+    job_path, model = write_job(tmp_path, model={"factory": "printing_model:Model"}), tmp_path / "m"
+    run_command("reference", job_path, "--output", model)
+    result = run_command("predict", model, tmp_path / "eval")
+    assert len(result.stdout.splitlines()) == 1 + pq.read_table(tmp_path / "eval").num_rows
+    assert "constructor" in result.stderr and "forward" in result.stderr
+    for arguments in (
+        ("evaluate", model, "--json"),
+        ("export-serving", model, "--output", tmp_path / "serving"),
+        ("plan", job_path, "--hosts", 2, "--json"),
+    ):
+        assert json.loads(run_command(*arguments).stdout)
+
+
+def test_unused_column_of_a_data_frame_is_not_converted(tmp_path):
+    class DataFrame:
+        """Like that of pandas, it is no Mapping, and Arrow converts all of its columns or none."""
+
+        def __arrow_c_stream__(self, requested_schema=None):
+            return pa.table(columns).__arrow_c_stream__(requested_schema)
+
+        def items(self):
+            return columns.items()
+
+    write_sharded_export(tmp_path / "model", create_job(tmp_path))
+    model, samples = load_model(tmp_path / "model"), pq.read_table(tmp_path / "eval")[:2]
+    columns = samples.to_pydict() | {"note": [7, "gift"]}
+    assert model.predict(DataFrame()).tolist() == model.predict(samples).tolist()

@@ -235,7 +235,7 @@ def test_first_format_keeps_its_id_rules_until_an_update(tmp_path):
     )
     write_serving_export(tmp_path / "model", tmp_path / "old")
     index = json.loads((tmp_path / "old/serving.json").read_text())
-    del index["na_is_null"], index["data_format"]
+    del index["na_is_null"], index["data_format"], index["index_checksum"]
     index |= {"format": "shardembed-serving-1", "null_texts": ["NA"]}
     (tmp_path / "old/serving.json").write_text(json.dumps(index))
     write_serving_export(tmp_path / "model", tmp_path / "update", base_url=tmp_path / "old")

@@ -1,5 +1,7 @@
 """`shardembed export-serving`."""
 
+import contextlib
+import sys
 from typing import Annotated
 
 import typer
@@ -28,7 +30,8 @@ def run_export_serving(
     """
     from shardembed.export.serving.writer import write_serving_export
 
-    index = write_serving_export(export_url, output, dtype, base, code_directory)
+    with contextlib.redirect_stdout(sys.stderr):  # The model may print.
+        index = write_serving_export(export_url, output, dtype, base, code_directory)
     print_json(
         {
             "model_id": index.model_id,

@@ -1,6 +1,8 @@
 """`shardembed plan`."""
 
+import contextlib
 import os
+import sys
 from typing import Annotated
 
 import typer
@@ -74,7 +76,8 @@ def run_plan(
 
     from shardembed.models.runner import DenseRunner
 
-    layouts = build_table_layouts(job, DenseRunner(job).layout.row_count)
+    with contextlib.redirect_stdout(sys.stderr):  # The model may print.
+        layouts = build_table_layouts(job, DenseRunner(job).layout.row_count)
     if calibrates:
         from shardembed.calibration.kernels import measure_new_workers
 

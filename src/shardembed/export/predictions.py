@@ -11,6 +11,7 @@ import pyarrow.parquet
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.atomic_output import open_atomic_output
 from shardembed.export.csv_escaping import escape_formulas
+from shardembed.export.kept_columns import CAST_ERRORS
 from shardembed.export.requests import compute_predictions
 from shardembed.export.scoring import ScoredRows, ScoringRequest, score_files
 
@@ -46,12 +47,11 @@ def write_predictions(request: ScoringRequest, url: str | None) -> int:
             schema = first.schema if is_parquet else escape_formulas(first).schema
             with create_writer(stream, schema) as writer:
                 for table in itertools.chain([first], tables):
-                    table = table.cast(first.schema)
                     writer.write_table(table if is_parquet else escape_formulas(table))
                     row_count += table.num_rows
-        except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
+        except CAST_ERRORS as error:
             raise InvalidInputError(
-                f"cannot write the columns {list(request.kept_columns)}: {error}. A kept column "
-                "needs one type in all files, and a list column needs Parquet output."
+                f"cannot write the columns {list(request.kept_columns)}: {error}. A list column "
+                "needs Parquet output."
             ) from error
     return row_count

@@ -65,7 +65,9 @@ class RequestDecoder:
             try:
                 return pa.table(request)
             except CONVERSION_ERRORS as error:
-                raise InvalidInputError(f"The input is not a table: {error}") from None
+                if not hasattr(request, "items"):
+                    raise InvalidInputError(f"The input is not a table: {error}") from None
+            request = dict(request.items())  # A data frame with a column of mixed types.
         arrays = {
             name: convert_column(name, values, self._separator)
             for name, values in request.items()

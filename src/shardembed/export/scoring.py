@@ -7,6 +7,7 @@ import multiprocessing
 import multiprocessing.forkserver
 import os
 import signal
+import sys
 import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -30,6 +31,7 @@ from shardembed.data.listing import Listing, get_patterns, list_dataset, list_fi
 from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex
+from shardembed.export.kept_columns import cast_columns, find_common_schema
 from shardembed.export.model import ExportedModel, open_export
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.grouped_auc import GroupedScores
@@ -93,6 +95,10 @@ class Scorer:
         """Loaded by the first task, because a pool does not report errors of its initializer."""
         return ExportedModel(ExportDirectory(self._path), self._index)
 
+    def read_kept_schema(self, file: InputFile) -> pa.Schema:
+        rows = next(iter(self._reader.read_raw_rows(file, 0, 1)))
+        return select_columns(rows, self._kept_names).schema
+
     def score_rows(self, task: ScoringTask) -> list[ScoredRows]:
         results = []
         for rows in self._reader.read_raw_rows(*task):
@@ -133,6 +139,8 @@ def initialize_worker(
 ) -> None:
     global worker_scorer
     signal.signal(signal.SIGINT, signal.SIG_DFL)
+    os.dup2(2, 1)  # Standard output carries only the results, even if the model prints.
+    sys.stdout = sys.stderr
     threading.Thread(target=exit_with_parent, daemon=True).start()
     worker_scorer = Scorer(path, index, patterns, request)
 
@@ -145,6 +153,15 @@ def exit_with_parent() -> None:
 
 def run_task(task: ScoringTask) -> list[ScoredRows]:
     return worker_scorer.score_rows(task)
+
+
+def read_kept_schema(file: InputFile) -> pa.Schema:
+    return worker_scorer.read_kept_schema(file)
+
+
+def find_kept_schema(executor: ProcessPoolExecutor, listing: Listing) -> pa.Schema:
+    files = (file for file in listing.files if file.row_count)
+    return find_common_schema(list(dict.fromkeys(executor.map(read_kept_schema, files))))
 
 
 def override_format(job: Job, overrides: Sequence[str]) -> Job:
@@ -218,9 +235,14 @@ def score_files(
             results = map_bounded(executor, run_task, tasks, max_pending=3 * worker_count)
             unseen_id_count = 0
             try:
+                schema = find_kept_schema(executor, listing) if request.kept_columns else None
                 with contextlib.closing(results):
                     for rows in itertools.chain.from_iterable(results):
                         unseen_id_count += rows.unseen_id_count
+                        if schema is not None:
+                            rows = rows._replace(
+                                kept_columns=cast_columns(rows.kept_columns, schema)
+                            )
                         yield rows
                 log_unseen_ids(unseen_id_count)
             except BrokenProcessPool as error:

@@ -3,7 +3,7 @@
 import zlib
 from functools import cached_property
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
@@ -19,6 +19,7 @@ from shardembed.config.job import (
 
 INDEX_FILE_NAME = "serving.json"
 PROGRAM_FILE_NAME = "dense.pt2"
+CHECKSUM_KEY = "index_checksum"
 FORMAT = "shardembed-serving-2"
 # The defaults of `ServingIndex` are the rules of the first format.
 READABLE_FORMATS = ("shardembed-serving-1", FORMAT)
@@ -103,16 +104,33 @@ class ServingIndex(Struct, frozen=True, dict=True):
 
 class IndexHeader(Struct):
     format: str
+    index_checksum: int | None = None  # None before release 0.4.1.
+
+
+def compute_index_checksum(document: dict[str, Any]) -> int:
+    fields = {name: value for name, value in document.items() if name != CHECKSUM_KEY}
+    return zlib.crc32(msgspec.json.encode(fields, order="sorted"))
+
+
+def encode_index(index: ServingIndex) -> bytes:
+    document = msgspec.to_builtins(index)
+    return msgspec.json.encode(document | {CHECKSUM_KEY: compute_index_checksum(document)})
 
 
 def decode_index(content: bytes, url: str) -> ServingIndex:
     """Raise ValueError for an invalid index of the export at `url`."""
     try:
-        if (name := msgspec.json.decode(content, type=IndexHeader).format) not in READABLE_FORMATS:
+        header = msgspec.json.decode(content, type=IndexHeader)
+        if (name := header.format) not in READABLE_FORMATS:
             raise ValueError(
                 f"{url} has the format {name}, expected {FORMAT}. Load it with the "
                 "serving_model.py that it contains"
             )
+        if header.index_checksum not in (
+            None,
+            compute_index_checksum(msgspec.json.decode(content)),
+        ):
+            raise ValueError(f"{url}/{INDEX_FILE_NAME} is corrupt: its checksum does not match")
         return msgspec.json.decode(content, type=ServingIndex)
     except msgspec.DecodeError as error:
         raise ValueError(f"{url}/{INDEX_FILE_NAME} is not a valid index: {error}") from None

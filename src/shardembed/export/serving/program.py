@@ -76,13 +76,29 @@ class TensorModel(nn.Module):
     def __init__(self, model: nn.Module, spec: ModelSpec) -> None:
         super().__init__()
         self.model, self.spec = model, spec
+        self.changing_buffer_names: list[str] = []
 
     def forward(
         self, dense: Tensor, pooled: Tensor, lengths: Tensor, sequences: tuple[Tensor, ...]
     ) -> Tensor:
-        outputs = self.model(
-            dense.clone(), TensorEmbeddingBatch(self.spec, pooled, lengths, sequences)
-        )
+        """Change only copies of the buffers, as `predict` resets them for each micro-batch."""
+        buffers = {name: self.model.get_buffer(name).clone() for name in self.changing_buffer_names}
+        return self._run_model(buffers, dense, pooled, lengths, sequences)
+
+    def find_changing_buffers(self, *inputs: Any) -> list[str]:
+        copies = {name: buffer.clone() for name, buffer in self.model.named_buffers()}
+        versions = {name: copy._version for name, copy in copies.items()}
+        self._run_model(buffers := dict(copies), *inputs)
+        return [
+            name
+            for name, copy in copies.items()
+            if buffers[name] is not copy or copy._version != versions[name]
+        ]
+
+    def _run_model(self, buffers: dict[str, Tensor], dense: Tensor, *embeddings: Any) -> Tensor:
+        """A buffer that the model assigns to is replaced in `buffers`."""
+        arguments = (dense.clone(), TensorEmbeddingBatch(self.spec, *embeddings))
+        outputs = torch.func.functional_call(self.model, buffers, arguments)
         return extract_logits(outputs, self.spec.label_names, dense.shape[0])
 
 
@@ -114,8 +130,10 @@ def export_program(runner: DenseRunner) -> DenseProgram:
         torch.no_grad(),
         disable_attention_fast_path(),
     ):
+        model = TensorModel(runner.module, spec)
+        model.changing_buffer_names = model.find_changing_buffers(*inputs, sequences)
         program = torch.export.export(
-            TensorModel(runner.module, spec),
+            model,
             (*inputs, sequences),
             dynamic_shapes=(*({0: auto} for _ in inputs), sequence_shapes),
             strict=False,
@@ -124,6 +142,7 @@ def export_program(runner: DenseRunner) -> DenseProgram:
     torch.export.save(program, buffer := io.BytesIO())
     checker = ProgramChecker(runner, buffer.getvalue(), size, find_guard_constants(program))
     checker.check_full_batch()
+    checker.check_sample_independence()
     is_batch_size_fixed = not checker.accepts_any_sample_count()
     checker.check_sequence_lengths(is_batch_size_fixed)
     return DenseProgram(buffer.getvalue(), size, is_batch_size_fixed)

@@ -10,19 +10,27 @@ from collections.abc import Iterable
 import numpy as np
 import torch
 
+from shardembed.data.batch import slice_batch
 from shardembed.errors import InvalidJobError
 from shardembed.export.serving.program_inputs import run_program
 from shardembed.models.determinism import draw_synthetic_input, draw_values
 from shardembed.models.runner import DenseRunner
-from shardembed.models.vectors import ReusableBuffer
+from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
 
 SAMPLE_COUNTS = (1, 2, 3, 4)
 SEQUENCE_LENGTHS = (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 65)
 # Attention needs memory for the square of the length. Beyond it, a guard raises in the server.
 MAX_SEQUENCE_LENGTH = 2**11 + 1
 DEFAULT_BAG_LENGTH = 3
+LONG_BAG_LENGTH = 9
+MAX_COMPARED_SAMPLE_COUNT = 8
 VECTOR_SCALE = 0.5
 RELATIVE_TOLERANCE = 1e-4
+
+
+def is_close(actual: np.ndarray, expected: np.ndarray) -> bool:
+    tolerance = RELATIVE_TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=1)
+    return np.allclose(actual, expected, rtol=0, atol=tolerance, equal_nan=True)
 
 
 class ProgramChecker:
@@ -43,6 +51,39 @@ class ProgramChecker:
             if problem := self._compare(self._batch_size, max_lengths, self._batch_size):
                 raise InvalidJobError(
                     f"torch.export does not reproduce the model: its program {problem}."
+                )
+
+    def check_sample_independence(self) -> None:
+        """Score the same samples beside others with short bags, with long bags, and alone."""
+        spec, count = self._runner.spec, min(self._batch_size, MAX_COMPARED_SAMPLE_COUNT)
+        if count == 1:
+            return
+        start = count // 2
+        lengths = np.append(np.arange(count) % DEFAULT_BAG_LENGTH + 1, [LONG_BAG_LENGTH] * start)
+        limits = [feature.max_length or LONG_BAG_LENGTH for feature in spec.features]
+        batch, vectors = draw_synthetic_input(
+            spec, np.minimum.outer(limits, lengths), 0, VECTOR_SCALE
+        )
+        index = index_engine_vectors(spec, batch)
+        widths = spec.columns.widths.repeat(np.diff(index.vector_starts))
+        value_samples = index.sample_indices.repeat(widths)
+
+        def predict_range(first: int, stop: int) -> np.ndarray:
+            is_selected = (first <= value_samples) & (value_samples < stop)
+            return self._runner.predict_logits(
+                slice_batch(batch, first, stop), vectors[is_selected]
+            )
+
+        for stop in (start + count, start + 1):
+            try:
+                expected, actual = predict_range(0, count)[start:stop], predict_range(start, stop)
+            except InvalidJobError:  # The model does not accept this input.
+                continue
+            if not is_close(actual[: len(expected)], expected):
+                raise InvalidJobError(
+                    "The model's score for a sample depends on the other samples of a request, so "
+                    "a serving export would not reproduce `predict`. If it depends on the padded "
+                    "length of a sequence, apply the mask, or set max_length for the feature."
                 )
 
     def accepts_any_sample_count(self) -> bool:
@@ -92,7 +133,6 @@ class ProgramChecker:
             )
         except (AssertionError, IndexError, RuntimeError) as error:
             return f"raises {str(error).splitlines()[:1]}"
-        tolerance = RELATIVE_TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=1)
-        if np.allclose(actual, expected, rtol=0, atol=tolerance, equal_nan=True):
+        if is_close(actual, expected):
             return None
         return f"returns logits that differ by {np.abs(actual - expected).max():.3g}"

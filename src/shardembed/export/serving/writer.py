@@ -4,7 +4,6 @@ import os
 import re
 import zlib
 
-import msgspec
 import safetensors.numpy
 
 from shardembed.config.job import DataConfig, TableConfig
@@ -20,6 +19,7 @@ from shardembed.export.serving.index import (
     ServingTable,
     TableFile,
     TableType,
+    encode_index,
 )
 from shardembed.export.serving.program import export_program
 from shardembed.export.serving.runtime import LOADER_FILE_NAME, build_runtime_files
@@ -80,7 +80,7 @@ def write_serving_export(
         directory.write_file(PROGRAM_FILE_NAME, program.content)
         write_runtime(directory)
         write_tables(directory, index, source, base)
-        directory.write_file(PENDING_INDEX_NAME, msgspec.json.encode(index))
+        directory.write_file(PENDING_INDEX_NAME, encode_index(index))
         directory.sync()
         directory.rename(PENDING_INDEX_NAME, INDEX_FILE_NAME)
     return index

@@ -1,0 +1,88 @@
+"""A served score depends only on its row and on the intact files of the export."""
+
+import textwrap
+
+import numpy as np
+import pytest
+
+from shardembed import load_model
+from shardembed.errors import InvalidJobError
+from shardembed.export.serving.index import decode_index
+from shardembed.export.serving.serving_model import ServingModel
+from shardembed.export.serving.writer import write_serving_export
+from shardembed.reference.trainer import run_reference
+from tests.support.exports import write_sharded_export
+from tests.support.jobs import DEFAULT_TABLES, create_job, draw_samples
+
+MODEL_TEMPLATE = """
+import torch
+
+class Model(torch.nn.Module):
+    def __init__(self, spec):
+        super().__init__()
+        self.normalization = torch.nn.BatchNorm1d(8, track_running_stats=False)
+        self.register_buffer("step", torch.tensor(0))
+        self.output = torch.nn.Linear(8, 1)
+
+    def forward(self, dense, embeddings):
+        history, mask = embeddings.get_sequence("history")
+        hidden = embeddings["item"] + history.sum(1)
+{statements}
+        return self.output(hidden)
+"""
+
+
+def train_model(directory, statements, max_length=None, **sections):
+    name = f"ranker_{directory.name}"
+    source = MODEL_TEMPLATE.format(statements=textwrap.indent(statements, " " * 8))
+    (directory / f"{name}.py").write_text(source)
+    user, item, _ = DEFAULT_TABLES
+    item = item | {"features": {"history": {"pooling": "none", "max_length": max_length}}}
+    job = create_job(directory, tables=[user, item], model={"factory": f"{name}:Model"}, **sections)
+    run_reference(job, directory / "model")
+    return draw_samples(job, 20, np.random.default_rng(0))
+
+
+def test_mixing_is_refused_with_consecutive_micro_batches(tmp_path):
+    training = {"micro_batch_order": "consecutive"}
+    options = {"training": training, "sample_counts": (128,), "eval_sample_count": 0}
+    train_model(tmp_path, "hidden = self.normalization(hidden)", 4, **options)
+    with pytest.raises(InvalidJobError, match="other samples"):
+        write_serving_export(tmp_path / "model", tmp_path / "serving")
+
+
+@pytest.mark.parametrize("max_length", [None, 4])
+def test_dependence_on_the_padded_length_needs_max_length(tmp_path, max_length):
+    samples = train_model(tmp_path, "hidden = hidden + history.mean(1)", max_length)
+    if max_length is None:
+        with pytest.raises(InvalidJobError, match="max_length"):
+            write_serving_export(tmp_path / "model", tmp_path / "serving")
+        return
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    served = ServingModel(tmp_path / "serving")
+    scores = [served.predict(samples[index : index + 1]).item() for index in range(len(samples))]
+    np.testing.assert_allclose(scores, load_model(tmp_path / "model").predict(samples), atol=1e-6)
+
+
+@pytest.mark.parametrize("update", ["self.step += 1", "self.step = self.step + 1"])
+def test_buffer_that_changes_in_evaluation_is_reset_for_each_request(tmp_path, update):
+    samples = train_model(tmp_path, f"{update}\nhidden = hidden + self.step / 10000")
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    served, expected = ServingModel(tmp_path / "serving"), load_model(tmp_path / "model")
+    for _ in range(20):
+        np.testing.assert_allclose(served.predict(samples), expected.predict(samples), atol=1e-6)
+
+
+def test_no_flipped_bit_changes_an_accepted_index(tmp_path):
+    write_sharded_export(tmp_path / "model", create_job(tmp_path))
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    content = (tmp_path / "serving/serving.json").read_bytes()
+    expected, refused_count = decode_index(content, "serving"), 0
+    for bit_index in range(8 * len(content)):
+        corrupt = bytearray(content)
+        corrupt[bit_index // 8] ^= 1 << bit_index % 8
+        try:
+            assert decode_index(bytes(corrupt), "serving") == expected
+        except ValueError:
+            refused_count += 1
+    assert refused_count > 7 * len(content)
