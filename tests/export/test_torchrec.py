@@ -18,9 +18,22 @@ from shardembed.export.torchrec import flatten_tensors, import_checkpoint
 from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.etcd import reserve_addresses
 from tests.support.exports import run_command
+from tests.support.jobs import create_job
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "torchrec"
 ITEM_KEY = "sparse.embedding_bags.item.weight"
+BUFFERED_MODEL = """
+import torch
+
+class Model(torch.nn.Module):
+    def __init__(self, spec):
+        super().__init__()
+        self.register_buffer("scale", torch.zeros(1, dtype=torch.{dtype}))
+        self.weight = torch.nn.Parameter(torch.zeros(1))
+
+    def forward(self, dense, embeddings):
+        return embeddings["user"].sum(1) * self.weight + (self.scale % 7).float()
+"""
 
 
 def draw_checkpoint():
@@ -89,6 +102,76 @@ def test_mismatched_checkpoint_is_refused(tmp_path, overrides, prefix, value, me
     with pytest.raises(InvalidJobError, match=message):
         import_checkpoint(job, tmp_path / "state.pt", str(tmp_path / "model"), prefix)
     assert not (tmp_path / "model" / "model.json").exists()
+
+
+def import_state(directory, state, job=None, prefix="model.dense"):
+    """Return the kind and name of each entry that is not loaded."""
+    torch.save(state, directory / "state.pt")
+    job = job or load_job(EXAMPLE_DIRECTORY / "job.toml")
+    entries = import_checkpoint(job, directory / "state.pt", str(directory / "model"), prefix)
+    return {(entry.kind, entry.name): entry.action for entry in entries if entry.action != "loaded"}
+
+
+def test_dense_tensor_that_the_model_lacks_is_reported(tmp_path):
+    state = draw_checkpoint()
+    state["model"] |= {"dense.norm.weight": torch.ones(32), "dense_teacher.bias": torch.ones(1)}
+    entries = import_state(tmp_path, state)
+    assert [name for kind, name in entries if kind == "dense tensor"] == ["norm.weight"]
+    assert entries["dense tensor", "norm.weight"] == "unused"
+
+
+@pytest.mark.parametrize(("sign", "has_second_moment"), [(-1, False), (1, True)])
+def test_moments_of_other_optimizers_are_no_adagrad_state(tmp_path, sign, has_second_moment):
+    state = draw_checkpoint()
+    moments = state["optimizer"]["state"][ITEM_KEY]
+    moments["item.momentum1"][-1] *= sign
+    if has_second_moment:
+        moments["item.momentum2"] = torch.rand(5000)
+    assert import_state(tmp_path, state)["optimizer state", "item"] == "initialized"
+    assert not load_warm_trainer(tmp_path).get_chunks()[1].state.any()
+
+
+@pytest.mark.parametrize(
+    ("dtype", "value", "is_refused"),
+    [
+        ("int64", 2654435761, True),
+        ("int64", 65599, False),
+        ("float64", 1.7e9 + 0.5, True),
+        ("float64", 0.1, False),
+    ],
+)
+def test_buffer_that_float32_would_change_is_refused(tmp_path, dtype, value, is_refused):
+    name = f"buffered_{dtype}_{is_refused}"
+    (tmp_path / f"{name}.py").write_text(BUFFERED_MODEL.format(dtype=dtype))
+    job = create_job(tmp_path, model={"factory": f"{name}:Model"})
+    state = {
+        "embedding_bags.user.weight": torch.zeros(50, 8),
+        "scale": torch.tensor([value], dtype=getattr(torch, dtype)),
+        "weight": torch.ones(1),
+    }
+    if is_refused:
+        with pytest.raises(InvalidJobError, match=r"'scale'.*float32"):
+            import_state(tmp_path, state, job, "")
+    else:
+        assert "dense tensor" not in {kind for kind, _ in import_state(tmp_path, state, job, "")}
+        assert load_model(tmp_path / "model").dense_module.scale.item() == pytest.approx(value)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+def test_directory_is_read_with_the_arguments_of_torch_2_6(tmp_path, monkeypatch):
+    distributed_checkpoint.save(draw_checkpoint(), checkpoint_id=tmp_path / "checkpoint")
+    load = distributed_checkpoint.load
+
+    def load_as_torch_2_6(
+        state_dict, *, checkpoint_id=None, storage_reader=None, planner=None, process_group=None
+    ):
+        load(state_dict, checkpoint_id=checkpoint_id, storage_reader=storage_reader)
+
+    monkeypatch.setattr(distributed_checkpoint, "load", load_as_torch_2_6)
+    job = load_job(EXAMPLE_DIRECTORY / "job.toml")
+    import_checkpoint(job, tmp_path / "checkpoint", str(tmp_path / "model"))
+    rows = load_model(tmp_path / "model").read_rows("item", range(5000))
+    np.testing.assert_allclose(rows, draw_checkpoint()["model"][ITEM_KEY], rtol=0, atol=2.0**-32)
 
 
 def test_unreadable_checkpoint_is_refused(tmp_path):

@@ -29,6 +29,7 @@ from shardembed.export.writer import (
     write_part,
 )
 from shardembed.models.code_description import build_stored_layout
+from shardembed.models.layout import DenseLayout
 from shardembed.models.runner import DenseRunner
 from shardembed.numerics.rows import initialize_rows
 from shardembed.telemetry.summary import Summary
@@ -37,6 +38,9 @@ from shardembed.telemetry.summary import Summary
 TABLE_KEY_PATTERN = re.compile(r"(?:^|\.)(?:embedding_bags|embeddings)\.([^.]+)\.weight$")
 # The accumulator of the fused Adagrad optimizers.
 STATE_KEY_PATTERN = re.compile(r"(?:embedding_bags|embeddings)\.([^.]+)\.weight\.\1\.momentum1$")
+OPTIMIZER_KEY_PATTERN = re.compile(r"\.momentum[12]$")
+# By how much the dense table, which holds float32, may change a wider buffer.
+MAX_ROUNDING_ERROR = 1e-6
 
 
 class Checkpoint(NamedTuple):
@@ -74,7 +78,7 @@ def open_distributed_checkpoint(path: Path) -> Checkpoint:
         tensors = {key: torch.empty(entries[key].size, dtype=entries[key].properties.dtype)}
         try:
             with warnings.catch_warnings(action="ignore"):  # It warns that it runs in one process.
-                distributed_checkpoint.load(tensors, checkpoint_id=path, no_dist=True)
+                distributed_checkpoint.load(tensors, checkpoint_id=path)
         except distributed_checkpoint.CheckpointException as error:
             reason = next(iter(error.failures.values()))[0]
             raise InvalidInputError(f"cannot read {key!r} from {path}: {reason}") from None
@@ -111,6 +115,12 @@ class TableKeys(NamedTuple):
     state: str | None
 
 
+def is_accumulator(checkpoint: Checkpoint, key: str) -> bool:
+    """Fused Adam, LAMB and LARS store their signed first moments under the same key."""
+    has_second_moment = f"{key.removesuffix('1')}2" in checkpoint.shapes
+    return not has_second_moment and not checkpoint.read_tensor(key).min() < 0
+
+
 def match_tables(
     job: Job, layouts: tuple[TableLayout, ...], checkpoint: Checkpoint
 ) -> tuple[list[TableKeys], list[WarmStartEntry]]:
@@ -142,7 +152,8 @@ def match_tables(
             )
         state_shape = {"rowwise_adagrad": shape[:1], "adagrad": shape}.get(layout.optimizer.name)
         candidates = state_keys.get(table.name, ())
-        state_key = next((key for key in candidates if checkpoint.shapes[key] == state_shape), None)
+        state_candidates = [key for key in candidates if checkpoint.shapes[key] == state_shape]
+        state_key = next((key for key in state_candidates if is_accumulator(checkpoint, key)), None)
         matches.append(TableKeys(keys[0], state_key))
         entries.append(WarmStartEntry("table", table.name, "loaded"))
         if state_key is None and layout.get_state_width(1):
@@ -174,10 +185,27 @@ def build_table_source(
     return RowSource(get_table_region(table_index, layout), read_range)
 
 
+def get_dense_key(prefix: str, name: str) -> str:
+    return f"{prefix}.{name}".replace("..", ".").lstrip(".")
+
+
+def list_unused_tensors(checkpoint: Checkpoint, layout: DenseLayout, prefix: str) -> list[str]:
+    """Return the names below `prefix` that are neither of the model nor of a table."""
+    start = get_dense_key(prefix, "")
+    used_names = {name for tensor in layout.tensors for name in (tensor.name, *tensor.aliases)}
+    names = [
+        key.removeprefix(start)
+        for key in checkpoint.shapes
+        if key.startswith(start)
+        and not (TABLE_KEY_PATTERN.search(key) or OPTIMIZER_KEY_PATTERN.search(key))
+    ]
+    return [name for name in names if name not in used_names]
+
+
 def read_dense_values(checkpoint: Checkpoint, runner: DenseRunner, prefix: str | None) -> Rows:
     values = runner.get_initial_values()
     for tensor in runner.layout.tensors if prefix is not None else ():
-        key = f"{prefix}.{tensor.name}".replace("..", ".").lstrip(".")
+        key = get_dense_key(prefix or "", tensor.name)
         if key not in checkpoint.shapes:
             hint = suggest_name(key, checkpoint.shapes)
             raise InvalidJobError(f"{checkpoint.path} has no dense tensor {key!r}. {hint}")
@@ -190,6 +218,14 @@ def read_dense_values(checkpoint: Checkpoint, runner: DenseRunner, prefix: str |
         tensor.write(values, stored.numpy())
         if not np.isfinite(tensor.get_stored_values(values)).all():
             raise InvalidInputError(f"{key!r} in {checkpoint.path} contains NaN or infinity")
+        if not np.allclose(
+            tensor.read(values), stored.numpy(), 0, MAX_ROUNDING_ERROR, equal_nan=True
+        ):
+            raise InvalidJobError(
+                f"{key!r} in {checkpoint.path} has {tensor.dtype} values that float32 cannot hold. "
+                f"Give {tensor.name!r} these values in the model's factory, so that it is stored "
+                "exactly, or round them to float32 in the checkpoint."
+            )
     return values + np.float32(0)  # The dense table stores no negative zeros.
 
 
@@ -213,6 +249,11 @@ def import_checkpoint(
         else WarmStartEntry("dense tensor", tensor.name, "initialized", "no dense prefix is set")
         for tensor in runner.layout.tensors
     ]
+    if dense_prefix is not None:
+        entries += [
+            WarmStartEntry("dense tensor", name, "unused", "not in the model")
+            for name in list_unused_tensors(checkpoint, runner.layout, dense_prefix)
+        ]
     check_output(output_url)
     with register_attempt(output_url, attempt_id := create_attempt_id()):
         state = np.zeros((len(values), layouts[-1].get_state_width(values.shape[1])), np.float32)

@@ -429,6 +429,7 @@ def run_reference(
         candidate, output, lambda url, check: trainer.export_model(url, summary, provenance, check)
     )
     if verdict.exit_status:
+        summary = replace(summary, is_withheld=True)
         raise QualityGateError(verdict.message, add_wall_seconds(summary, launch_time))
     if verdict.message:
         logger.warning(verdict.message)
