@@ -1,9 +1,12 @@
 """A served score depends only on its row and on the intact files of the export."""
 
 import textwrap
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import torch
 
 from shardembed import load_model
 from shardembed.errors import InvalidJobError
@@ -86,3 +89,20 @@ def test_no_flipped_bit_changes_an_accepted_index(tmp_path):
         except ValueError:
             refused_count += 1
     assert refused_count > 7 * len(content)
+
+
+def test_two_models_are_not_deserialized_at_the_same_time(tmp_path, monkeypatch):
+    """The deserializer of PyTorch is a global variable."""
+    write_sharded_export(tmp_path / "model", create_job(tmp_path))
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    models = [ServingModel(tmp_path / "serving") for _ in range(2)]
+    barrier, load_program = threading.Barrier(2), torch.export.load
+
+    def load_beside_other_thread(file):
+        with pytest.raises(threading.BrokenBarrierError):
+            barrier.wait(1)
+        return load_program(file)
+
+    monkeypatch.setattr(torch.export, "load", load_beside_other_thread)
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(lambda model: model.apply_update(tmp_path / "serving"), models))

@@ -15,6 +15,7 @@ from msgspec import Struct, structs
 from shardembed.cluster.agent.signals import catch_stop_signals
 from shardembed.cluster.agent.state_directory import (
     LOCAL_JOB_ID,
+    check_directory_kind,
     describe_full_disk,
     load_disk_id,
     lock_directory,
@@ -268,6 +269,7 @@ def run_local_cluster(
     with contextlib.ExitStack() as stack:
         stop_requested = stack.enter_context(catch_stop_signals())
         stack.enter_context(lock_directory(cluster.state_directory))
+        check_directory_kind(cluster.state_directory, is_of_agent=False)
         if reason := describe_full_disk(cluster.state_directory):
             raise RecoverableError(f"The job needs {reason}.")
 

@@ -6,7 +6,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from shardembed.cluster.agent.signals import catch_stop_signals
-from shardembed.cluster.agent.state_directory import load_disk_id, lock_directory
+from shardembed.cluster.agent.state_directory import (
+    check_directory_kind,
+    load_disk_id,
+    lock_directory,
+)
 from shardembed.cluster.common.prefaulting import start_prefaulting
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.size_limits import check_min_host_count, check_process_memory
@@ -43,6 +47,7 @@ def run_agent(
     with contextlib.ExitStack() as stack:
         leave_requested = stack.enter_context(catch_stop_signals())
         stack.enter_context(lock_directory(directory))
+        check_directory_kind(directory, is_of_agent=True)
         disk_id = load_disk_id(directory, settings.job_id)
         events = EventLog(directory)
         events.append(AgentStartedEvent(pid=os.getpid()))

@@ -14,7 +14,9 @@ import msgspec
 from msgspec import Struct
 
 from shardembed.errors import InvalidJobError
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 from shardembed.system.durability import fsync_file
+from shardembed.telemetry.events import EVENT_FILE_NAME
 
 # The ID of a `train` job that begins without `commit.url`.
 LOCAL_JOB_ID = "local"
@@ -88,6 +90,21 @@ def load_disk_id(directory: Path, job_id: str) -> str:
             f"{job_id!r}. Pass that --job-id, or use a new state directory."
         )
     return identity.disk_id
+
+
+def check_directory_kind(directory: Path, is_of_agent: bool) -> None:
+    """An agent and `train` keep their commits at different depths, and would miss each other's."""
+    if is_of_agent and any(directory.glob(f"host-0/{COMMIT_DIRECTORY_NAME}/*")):
+        raise InvalidJobError(
+            f"{directory} has the state directories of several hosts, as that of `train` "
+            f"does. Give each agent one of them, such as {directory / 'host-0'}."
+        )
+    has_agent_commits = any(directory.glob(f"{COMMIT_DIRECTORY_NAME}/*-head"))
+    if not is_of_agent and has_agent_commits and (directory / EVENT_FILE_NAME).exists():
+        raise InvalidJobError(
+            f"{directory} is the state directory of an agent. To resume its job, move it to "
+            "NEW/host-0, those of other agents to NEW/host-1 and so on, and pass --state-dir NEW."
+        )
 
 
 def describe_full_disk(directory: Path) -> str | None:

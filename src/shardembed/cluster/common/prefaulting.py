@@ -6,10 +6,11 @@ from shardembed.calibration.host import read_job_memory
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.config.job import Job
 from shardembed.config.tables import build_table_layouts
+from shardembed.planner.cluster import HOST_BYTES, WORKER_BYTES
 from shardembed.system.prefaulted_block import PrefaultedBlock
 from shardembed.system.threads import start_thread
 
-# The processes and the measurements need the rest, also if the tables do not fit.
+# Of the memory that the processes leave. The measurements need the rest.
 MAX_MEMORY_FRACTION = 0.65
 
 
@@ -25,5 +26,6 @@ def start_prefaulting(
     layouts = build_table_layouts(job, 0)
     model_bytes = sum(each.row_count * each.get_row_bytes(each.width) for each in layouts)
     share_bytes = model_bytes / settings.min_host_count * (1 + job.commit.buffer_fraction)
-    byte_count = int(min(share_bytes, MAX_MEMORY_FRACTION * read_job_memory()))
+    free_bytes = max(0, read_job_memory() - HOST_BYTES - settings.worker_count * WORKER_BYTES)
+    byte_count = int(min(share_bytes, MAX_MEMORY_FRACTION * free_bytes))
     start_thread("prefault", block.populate_pages, byte_count, is_needed)

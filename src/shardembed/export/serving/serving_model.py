@@ -33,6 +33,10 @@ from shardembed.export.serving.shared_lock import SharedLock
 from shardembed.models.specification import ModelSpec
 from shardembed.models.vectors import ReusableBuffer, index_engine_vectors
 
+# `torch.export.load` keeps its state in a global variable. The lock is stored beside it, because a
+# process can have several copies of this module, from the exports of several releases.
+LOAD_LOCK = vars(torch.export).setdefault("serving_load_lock", threading.Lock())
+
 
 class ThreadState(threading.local):
     def __init__(self, index: ServingIndex) -> None:
@@ -47,7 +51,8 @@ class ModelVersion:
     def __init__(self, directory: Path, index: ServingIndex, base: "ModelVersion | None") -> None:
         self.index, self.spec = index, ModelSpec(index.job)
         program = read_verified_file(directory, PROGRAM_FILE_NAME, index)
-        self.dense_module = torch.export.load(io.BytesIO(program)).module()
+        with LOAD_LOCK:
+            self.dense_module = torch.export.load(io.BytesIO(program)).module()
         self.tables: LoadedTables = LoadedTables(directory, index, base.tables if base else None)
         self.thread_state = ThreadState(index)
 
