@@ -54,7 +54,7 @@ misses `"Best of` followed later by `single 12"`, which is valid CSV. Rules trie
   multi-line values in the tests, because two short lines match by chance.
 - The same, and it has a numeric field or more than 3 such lines. It refuses none of them. Chosen.
 
-Two cases remain undetected: stray quotes at most 3 rows apart with no numeric field between them,
+Two cases remained undetected [until 0.4.1](bug-stray-quotes-merge-rows.md): stray quotes at most 3 rows apart with no numeric field between them,
 and `\"` before a line break at the end of a 4 MiB block, if the next line has the right field count.
 
 Arrow's `invalid_row_handler` receives the row as a `str`, which a truncated UTF-8 line is not, so the

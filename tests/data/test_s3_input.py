@@ -6,6 +6,7 @@ import threading
 import numpy as np
 import pytest
 
+from shardembed.checkpoint.object_store import open_store
 from shardembed.data import page_decoder, parquet, text
 from shardembed.data.description import get_entry_key
 from shardembed.data.files import InputUnavailableError
@@ -13,6 +14,7 @@ from shardembed.data.listing import find_entries, list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.data.sample_loader import SampleLoader
 from shardembed.errors import InvalidInputError
+from shardembed.export.directory import ExportDirectory
 from shardembed.outages import is_outage
 from tests.support.numbered_input import create_item_job, encode_items
 from tests.support.samples import read_split
@@ -154,3 +156,14 @@ def test_closed_loader_stops_skipping(server, compressed_job, monkeypatch):
     is_closed.set()
     loader.threads[0].join()
     assert len(server.replies) <= 2
+
+
+@pytest.mark.parametrize(("status", "code"), [(403, "AccessDenied"), (503, "SlowDown")])
+def test_failed_small_read_of_a_commit_or_an_export_is_classified(server, status, code):
+    server.objects["directory/a"] = b"12345678"
+    server.alter_reply = lambda reply: reply.operation == "GET" and reply.set_error(status, code)
+    store, directory = (each("s3://bucket/directory") for each in (open_store, ExportDirectory))
+    for read in (lambda: store.read_range("a", 0, 8), lambda: directory.read_file("a")):
+        with pytest.raises(OSError, match=code) as error:
+            read()
+        assert is_outage(error.value) == (status == 503)
