@@ -10,4 +10,7 @@ INTERNAL_FAILURE.
 
 **Fix.** Input is [read with boto3](bug-s3-truncated-reply-without-length.md), which reports the status.
 
+Commits and exports had the same mistake in their small reads. After that message, `read_from_file` requests
+one byte with boto3, and raises its error.
+
 **Test.** `test_denied_read_is_named_and_is_no_outage` in `tests/data/test_s3_input.py`.

@@ -4,6 +4,7 @@ import contextlib
 from pathlib import Path
 
 import pyarrow
+import pyarrow as pa
 import pyarrow.fs
 
 from shardembed.checkpoint.directory import CommitDirectory
@@ -12,6 +13,7 @@ from shardembed.checkpoint.files import Bytes, ManagedFileStore
 from shardembed.data.file_operations import (
     delete_if_exists,
     list_file_sizes,
+    read_from_file,
     write_with_backpressure,
 )
 from shardembed.data.filesystem import resolve_filesystem
@@ -83,7 +85,8 @@ class ObjectStore:
 
     def read_range(self, name: str, offset: int, byte_count: int) -> memoryview:
         reach_fault_point("commit.read", path=Path(self._path, name))
-        with self._filesystem.open_input_file(f"{self._path}/{name}") as file:
+
+        def read_buffer(file: pa.NativeFile) -> memoryview:
             if offset + byte_count > (size := file.size()):
                 url = f"{self.location}/{name}"
                 raise CorruptFileError(f"{url} has {size} bytes, not {offset + byte_count}")
@@ -95,6 +98,8 @@ class ObjectStore:
                 if "AWS Error NO_SUCH_KEY" in str(error):
                     raise FileNotFoundError(str(error)) from error
                 raise
+
+        return read_from_file(self._filesystem, f"{self._path}/{name}", read_buffer)
 
     def list_files(self) -> dict[str, int]:
         return list_file_sizes(self._filesystem, self._path)

@@ -2,8 +2,8 @@
 
 import contextlib
 import io
-from collections.abc import Iterator
-from typing import IO, TypeAlias
+from collections.abc import Callable, Iterator
+from typing import IO, TypeAlias, TypeVar
 
 import pyarrow as pa
 from pyarrow import fs
@@ -13,6 +13,10 @@ from shardembed.system.durability import fsync_file
 OutputStream: TypeAlias = IO[bytes] | io.RawIOBase | pa.NativeFile
 
 FLUSH_INTERVAL_BYTES = 2**25
+# Arrow reports this as a failure of the server if S3's error does not fit the buffer of a read.
+HIDDEN_ERROR_TEXT = "Failed to flush response stream"
+
+Content = TypeVar("Content")
 
 
 @contextlib.contextmanager
@@ -31,6 +35,24 @@ def create_durable_file(filesystem: fs.FileSystem, path: str) -> Iterator[Output
     else:
         with filesystem.open_output_stream(path) as stream:
             yield stream
+
+
+def read_from_file(
+    filesystem: fs.FileSystem, path: str, read: Callable[[pa.NativeFile], Content]
+) -> Content:
+    """Call `read` with the open file. A failed read of a few bytes raises S3's own error."""
+    try:
+        with filesystem.open_input_file(path) as file:
+            return read(file)
+    except OSError as error:
+        if HIDDEN_ERROR_TEXT not in str(error):
+            raise
+        hiding_error = error
+    # This is outside the handler, because `is_outage` also examines the context of an error.
+    from shardembed.data.s3_input import check_object_readable
+
+    check_object_readable(filesystem, path)
+    raise hiding_error
 
 
 def write_with_backpressure(stream: OutputStream, content: bytes | memoryview) -> None:

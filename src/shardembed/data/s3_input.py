@@ -112,6 +112,11 @@ def read_object_status(filesystem: fs.S3FileSystem, path: str) -> dict[str, Any]
     return send_request(filesystem, request_status)
 
 
+def check_object_readable(filesystem: fs.S3FileSystem, path: str) -> None:
+    arguments = {**split_path(path), "Range": "bytes=0-0"}
+    send_request(filesystem, lambda client: client.get_object(**arguments)["Body"].close())
+
+
 class S3DirectoryReader(DirectoryReader):
     """An object of 0 bytes with the name of a directory is only its marker."""
 

@@ -32,6 +32,7 @@ from shardembed.data.kernels.records import (
 )
 from shardembed.data.nested import select_source_names
 from shardembed.errors import InvalidInputError
+from shardembed.faults import reach_fault_point
 
 # Blocks are the extents of an uncompressed file, so this size is part of the shuffled order.
 BLOCK_BYTES = 4 << 20
@@ -236,6 +237,7 @@ class TextSource:
             column_names = select_source_names(column_names, names)
             if self.compression:
                 for block in index.blocks[1:first]:
+                    reach_fault_point("input.skip")
                     stream.read_buffer(block.byte_count)
                     self.handle.on_progress()
             else:

@@ -15,6 +15,7 @@ from shardembed.data.file_operations import (
     delete_if_exists,
     list_file_sizes,
     move_file,
+    read_from_file,
     write_with_backpressure,
 )
 from shardembed.data.filesystem import resolve_filesystem
@@ -131,8 +132,7 @@ class ExportDirectory:
         return self.filesystem.get_file_info(self.get_path(name)).is_file
 
     def read_file(self, name: str) -> bytes:
-        with self.filesystem.open_input_file(self.get_path(name)) as file:
-            return file.read()
+        return read_from_file(self.filesystem, self.get_path(name), lambda file: file.read())
 
     def read_file_if_exists(self, name: str) -> bytes | None:
         try:
@@ -180,10 +180,13 @@ class ExportDirectory:
 
     def read_verified(self, name: str, offset: int, byte_count: int, checksum: str) -> memoryview:
         """Read a range. Raise InvalidExportError unless it has `checksum`."""
+
+        def read_range(file: pyarrow.NativeFile) -> memoryview:
+            file.seek(offset)
+            return memoryview(file.read_buffer(byte_count))
+
         try:
-            with self.filesystem.open_input_file(self.get_path(name)) as file:
-                file.seek(offset)
-                content = memoryview(file.read_buffer(byte_count))
+            content = read_from_file(self.filesystem, self.get_path(name), read_range)
         except (OSError, pyarrow.ArrowInvalid) as error:
             raise InvalidExportError(f"cannot read {self.get_url(name)}: {error}") from error
         if (actual := compute_checksum(content)) != checksum:
