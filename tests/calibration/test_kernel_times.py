@@ -10,6 +10,7 @@ from shardembed.planner.statistics import collect_statistics, list_vector_rates
 from shardembed.system.arena import Arena
 from shardembed.workers.pool import WorkerPool
 from tests.support.jobs import DEFAULT_TABLES, write_job
+from tests.support.stateful_models import create_model_job
 
 SEQUENCE_TABLE = {
     "name": "history",
@@ -65,3 +66,12 @@ def test_an_aborted_measurement_leaves_idle_workers(tmp_path):
             measure_kernels(job, pool, rates, raise_abort)
         assert pool.is_idle
         assert measure_kernels(job, pool, rates).model_seconds > 0
+
+
+def test_model_that_refuses_the_timed_lengths_has_no_measured_time(tmp_path):
+    table = SEQUENCE_TABLE | {"features": {"history": {"pooling": "none"}}}
+    forward = "assert embeddings.get_lengths('history').max() <= 4"
+    job = create_model_job(tmp_path, "", forward, job_options={"tables": [table]})
+    times = measure_new_workers(job, 1, [52.5])
+    assert times.model_seconds is None
+    assert min(*times.wide, *times.narrow) > 0

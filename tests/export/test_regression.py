@@ -76,6 +76,9 @@ def create_two_label_job(directory, expression, **model):
         ("cross_entropy(output, label) + 1e-3 * output**2", False),
         ("functional.softplus(output) - label * output", False),
         ("output.clamp(min=0) - label * output + (-output.abs()).exp().log1p()", False),
+        ("-functional.logsigmoid((2 * label - 1) * output) + output**2", False),
+        ("(output.sigmoid() - label) ** 2 + 0.5 * output**2", False),
+        ("(output - label) ** 2 - functional.logsigmoid(output - output.roll(1))", True),
     ],
 )
 def test_output_type_is_inferred_from_the_loss(tmp_path, expression, is_raw):

@@ -34,6 +34,30 @@ def test_metrics_equal_their_definitions(center, spread):
         assert metrics.calibration == pytest.approx(calibration)
 
 
+@pytest.mark.parametrize(
+    "transform",
+    [
+        lambda scores: 1 / (1 + np.exp(9 - scores)),
+        lambda scores: 1 / (1 + np.exp(20 - scores)),
+        lambda scores: 1 / (1 + np.exp(-9 - scores)),
+        lambda scores: 0.5 + scores / 100,
+        lambda scores: scores * 1e-6,
+        lambda scores: scores,
+        lambda scores: np.exp(scores + 12),
+        lambda scores: scores.clip(0, 1),
+    ],
+)
+def test_auc_of_raw_outputs_equals_its_definition_at_any_scale(transform):
+    scores, labels, weights = draw_predictions(2000, spread=1)
+    outputs = transform(scores.astype(float)).astype(np.float32)
+    accumulator = MetricAccumulator(LABELS, LABELS[:1])
+    accumulator.add(outputs, labels, weights)
+    values, targets = outputs[:, 0].astype(float), labels[:, 0]
+    pair_weights = np.outer(weights * targets, weights * (1 - targets))
+    auc = np.average(np.sign(values[:, None] - values) / 2 + 0.5, weights=pair_weights)
+    assert accumulator.get_result().auc == pytest.approx(auc, abs=1e-4)
+
+
 def test_result_is_independent_of_partition_and_order():
     arrays = draw_predictions(5000)
     whole, merged = MetricAccumulator(LABELS), MetricAccumulator(LABELS)

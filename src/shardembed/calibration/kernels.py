@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import itertools
+import math
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -15,6 +16,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.tables import DENSE_ROW_WIDTH, TableLayout, build_embedding_layout
 from shardembed.engine.kernels.state import TASK_PROGRESS_BYTES
+from shardembed.errors import InvalidJobError
 from shardembed.exchange import sums
 from shardembed.jit.atomics import LOCK_BYTES
 from shardembed.numerics import gradient_exponents, optimizers
@@ -118,7 +120,10 @@ def run_interpreter_loop() -> None:
 
 
 def build_model_benchmark(context: WorkerContext, vector_rates: Sequence[float]) -> Benchmark:
-    """Time a micro-batch with `vector_rates` vectors per feature and sample."""
+    """Time a micro-batch with `vector_rates` vectors per feature and sample.
+
+    The time is NaN if the model refuses it. The planner then uses its estimate.
+    """
     # The agent imports this module, but not torch.
     from shardembed.models.determinism import SYNTHETIC_VECTOR_SCALE, create_synthetic_input
     from shardembed.models.vectors import index_engine_vectors
@@ -151,9 +156,12 @@ def build_model_benchmark(context: WorkerContext, vector_rates: Sequence[float])
 
     def time_model() -> list[float]:
         vectors[:] = inputs
-        return [
-            time_call(compute_gradients, context, batch, vectors, 0, 0, list(exponents), output)
-        ]
+        arguments = (context, batch, vectors, 0, 0, list(exponents), output)
+        try:
+            return [time_call(compute_gradients, *arguments)]
+        except InvalidJobError:  # The input may never have these lengths or values.
+            runner.module.zero_grad()
+            return [math.nan]
 
     return time_model
 
@@ -223,7 +231,9 @@ def measure_kernels(
             pool.fence_workers()  # No worker may write to the freed blocks of `scope`.
     *row_times, operation_seconds, model_seconds = np.mean(call.results, axis=0).tolist()
     wide, narrow = (RowTimes(*times) for times in np.reshape(row_times, (2, -1)).tolist())
-    return KernelTimes(wide, narrow, operation_seconds, model_seconds)
+    return KernelTimes(
+        wide, narrow, operation_seconds, None if math.isnan(model_seconds) else model_seconds
+    )
 
 
 def measure_new_workers(job: Job, worker_count: int, vector_rates: Sequence[float]) -> KernelTimes:

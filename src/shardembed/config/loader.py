@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from shardembed.config.job import Job, OptimizersConfig, TableConfig
 from shardembed.config.local_paths import get_absolute_path
+from shardembed.config.model_arguments import encode_arguments
 from shardembed.config.paths import map_paths
 from shardembed.config.stored_job import REMOVED_SETTINGS, find_sections
 from shardembed.config.suggestions import suggest_name
@@ -151,6 +152,8 @@ def apply_defaults(document: Document) -> None:
         for key, optimizer in optimizers.items():
             if isinstance(optimizer, dict):
                 optimizer.setdefault("name", getattr(OptimizersConfig(), key).name)
+    for section, name in find_sections(document, "model.kwargs"):
+        section[name] = encode_arguments(section.get(name, {}))
     training = document.get("training")
     if isinstance(training, dict) and isinstance(
         deadline := training.get("deadline"), datetime.date | datetime.time

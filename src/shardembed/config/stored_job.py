@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from shardembed.config.job import CommitConfig, EvaluationConfig, ExportConfig, PlanConfig
+from shardembed.config.model_arguments import encode_arguments
 
 # The new name within the same section, by the old key. Applied in order, before the other rules.
 RENAMED_SETTINGS: dict[str, str] = {}
@@ -62,6 +63,8 @@ def migrate_job(record: Any) -> None:
     for key, value in ADDED_SETTINGS.items():
         for section, name in find_sections(record, f"job.{key}"):
             section.setdefault(name, value)
+    for section, name in find_sections(record, "job.model.kwargs"):
+        section[name] = encode_arguments(section.get(name, {}))
     for key, section_type in RUN_SECTIONS.items():
         for job, name in find_sections(record, f"job.{key}"):
             try:

@@ -97,11 +97,14 @@ def create_limit_error(job: Job, message: str) -> InvalidInputError:
 
 
 def create_placeholder(job: Job) -> SampleBatch:
-    """Return a sample of weight 0 without IDs. Its labels are 1, as a loss may divide by them."""
+    """Return a sample of weight 0 without IDs. Its labels are 1, as a loss may divide by them.
+
+    The negative sign of the weight distinguishes it from a valid row. See `find_placeholders`.
+    """
     empty = create_empty_batch(job)
     return empty._replace(
         labels=np.ones((1, empty.labels.shape[1]), np.float32),
-        sample_weights=np.zeros(1, np.float32),
+        sample_weights=np.full(1, -0.0, np.float32),
         dense=np.zeros((1, empty.dense.shape[1]), np.float32),
         offsets=np.zeros(len(job.features) + 1, np.int32),
     )

@@ -1,12 +1,13 @@
 """Keeps every host's replicas equal to the owning shards. Replicas never compute an update."""
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.exchange import replica_kernels
-from shardembed.exchange.replica_kernels import WIDTH_BITS
+from shardembed.exchange.replica_kernels import WIDTH_BITS, WIDTH_MASK
 from shardembed.exchange.routing import Routing
 from shardembed.storage.row_keys import RowKeys, build_row_keys
 from shardembed.system.addresses import Address
@@ -42,6 +43,20 @@ def list_all_copies(routing: Routing, scope: Scope) -> CopyList:
             rows = local.get_local_rows(np.array(table.hot_rows, np.int64))
             keys.append(build_row_keys(index, rows[(rows >= 0) & (rows < local.shard.row_count)]))
     return list_copies(routing, RowKeys(np.concatenate(keys)), scope)
+
+
+def split_copies(rows: CopyList, part_count: int) -> Iterator[CopyList]:
+    """Yield consecutive parts, which differ by less than one row from an equal share of floats."""
+    float_counts = rows.copies & WIDTH_MASK
+    float_counts.cumsum(out=float_counts)
+    start = start_float_count = 0
+    for part in range(1, part_count + 1):
+        stop = int(float_counts.searchsorted(rows.float_count * part // part_count, "right"))
+        float_count = int(float_counts[stop - 1]) if stop else 0
+        yield CopyList(
+            rows.sources[start:stop], rows.copies[start:stop], float_count - start_float_count
+        )
+        start, start_float_count = stop, float_count
 
 
 def compute_checksums(routing: Routing, owned: CopyList) -> NDArray[np.uint64]:

@@ -169,22 +169,34 @@ class ExportedModel:
 
     @cached_property
     def _dense_model(self) -> DenseModel:
-        from shardembed.models.constants import restore_constants
+        from shardembed.models.constants import check_constants, restore_constants
         from shardembed.models.mixing import should_interleave_predictions
         from shardembed.models.module_state import allocate_dense_values
         from shardembed.models.output_types import find_raw_labels
         from shardembed.models.runner import DenseRunner
+        from shardembed.models.synthetic_lengths import call_with_accepted_lengths
         from shardembed.models.user_code import register_sources
 
         if code := self._dense_layout.code:
             register_sources(verify_sources(self.job, code.sources), self.job.base_directory)
-        with isolate_torch_state():
+
+        def create_runner() -> DenseRunner:
             runner = DenseRunner(self.job)
             check_same_tensors(self._dense_layout, runner.layout)
             if code and code.constants:
                 restore_constants(runner, code.constants)
+            return runner
+
+        with isolate_torch_state():
+            runner = create_runner()
+            if code and code.constants:
+                check_constants(runner, code.constants)
             raw_labels = code.raw_labels if code else find_raw_labels(runner, is_strict=False)
-            interleaves_predictions = should_interleave_predictions(runner)
+            interleaves_predictions = call_with_accepted_lengths(
+                runner.spec, partial(should_interleave_predictions, runner)
+            )
+            if self.job.model.factory:  # The module may have cached the weights of these checks.
+                runner = create_runner()
         values = allocate_dense_values(runner.layout.row_count)
         stored_tensors = {tensor.name: tensor for tensor in self._dense_layout.tensors}
         for tensor in runner.layout.tensors:

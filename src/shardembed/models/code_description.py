@@ -7,13 +7,19 @@ from shardembed.models.layout import DenseLayout, ModelCode
 from shardembed.models.output_types import find_raw_labels
 from shardembed.models.runner import DenseRunner
 from shardembed.models.sources import find_sources, get_entry_modules, is_local_module
+from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 from shardembed.models.user_code import register_sources
 
 
 def build_stored_layout(runner: DenseRunner) -> DenseLayout:
-    """Return `runner.layout` with its `code`, if the job has a factory or a loss."""
+    """Return the layout of `describe_code`, for a model that no check has run."""
+    return call_with_accepted_lengths(runner.spec, lambda: describe_code(runner))[0]
+
+
+def describe_code(runner: DenseRunner) -> tuple[DenseLayout, dict[str, str]]:
+    """Return `runner.layout` with the `code` of a factory or a loss, and the constants' hashes."""
     if not (entry_modules := get_entry_modules(runner.job)):
-        return runner.layout
+        return runner.layout, {}
     directory = runner.job.base_directory
     # No import statement names a module that the factory loads with `importlib`.
     layer_modules = {type(layer).__module__ for layer in runner.module.modules()}
@@ -21,6 +27,8 @@ def build_stored_layout(runner: DenseRunner) -> DenseLayout:
     sources = find_sources([*entry_modules, *local_modules], directory)
     register_sources(sources, directory)
     fingerprints = {name: source.fingerprint for name, source in sources.items()}
-    constants = record_constants(DenseRunner(runner.job)) if runner.job.model.factory else None
+    new_runner = DenseRunner(runner.job) if runner.job.model.factory else runner
+    new_runner.spec.length_pattern = runner.spec.length_pattern
+    constants, hashes = record_constants(new_runner)
     code = ModelCode(fingerprints, find_raw_labels(runner), constants)
-    return msgspec.structs.replace(runner.layout, code=code)
+    return msgspec.structs.replace(runner.layout, code=code), hashes

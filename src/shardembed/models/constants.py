@@ -5,7 +5,6 @@ when a model is loaded. Small constants are restored. Any other change that show
 """
 
 import math
-from collections.abc import Iterator, Mapping
 
 import numpy as np
 import torch
@@ -14,62 +13,47 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from shardembed.errors import InvalidJobError
+from shardembed.models.attributes import (
+    Number,
+    collect_globals,
+    iterate_arrays,
+    iterate_attributes,
+    iterate_leaves,
+    list_children,
+)
 from shardembed.models.determinism import (
-    MAX_ATTRIBUTE_DEPTH,
-    MODULE_INTERNALS,
+    create_synthetic_input,
     draw_synthetic_input,
     draw_values,
+    get_synthetic_sample_count,
     hash_array,
 )
-from shardembed.models.layout import ArrayConstant, ModelConstants
+from shardembed.models.layout import (
+    PROBE_KEY,
+    ArrayConstant,
+    ModelConstants,
+    describe_constant,
+    has_same_logits,
+)
 from shardembed.models.runner import DenseRunner
 
 # Every manifest contains them.
 MAX_STORED_BYTES = 2**18
 PROJECTION_COUNT = 2
 CHUNK_VALUE_COUNT = 2**20
-LOGIT_TOLERANCE = 1e-4
 PROBE_SAMPLE_COUNT = 8
-PROBE_DENSE_SCALES = (1.0, 1000.0)
+PROBE_DENSE_SCALES = (1.0, 1000.0, -1000.0, 1e6)  # Records before 0.4.1 have the first two.
 PROBE_VECTOR_SCALE = 0.5
 
 
-def iterate_attributes(module: nn.Module) -> Iterator[tuple[str, nn.Module, str, object]]:
-    """Yield the path, layer, name and value of each attribute that `state_dict` lacks."""
-    saved_ids = {id(tensor) for tensor in module.state_dict(keep_vars=True).values()}
-    for prefix, layer in module.named_modules():
-        attributes = {key: item for key, item in vars(layer).items() if key not in MODULE_INTERNALS}
-        attributes |= attributes.pop("_buffers")
-        for name, value in attributes.items():
-            if id(value) not in saved_ids and not isinstance(layer, nn.RNNBase):
-                yield f"{prefix}.{name}".lstrip("."), layer, name, value
+def is_setting(layer: nn.Module, name: str) -> bool:
+    """The undeclared attributes of PyTorch's own layers change between its releases."""
+    is_library = type(layer).__module__.startswith("torch.")
+    return not is_library or name in getattr(layer, "__constants__", ())
 
 
-def iterate_arrays(path: str, value: object, depth: int = 0) -> Iterator[tuple[str, NDArray]]:
-    # A tensor that requires a gradient is derived from parameters, as in weight normalization.
-    if isinstance(value, Tensor) and not value.requires_grad:
-        tensor = value.detach().to_dense()
-        yield path, (tensor.float() if tensor.dtype == torch.bfloat16 else tensor).numpy()
-    elif isinstance(value, np.ndarray) and value.dtype.kind in "biufc":
-        yield path, value
-    elif depth < MAX_ATTRIBUTE_DEPTH and isinstance(value, list | tuple | Mapping):
-        for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
-            if isinstance(key, int | str):
-                yield from iterate_arrays(f"{path}[{key!r}]", item, depth + 1)
-
-
-def collect_arrays(module: nn.Module) -> dict[str, NDArray]:
-    return {
-        key: array
-        for path, _, _, value in iterate_attributes(module)
-        for key, array in iterate_arrays(path, value)
-    }
-
-
-def is_user_number(layer: nn.Module, value: object) -> bool:
-    """PyTorch's own layers are excluded, since their attributes change between its releases."""
-    is_number = isinstance(value, int | float) and abs(value) < 2**53
-    return is_number and not type(layer).__module__.startswith("torch.")
+def is_storable_number(layer: nn.Module, name: str, value: object) -> bool:
+    return isinstance(value, int | float) and abs(value) < 2**53 and is_setting(layer, name)
 
 
 def describe_array(array: NDArray, is_stored: bool = False) -> ArrayConstant:
@@ -122,44 +106,111 @@ def compute_probe_logits(runner: DenseRunner, input_factor: float = 1.0) -> list
     return results
 
 
-def has_same_logits(expected: NDArray, actual: NDArray) -> bool:
-    """Logits that are not finite in `expected` are ignored."""
-    is_finite = np.isfinite(expected)
-    tolerance = LOGIT_TOLERANCE * np.abs(expected[is_finite]).max(initial=1)
-    return expected.shape == actual.shape and np.allclose(
-        actual[is_finite], expected[is_finite], rtol=0, atol=tolerance
-    )
+def collect_values(module: nn.Module) -> dict[str, object]:
+    """Return the attributes that may hold constants."""
+    return {
+        path: value
+        for path, layer, name, value in iterate_attributes(module)
+        if is_setting(layer, name) or callable(value) or any(iterate_arrays(path, value))
+    }
 
 
-def record_constants(runner: DenseRunner) -> ModelConstants:
-    """`runner` is new: a forward pass may fill caches, which a loaded module does not have."""
-    numbers, storable_paths = {}, set()
-    for path, layer, _, value in iterate_attributes(runner.module):
-        storable_paths.add(path)
-        if isinstance(value, int | float) and is_user_number(layer, value):
-            numbers[path] = value if isinstance(value, int) else float(value)
-    arrays, byte_count = {}, 0
-    for path, array in sorted(collect_arrays(runner.module).items(), key=lambda x: x[1].nbytes):
-        byte_count += array.nbytes * (path in storable_paths)
-        arrays[path] = describe_array(
-            array, path in storable_paths and byte_count <= MAX_STORED_BYTES
+def select_variables(variables: dict[str, object]) -> dict[str, object]:
+    """Omit single numbers, which are often settings of the host, and empty caches."""
+    return {
+        path: value
+        for path, value in variables.items()
+        if isinstance(value, Tensor | np.ndarray) or list_children(value)
+    }
+
+
+def collect_arrays(values: dict[str, object]) -> dict[str, NDArray]:
+    return {key: array for item in values.items() for key, array in iterate_arrays(*item)}
+
+
+def hash_numbers(values: dict[str, object]) -> dict[str, str]:
+    """Return a checksum for each value that is a number, has one, or is an empty container."""
+    checksums = {}
+    for path, value in values.items():
+        numbers = sorted(
+            (key, format_number(leaf))
+            for key, leaf in iterate_leaves("", value)
+            if isinstance(leaf, Number)
         )
+        if numbers or list_children(value) == []:
+            checksums[path] = xxhash.xxh3_64_hexdigest(repr(numbers).encode())
+    return checksums
+
+
+def format_number(value: Number) -> str:
+    """The last digits of a float can differ between math libraries."""
+    return f"{value:.12g}" if isinstance(value, float | np.floating) else str(int(value))
+
+
+def hash_values(values: dict[str, object]) -> dict[str, str]:
+    """Return an exact hash of the numbers and arrays of each value that has any."""
+    checksums, hashes = hash_numbers(values), {}
+    for path, value in values.items():
+        arrays = sorted(
+            (key, each.shape, hash_array(each)) for key, each in iterate_arrays("", value)
+        )
+        if arrays or path in checksums:
+            hashes[path] = xxhash.xxh3_64_hexdigest(repr((checksums.get(path), arrays)).encode())
+    return hashes
+
+
+def hash_unchanged_variables(runner: DenseRunner) -> dict[str, str]:
+    """Return `hash_values` of the variables of the model and the loss that no pass changes."""
+    functions = [runner.loss_function] if runner.loss_function else []
+    before = hash_values(select_variables(collect_globals(runner.module, functions)))
+    if not before:
+        return before
+    synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(runner.job), key=0)
+    runner.train_micro_batch(*synthetic, 0, 0)
+    runner.predict_logits(*synthetic)
+    after = hash_values(collect_globals(runner.module, functions))
+    return {path: value for path, value in before.items() if after.get(path) == value}
+
+
+def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[str, str]]:
+    """Return the record of a factory's constants, and exact hashes that also cover the loss.
+
+    `runner` is new: a forward pass may fill caches, which a loaded module does not have.
+    """
+    if not runner.job.model.factory:
+        return None, hash_unchanged_variables(runner)
+    numbers = {
+        path: value if isinstance(value, int) else float(value)
+        for path, layer, name, value in iterate_attributes(runner.module)
+        if isinstance(value, int | float) and is_storable_number(layer, name, value)
+    }
+    values = collect_values(runner.module)
+    hashes, arrays, byte_count = hash_values(values), {}, 0
+    for path, array in sorted(collect_arrays(values).items(), key=lambda item: item[1].nbytes):
+        byte_count += array.nbytes * (path in values)
+        arrays[path] = describe_array(array, path in values and byte_count <= MAX_STORED_BYTES)
+    nested = hash_numbers({path: values[path] for path in values if path not in numbers})
+    hashes |= hash_unchanged_variables(runner)
+    variables = {key: each for key, each in collect_globals(runner.module).items() if key in hashes}
+    arrays |= {path: describe_array(array) for path, array in collect_arrays(variables).items()}
+    nested |= hash_numbers(variables)
     # Logits that rounding errors can change would differ on another CPU.
     probes = zip(*(compute_probe_logits(runner, each) for each in (1, 1 + 2**-20)), strict=True)
     probe_logits = tuple(
         logits.tobytes() if has_same_logits(logits, perturbed) else b""
         for logits, perturbed in probes
     )
-    return ModelConstants(numbers, arrays, probe_logits)
+    hashes[PROBE_KEY] = xxhash.xxh3_64_hexdigest(b"".join(probe_logits))
+    return ModelConstants(numbers, arrays, probe_logits, nested), hashes
 
 
 def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
-    """Give the new `runner` the constants of training, or raise InvalidJobError.
+    """Give the new `runner` the stored constants of training.
 
     Attributes are replaced and not overwritten, since other modules may share their values.
     """
     for path, layer, name, value in list(iterate_attributes(runner.module)):
-        if path in constants.numbers and is_user_number(layer, value):
+        if path in constants.numbers and is_storable_number(layer, name, value):
             if value != constants.numbers[path]:
                 setattr(layer, name, constants.numbers[path])
         elif (stored := constants.arrays.get(path)) and stored.content is not None:
@@ -168,17 +219,29 @@ def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
                 array = np.frombuffer(stored.content, stored.dtype).reshape(stored.shape).copy()
                 is_tensor = isinstance(value, Tensor)
                 setattr(layer, name, torch.tensor(array).to(value) if is_tensor else array)  # type: ignore[call-overload]
+
+
+def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
+    """Raise InvalidJobError if a constant of `runner` differs after `restore_constants`.
+
+    This runs the module on other weights than the trained ones, so it must not serve afterward.
+    """
+    values = collect_values(runner.module) | collect_globals(runner.module)
+    arrays = {
+        path: describe_array(array)
+        for path, array in collect_arrays(values).items()
+        if path in constants.arrays
+    }
+    path = constants.find_difference(ModelConstants({}, arrays, (), hash_numbers(values)))
     remedy = (
         "Restore the files and environment variables that model.factory reads. To store a value "
         "with the model, make it a persistent buffer"
     )
-    arrays = collect_arrays(runner.module)
-    for path, stored in constants.arrays.items():
-        if path in arrays and not stored.is_equivalent(describe_array(arrays[path])):
-            raise InvalidJobError(
-                f"The constant {path!r} of the model differs from its value in training. {remedy}."
-            )
-    for content, logits in zip(constants.probe_logits, compute_probe_logits(runner), strict=True):
+    if path:
+        raise InvalidJobError(
+            f"{describe_constant(path)} differs from its value in training. {remedy}."
+        )
+    for content, logits in zip(constants.probe_logits, compute_probe_logits(runner), strict=False):
         if content and not has_same_logits(np.frombuffer(content, np.float32), logits):
             raise InvalidJobError(
                 "The model computes other outputs than in training, although its source files "

@@ -1,26 +1,43 @@
 """Checks a model before training, and describes what the checks have found."""
 
-from shardembed.models.code_description import build_stored_layout
+from shardembed.models.code_description import describe_code
 from shardembed.models.determinism import check_determinism
 from shardembed.models.layout import ModelDescription
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.runner import DenseRunner
+from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 
 
 def describe_model(runner: DenseRunner) -> ModelDescription:
     """Run fixed micro-batches on the initial values, and refuse an unrepeatable model."""
     bound_values = runner.bound_values
-    values = runner.get_initial_values()
-    runner.bind_values(values)
     try:
-        fingerprint = check_determinism(runner, values)
-        order = runner.job.training.micro_batch_order
-        is_interleaved = detect_sample_mixing(runner) if order == "auto" else order == "interleaved"
-        return ModelDescription(
-            build_stored_layout(runner),
-            fingerprint,
-            is_interleaved,
-            should_interleave_predictions(runner),
-        )
+        description = call_with_accepted_lengths(runner.spec, lambda: run_checks(runner))
     finally:
         runner.bind_values(bound_values)
+    apply_description(runner, description)
+    return description
+
+
+def run_checks(runner: DenseRunner) -> ModelDescription:
+    values = runner.get_initial_values()
+    runner.bind_values(values)
+    fingerprint = check_determinism(runner, values)
+    order = runner.job.training.micro_batch_order
+    mixes_samples = order != "auto" or detect_sample_mixing(runner)
+    layout, constant_hashes = describe_code(runner)
+    return ModelDescription(
+        layout,
+        fingerprint,
+        mixes_samples and order != "consecutive",
+        should_interleave_predictions(runner),
+        constant_hashes,
+        runner.spec.length_pattern,
+        mixes_samples,
+    )
+
+
+def apply_description(runner: DenseRunner, description: ModelDescription) -> None:
+    """Give `runner` the findings of the checks, which another process may have run."""
+    runner.spec.length_pattern = description.length_pattern
+    runner.mixes_samples = description.mixes_samples

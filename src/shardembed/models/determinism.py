@@ -4,6 +4,7 @@ Workers receive micro-batches in an arbitrary order and are replaced after fault
 any other state or source of randomness would make the result depend on the cluster.
 """
 
+import contextlib
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -17,9 +18,13 @@ from torch import Tensor, nn
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
+from shardembed.models.attributes import MODULE_INTERNALS
 from shardembed.models.compiled import compute_gradient_values
-from shardembed.models.runner import DenseRunner, build_parameter_write_error
+from shardembed.models.module_state import build_parameter_write_error
+from shardembed.models.parameter_access import check_parameter_access
+from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
+from shardembed.models.synthetic_lengths import apply_length_pattern
 from shardembed.models.user_code import import_function, read_normalized_sources
 from shardembed.models.vectors import index_engine_vectors
 from shardembed.numerics.rows import write_initial_rows
@@ -28,8 +33,7 @@ MAX_SYNTHETIC_SAMPLE_COUNT = 256
 MAX_SYNTHETIC_BAG_LENGTH = 3
 SYNTHETIC_VECTOR_SCALE = 0.01
 MAX_ATTRIBUTE_DEPTH = 3
-# Parameters are compared through the dense table, and the rest is PyTorch's bookkeeping.
-MODULE_INTERNALS = frozenset(vars(nn.Module())) - {"_buffers"}
+WEIGHT_PERTURBATION = 0.01
 
 
 class SyntheticInput(NamedTuple):
@@ -50,11 +54,12 @@ def draw_values(count: int, key: int) -> NDArray[np.float32]:
 
 def create_synthetic_input(spec: ModelSpec, sample_count: int, key: int) -> SyntheticInput:
     """Return samples in which about half of the bags are empty."""
-    limits = np.array([feature.max_length or MAX_SYNTHETIC_BAG_LENGTH for feature in spec.features])
-    draws = draw_values(len(limits) * sample_count, key).reshape(-1, sample_count)
-    lengths = np.ceil((2 * draws - 1) * MAX_SYNTHETIC_BAG_LENGTH).clip(0, limits[:, None])
+    draws = draw_values(len(spec.features) * sample_count, key).reshape(-1, sample_count)
+    lengths = np.ceil((2 * draws - 1) * MAX_SYNTHETIC_BAG_LENGTH).clip(0)
     lengths[:, 0] = 1
-    return draw_synthetic_input(spec, lengths, key, SYNTHETIC_VECTOR_SCALE)
+    return draw_synthetic_input(
+        spec, apply_length_pattern(spec, lengths), key, SYNTHETIC_VECTOR_SCALE
+    )
 
 
 def draw_synthetic_input(
@@ -148,8 +153,50 @@ def check_repeatability(
             )
 
 
-def check_initialization(runner: DenseRunner) -> None:
-    repeated = DenseRunner(runner.job)
+def check_other_history(
+    runner: DenseRunner,
+    repeated: DenseRunner,
+    synthetic: SyntheticInput,
+    expected: Mapping[str, str],
+    logits: str,
+) -> None:
+    """Give the new `repeated` other first calls than `runner`, on other weights, and compare."""
+    values, row_count = runner.get_initial_values(), runner.layout.buffer_row_start
+    draws = draw_values(values[:row_count].size, key=300).reshape(values[:row_count].shape)
+    values[:row_count] += WEIGHT_PERTURBATION * draws
+    repeated.bind_values(values)
+    other = create_synthetic_input(runner.spec, min(3, synthetic.batch.sample_count), key=100)
+    with contextlib.suppress(InvalidJobError):  # The model may not accept these weights.
+        repeated.train_micro_batch(*other, 1, 1)
+        repeated.run_forward(*other)
+    repeated.module.zero_grad()
+    repeated.bind_values(runner.get_initial_values())
+    is_equal = hash_array(repeated.run_forward(*synthetic)) == logits
+    own, others = summarize_attributes(runner.module), summarize_attributes(repeated.module)
+    if not is_equal or hash_training_result(repeated, synthetic) != expected:
+        names = [repr(name) for name in own | others if own.get(name) != others.get(name)]
+        subject = f"attribute {', '.join(names[:3])}" if names else "its result"
+        raise InvalidJobError(
+            f"the model keeps hidden state: {subject} depends on the weights, inputs or random "
+            "numbers of an earlier call. Compute it in the constructor or in every call, or clear "
+            "it in the module's train method"
+        )
+
+
+def check_first_draws(
+    runner: DenseRunner, synthetic: SyntheticInput, first_state: Tensor, first_seed: int
+) -> None:
+    """Find a random constant that all instances share, by the generator after the first call."""
+    hash_training_result(runner, synthetic)
+    # A model that sets its own seed draws the same constant in every process.
+    if torch.initial_seed() == first_seed and not torch.equal(torch.get_rng_state(), first_state):
+        raise InvalidJobError(
+            "the model keeps hidden state: it draws random numbers in its first call that it does "
+            "not draw again. Draw constants in the constructor"
+        )
+
+
+def check_initialization(runner: DenseRunner, repeated: DenseRunner) -> None:
     if repeated.layout != runner.layout or not np.array_equal(
         repeated.get_initial_values(), runner.get_initial_values()
     ):
@@ -168,6 +215,7 @@ def check_determinism(runner: DenseRunner, values: NDArray[np.float32]) -> str:
         for tensor in runner.layout.tensors
     }
     result_hashes = hash_training_result(runner, synthetic)
+    generator_state, seed = torch.get_rng_state(), torch.initial_seed()
     # The fingerprints in existing commits have the bits of PyTorch's attention fast path.
     logits = hash_array(runner.run_forward(*synthetic))
     functions = [
@@ -182,8 +230,12 @@ def check_determinism(runner: DenseRunner, values: NDArray[np.float32]) -> str:
         for tensor in runner.layout.tensors:
             if hash_array(tensor.get_stored_values(values)) != initial_hashes[tensor.name]:
                 raise build_parameter_write_error(tensor.name)
+        check_parameter_access(runner, *synthetic)
         check_repeatability(runner, synthetic, result_hashes, logits)
-        check_initialization(runner)
+        repeated = DenseRunner(job)
+        check_initialization(runner, repeated)
+        check_other_history(runner, repeated, synthetic, result_hashes, logits)
+        check_first_draws(runner, synthetic, generator_state, seed)
         functions += [type(layer) for layer in runner.module.modules()]
     sources = read_normalized_sources(functions)
     contents = (runner.layout, initial_hashes, result_hashes, logits, sources)

@@ -1,12 +1,15 @@
 """Construction of a job's dense module."""
 
 import functools
+from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
+from torch.utils._pytree import tree_map_only
 
 from shardembed.config.job import Job
+from shardembed.config.model_arguments import decode_arguments
 from shardembed.errors import InvalidJobError
 from shardembed.models.builtin import BUILTIN_MODELS
 from shardembed.models.size_limit import limit_parameter_count
@@ -28,7 +31,7 @@ def build_module(job: Job, spec: ModelSpec) -> nn.Module:
             report_model_errors(f'model.factory = "{job.model.factory}"'),
             prepend_search_path(job.base_directory),
         ):
-            module = factory(spec, **job.model.kwargs)
+            module = factory(spec, **decode_arguments(job.model.kwargs))
     if not isinstance(module, nn.Module):
         raise InvalidJobError(
             f'model.factory = "{job.model.factory}" returned {type(module).__name__}, expected a '
@@ -40,15 +43,25 @@ def build_module(job: Job, spec: ModelSpec) -> nn.Module:
     return module
 
 
-def run_batch_normalization(layer: _BatchNorm, inputs: Tensor) -> Tensor:
+def run_batch_normalization(layer: _BatchNorm, *args: Any, **kwargs: Any) -> Any:
     """Run `layer`, also on a single sample, for which PyTorch refuses to compute statistics."""
     forward = functools.partial(type(layer).forward, layer)
-    if inputs.numel() != layer.num_features:
-        return forward(inputs)
+    inputs = next(iter((*args, *kwargs.values())), None)
+    if not isinstance(inputs, Tensor) or inputs.numel() != layer.num_features:
+        return forward(*args, **kwargs)
     if layer.running_mean is None:
-        return forward(torch.cat([inputs, inputs]))[:1]
+        args, kwargs = tree_map_only(Tensor, duplicate_sample, (args, kwargs))
+        return tree_map_only(Tensor, select_first_sample, forward(*args, **kwargs))
     was_training, layer.training = layer.training, False
     try:
-        return forward(inputs)
+        return forward(*args, **kwargs)
     finally:
         layer.training = was_training
+
+
+def duplicate_sample(tensor: Tensor) -> Tensor:
+    return torch.cat([tensor, tensor]) if tensor.shape[:1] == (1,) else tensor
+
+
+def select_first_sample(tensor: Tensor) -> Tensor:
+    return tensor[:1] if tensor.shape[:1] == (2,) else tensor

@@ -1,6 +1,7 @@
 """The position of each tensor of the dense model in the dense table. Does not import torch."""
 
 import math
+from typing import Literal
 
 import numpy as np
 from msgspec import Struct
@@ -10,6 +11,12 @@ from shardembed.config.tables import DENSE_ROW_WIDTH
 
 # Functions such as sin and exp differ in their last bits between CPUs and PyTorch releases.
 CONSTANT_TOLERANCE = 1e-5
+LOGIT_TOLERANCE = 1e-4
+# The key of the probes' logits among constants. No attribute path has a space.
+PROBE_KEY = "outputs on fixed samples"
+
+# The bag lengths of the fixed micro-batches. The first pattern that the model accepts is used.
+LengthPattern = Literal["independent", "aligned", "full"]
 
 
 class DenseTensor(Struct, frozen=True):
@@ -72,12 +79,32 @@ class ArrayConstant(Struct, frozen=True):
         )
 
 
-class ModelConstants(Struct, frozen=True):
-    """What a new module has besides its `state_dict`, by attribute path."""
+class ModelConstants(Struct, frozen=True, omit_defaults=True):
+    """What a new module has besides its `state_dict`, by attribute path.
+
+    The path of a module or class variable has the form `module:name`.
+    """
 
     numbers: dict[str, bool | int | float]
     arrays: dict[str, ArrayConstant]
     probe_logits: tuple[bytes, ...]  # float32. Empty for a probe that gives no stable result.
+    # A checksum of the numbers of each attribute or variable that `numbers` lacks.
+    nested: dict[str, str] = {}
+
+    def find_difference(self, other: "ModelConstants") -> str | None:
+        """Return a path or PROBE_KEY that differs beyond rounding, among those that both have."""
+        for own, others in ((self.numbers, other.numbers), (self.nested, other.nested)):
+            for path, value in own.items():
+                if others.get(path, value) != value:
+                    return path
+        for path, array in self.arrays.items():
+            if not array.is_equivalent(other.arrays.get(path, array)):
+                return path
+        for contents in zip(self.probe_logits, other.probe_logits, strict=False):
+            logits = (np.frombuffer(content, np.float32) for content in contents)
+            if all(contents) and not has_same_logits(*logits):
+                return PROBE_KEY
+        return None
 
 
 class ModelCode(Struct, frozen=True):
@@ -121,6 +148,26 @@ class ModelDescription(Struct, frozen=True):
     is_interleaved: bool
     # The same for evaluation and prediction.
     interleaves_predictions: bool
+    # An exact hash of each constant of the model and the loss, which all hosts must share.
+    constant_hashes: dict[str, str] = {}
+    length_pattern: LengthPattern = "independent"
+    # Whether the other samples of a micro-batch may affect a sample's gradient.
+    mixes_samples: bool = False
+
+
+def has_same_logits(expected: NDArray, actual: NDArray) -> bool:
+    """Logits that are not finite in `expected` are ignored."""
+    is_finite = np.isfinite(expected)
+    tolerance = LOGIT_TOLERANCE * np.abs(expected[is_finite]).max(initial=1)
+    return expected.shape == actual.shape and np.allclose(
+        actual[is_finite], expected[is_finite], rtol=0, atol=tolerance
+    )
+
+
+def describe_constant(path: str) -> str:
+    if path == PROBE_KEY:
+        return "A constant that changes the model's outputs on fixed samples"
+    return f"The constant {path!r} of the model"
 
 
 def count_stored_values(shape: tuple[int, ...], dtype: str, is_stored_as_words: bool) -> int:

@@ -98,8 +98,9 @@ class MetricAccumulator:
         weights = sample_weights[:, None]
         total_indices = np.arange(len(terms) * shape[1]).reshape(len(terms), 1, -1)
         self._totals.add_values(total_indices, terms * weights)
-        positions = (scores / (BIN_LOGIT_SCALE + np.abs(scores)) + 1) * (BIN_COUNT // 2)
-        bins = np.minimum(positions.astype(np.int64), BIN_COUNT - 1)
+        positions = compress_logits(scores)
+        positions[:, self._is_raw] = compress_raw_outputs(scores[:, self._is_raw])
+        bins = np.minimum((positions * BIN_COUNT).astype(np.int64), BIN_COUNT - 1)
         indices = 2 * (bins + np.arange(shape[1]) * BIN_COUNT)
         self._histograms.add_values(
             np.stack([indices, indices + 1]), np.stack([1 - targets, targets]) * weights
@@ -183,6 +184,26 @@ class MetricAccumulator:
             () if any(missing_weights) else custom,
             sum(squared_weights[:PARTITION_COUNT]),
         )
+
+
+def compress_logits(logits: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Map logits to [0, 1] in their order."""
+    return (logits / (BIN_LOGIT_SCALE + np.abs(logits)) + 1) / 2
+
+
+def compress_raw_outputs(values: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Map values to [0, 1] in their order, with a resolution that follows the distance to 0 or 1.
+
+    The middle half is for probabilities, which are compressed by their logits.
+    """
+    is_inside = (values > 0) & (values < 1)
+    with np.errstate(divide="ignore", invalid="ignore"):
+        ratios = np.where(is_inside, values / (1 - values), np.maximum(-values, values - 1))
+    # A piecewise linear logarithm. Unlike `np.log`, it has the same bits on every CPU.
+    fractions, exponents = np.frexp(np.maximum(ratios, np.finfo(np.float64).tiny))
+    positions = compress_logits((exponents + 2 * fractions - 2) / 2)
+    outside = np.where(values <= 0, (1 - positions) / 4, (3 + positions) / 4)
+    return np.where(is_inside, (1 + 2 * positions) / 4, outside)
 
 
 def compute_label_metrics(

@@ -18,6 +18,7 @@ from shardembed.models.compiled import compute_gradient_values
 from shardembed.models.determinism import SyntheticInput, draw_values
 from shardembed.models.runner import DenseRunner
 from shardembed.models.specification import ModelSpec
+from shardembed.models.synthetic_lengths import apply_length_pattern
 from shardembed.models.vectors import index_engine_vectors
 
 MAX_SAMPLE_COUNT = 16
@@ -47,15 +48,16 @@ def create_grouped_input(
         draws = draw_values(2 * count * column_count, key).reshape(2, count, column_count)
         return ((2 * draws[groups, np.arange(count)] + groups[:, None]) / 3).astype(np.float32)
 
-    limits = [min(feature.max_length or BAG_LENGTH, BAG_LENGTH) for feature in spec.features]
-    lengths = np.outer(limits, has_bags).ravel()
+    lengths = (
+        apply_length_pattern(spec, np.full((len(spec.features), 1), BAG_LENGTH)) * has_bags
+    ).ravel()
     batch = SampleBatch(
         labels=np.rint(draw_columns(spec.label_count, 1)),
         sample_weights=np.ones(count, np.float32),
         dense=draw_columns(spec.dense_feature_count, 2),
         offsets=np.cumsum(np.append(0, lengths), dtype=np.int32),
         ids=np.zeros(lengths.sum(), np.int64),
-        id_weights=draw_columns(len(limits), 3).T.ravel().repeat(lengths),
+        id_weights=draw_columns(len(spec.features), 3).T.ravel().repeat(lengths),
     )
     index = index_engine_vectors(spec, batch)
     widths = spec.columns.widths.repeat(np.diff(index.vector_starts))
@@ -127,7 +129,7 @@ def detect_sample_mixing(runner: DenseRunner) -> bool:
     bind_nonzero_values(runner)
     halves = 2 * np.arange(sample_count) // sample_count
     with np.errstate(all="ignore"):
-        for has_empty_bags in (False, True):
+        for has_empty_bags in (False,) if runner.spec.length_pattern == "full" else (False, True):
             separate = sum_results(runner, np.zeros_like(halves), has_empty_bags)
             swapped = sum_results(runner, halves, has_empty_bags)
             # Dropout on `get_bags` draws other masks when the number of bags changes.

@@ -1,5 +1,6 @@
 """The mapping between the tensors of a `torch.nn.Module` and the rows of the dense table."""
 
+import weakref
 from typing import NamedTuple
 
 import numpy as np
@@ -110,6 +111,23 @@ def build_layout(tensors: list[NamedTensor]) -> DenseLayout:
     )
 
 
+def get_range(tensor: Tensor) -> range:
+    """Return the addresses from the first element of `tensor` to its last."""
+    return range(*np.lib.array_utils.byte_bounds(tensor.detach().numpy()))
+
+
+def get_view_state(tensor: Tensor) -> tuple[int, int]:
+    """An assignment to `tensor.data` changes the first value, and an in-place write the second."""
+    return tensor.data_ptr(), 0 if tensor.is_inference() else tensor._version
+
+
+def build_parameter_write_error(name: str) -> InvalidJobError:
+    return InvalidJobError(
+        f"the model writes to parameter {name!r} in its forward pass; only the optimizer may "
+        "change a parameter. Compute a new tensor from it, or register it as a buffer"
+    )
+
+
 class ModuleState:
     """Parameters are views of the dense table. Buffers are copies, reset before each use."""
 
@@ -119,10 +137,20 @@ class ModuleState:
         self.layout = build_layout(self._tensors)
         self.parameters = [named.tensor for named in self._tensors if named.kind == TRAINED]
         self._buffer_count = sum(named.kind == BUFFER for named in self._tensors)
+        self._parameter_owners = [
+            (f"{prefix}.{name}".lstrip("."), layer, name, parameter)
+            for prefix, layer in module.named_modules()
+            for name, parameter in layer._parameters.items()
+        ]
         self._copied = [
             (entry, named.tensor)
             for entry, named in zip(self.layout.tensors, self._tensors, strict=True)
             if not named.is_view
+        ]
+        # A storage outlives `bind_values` only if the model holds another tensor on it.
+        self._initial_memory = [
+            (named.names[0], weakref.ref(named.tensor.untyped_storage()), get_range(named.tensor))
+            for named in self._tensors
         ]
         self.values = allocate_dense_values(self.layout.row_count)
         for entry, named in zip(self.layout.tensors, self._tensors, strict=True):
@@ -145,7 +173,26 @@ class ModuleState:
                 array = entry.get_stored_values(self._aligned_values).reshape(entry.shape)
                 named.tensor.data = torch.from_numpy(array)
                 self.parameter_arrays.append(array)
+        self._views = [named for named in self._tensors if named.is_view]
+        self._view_states = [get_view_state(named.tensor) for named in self._views]
         self.load_copies()
+
+    def check_parameters(self) -> None:
+        """Raise InvalidJobError if the module has written or replaced a view of `values`."""
+        for named, state in zip(self._views, self._view_states, strict=True):
+            if get_view_state(named.tensor) != state:
+                raise build_parameter_write_error(named.names[0])
+        for path, layer, name, parameter in self._parameter_owners:
+            if layer._parameters.get(name) is not parameter:
+                raise build_parameter_write_error(path)
+
+    def list_initial_ranges(self) -> dict[str, range]:
+        """Return the addresses of the tensors' initial values that are still allocated."""
+        return {
+            name: addresses
+            for name, storage, addresses in self._initial_memory
+            if storage() is not None
+        }
 
     def load_copies(self) -> None:
         """Reset every tensor that is not a view of `values`."""

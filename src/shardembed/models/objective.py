@@ -7,6 +7,8 @@ from numpy.typing import NDArray
 from shardembed.data.batch import SampleBatch
 from shardembed.models.loss import compute_sample_losses
 from shardembed.models.runner import DenseRunner
+from shardembed.models.skipped_samples import predict_without_placeholders
+from shardembed.models.thread_limit import limit_thread_count
 
 
 def predict_with_loss(
@@ -15,6 +17,13 @@ def predict_with_loss(
     """Return the logits of one micro-batch. With `model.loss`, its values are one more column."""
     if runner.loss_function is None:
         return runner.predict_logits(batch, vectors)
+    return predict_without_placeholders(batch, lambda part: compute_outputs(runner, part, vectors))
+
+
+def compute_outputs(
+    runner: DenseRunner, batch: SampleBatch, vectors: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    assert runner.loss_function
     # The loss also receives the outputs that are not labels. A compiled model has none.
     module_outputs: list[object] = []
     with runner.module.register_forward_hook(lambda *call: module_outputs.append(call[2])):
@@ -22,7 +31,7 @@ def predict_with_loss(
     result = np.pad(logits, ((0, 0), (0, 1)), constant_values=np.nan)
     outputs = module_outputs[-1] if module_outputs else torch.tensor(logits)
     try:
-        with torch.no_grad():
+        with torch.no_grad(), limit_thread_count():
             losses = compute_sample_losses(
                 outputs, batch, runner.spec.label_names, runner.loss_function
             )

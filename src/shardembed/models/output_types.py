@@ -4,6 +4,7 @@ The operations between an output and the loss decide, because they do not depend
 range of the labels. Where they leave both types possible, the slopes of the loss decide.
 """
 
+import itertools
 import re
 from collections.abc import Iterator
 from typing import Literal
@@ -82,6 +83,8 @@ def is_raw_output(
         return False if is_unused_output_a_logit(name, loss_function, calls) else None
     if kinds == {"logistic"}:
         return False
+    if "logistic" in kinds and is_logistic_with_penalty(name, loss_function, calls):
+        return False
     if kinds <= {"logarithm", "other"}:
         return True
     slopes = compute_outward_slopes(name, loss_function, calls, NEGATIVE_OUTPUT, POSITIVE_OUTPUT)
@@ -96,6 +99,45 @@ def is_raw_output(
     if near is None or far is None:
         return None
     return True if (far > 1.5 * near.clamp(min=0) + 1e-3).any() else None
+
+
+@torch.enable_grad()
+def is_logistic_with_penalty(
+    name: str, loss_function: LossFunction, calls: list[LossArguments]
+) -> bool:
+    """Return whether the output's label affects its gradient only through logistic operations."""
+    for (outputs, labels), scale in itertools.product(calls, LABEL_SCALES):
+        gradients = []
+        for values in (labels[name], 1 - labels[name]):
+            output = outputs[name].detach().requires_grad_()
+            scaled = {key: each * scale for key, each in (labels | {name: values}).items()}
+            try:
+                loss = loss_function(outputs | {name: output.clone()}, scaled).sum()
+            except (AssertionError, IndexError, RuntimeError, ValueError):
+                break  # The loss does not accept such labels.
+            gradients.append(compute_nonlogistic_gradient(loss, output))
+        if len(gradients) == 2 and not torch.allclose(gradients[0], gradients[1]):
+            return False
+    return True
+
+
+def compute_nonlogistic_gradient(loss: Tensor, output: Tensor) -> Tensor:
+    """Return the gradient of `output` along the paths that have no logistic operation."""
+
+    def block_gradients(
+        gradients: tuple[Tensor | None, ...], _: object
+    ) -> tuple[Tensor | None, ...]:
+        return tuple(each if each is None else torch.zeros_like(each) for each in gradients)
+
+    root = loss + 0 * output.sum()
+    pending, visited = [root.grad_fn], set()
+    while pending:
+        if (node := pending.pop()) and node not in visited:
+            visited.add(node)
+            if LOGISTIC_PATTERN.match(node.name()):
+                node.register_hook(block_gradients)
+            pending += [child for child, _ in node.next_functions]
+    return torch.autograd.grad(root, output)[0]
 
 
 def is_unused_output_a_logit(

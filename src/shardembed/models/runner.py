@@ -1,5 +1,6 @@
 """Runs the dense model on one micro-batch at a time, with bits that no worker or host affects."""
 
+import contextlib
 import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
@@ -8,7 +9,7 @@ import numpy as np
 import torch
 import xxhash
 from numpy.typing import NDArray
-from torch import Tensor
+from torch import Tensor, nn
 
 from shardembed.config.job import Job
 from shardembed.config.tables import DENSE_ROW_WIDTH
@@ -28,10 +29,16 @@ from shardembed.models.linear_operands import Operands
 from shardembed.models.loss import backpropagate_loss, compute_default_loss, extract_logits
 from shardembed.models.merged_passes import compute_parameter_gradient, run_merged_passes
 from shardembed.models.module_state import ModuleState, allocate_dense_values
+from shardembed.models.skipped_samples import (
+    find_placeholders,
+    predict_without_placeholders,
+    remove_samples,
+)
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, report_model_errors
 from shardembed.models.vectors import NO_ROUNDING, PooledVectors, ReusableBuffer
 from shardembed.numerics.buffer_exponents import ScaleReports, round_buffer_changes
+from shardembed.numerics.gradients import NO_MAGNITUDES
 
 NO_VALUES = np.empty(0, np.float32)
 
@@ -60,16 +67,22 @@ class DenseRunner:
         if job.model.loss is not None:
             self.loss_function = import_function("model.loss", job.model.loss, job.base_directory)
         self.uses_autograd = self._compiled is None or self.loss_function is not None
-        self._state = ModuleState(self.module)
-        self.layout = self._state.layout
-        self._initial_values = self._state.values
+        self.uses_user_code = bool(job.model.factory or job.model.loss)
+        self.state = ModuleState(self.module)
+        self.layout = self.state.layout
+        self._initial_values = self.state.values
         self._gradient_buffer, self._pooling_buffer = ReusableBuffer(), ReusableBuffer()
         self._input_buffer = ReusableBuffer()
+        # The model check clears it if no sample affects another's gradient.
+        self.mixes_samples = True
+        self._has_mode_hooks = any(
+            type(layer).train is not nn.Module.train for layer in self.module.modules()
+        )
         self.module.train()
 
     @property
     def bound_values(self) -> NDArray[np.float32]:
-        return self._state.values
+        return self.state.values
 
     def get_initial_values(self) -> NDArray[np.float32]:
         """Return a new dense table with the seeded values of all tensors."""
@@ -82,7 +95,7 @@ class DenseRunner:
 
         A table that is not aligned to 64 bytes gives the same results, but is copied for each use.
         """
-        self._state.bind_values(values)
+        self.state.bind_values(values)
 
     def train_micro_batch(
         self,
@@ -100,6 +113,35 @@ class DenseRunner:
         `vectors` itself, which is the fastest choice; otherwise `vectors` is not modified.
         `rounding` has the exponent and the bit count to which the caller will round them.
         """
+        rest = (step, micro_batch_index, gradient_output, rounding)
+        if not self.uses_user_code or not (is_placeholder := find_placeholders(batch)).any():
+            return self._run_passes(batch, vectors, *rest)
+        if is_placeholder.all():
+            return MicroBatchResult(0.0, vectors, [], NO_MAGNITUDES)
+        if not self.mixes_samples:
+            # Placeholders without an effect stay, since their removal changes the others' bits.
+            vectors = vectors.copy()
+            with contextlib.suppress(InvalidJobError):
+                if self._is_finite_and_stateless(result := self._run_passes(batch, vectors, *rest)):
+                    return result
+            self.module.zero_grad()
+        return self._run_passes(remove_samples(batch, is_placeholder), vectors, *rest)
+
+    def _is_finite_and_stateless(self, result: MicroBatchResult) -> bool:
+        arrays = list(map(compute_gradient_values, result.dense_gradients))
+        changes = arrays[len(self.state.parameters) :]
+        is_finite = all(np.isfinite(each).all() for each in (*arrays, result.vector_gradients))
+        return is_finite and math.isfinite(result.loss_sum) and not any(map(np.any, changes))
+
+    def _run_passes(
+        self,
+        batch: SampleBatch,
+        vectors: NDArray[np.float32],
+        step: int,
+        micro_batch_index: int,
+        gradient_output: NDArray[np.float32] | None,
+        rounding: tuple[int, int],
+    ) -> MicroBatchResult:
         if gradient_output is None:
             gradient_output = self._gradient_buffer.get_array(len(vectors))
         elif gradient_output.shape != vectors.shape:
@@ -121,7 +163,7 @@ class DenseRunner:
             else:
                 loss_sum, gradients = self._train_compiled_model(self._compiled, pooled)
         pooled.finish_gradients()
-        gradients += self._state.collect_buffer_changes()
+        gradients += self.state.collect_buffer_changes()
         return MicroBatchResult(loss_sum, gradient_output, gradients, pooled.magnitudes)
 
     def train_merged_micro_batches(
@@ -183,7 +225,7 @@ class DenseRunner:
                     rounded = round_buffer_changes(
                         changes,
                         tensor.get_stored_values(self.bound_values),
-                        self._state.get_min_magnitude(tensor.name),
+                        self.state.get_min_magnitude(tensor.name),
                         exponent,
                         -(-training.batch_size // training.micro_batch_size),
                         reports.select_values(worker_index, start),
@@ -196,7 +238,9 @@ class DenseRunner:
     ) -> NDArray[np.float32]:
         """Return [sample_count, label_count] logits, with the module in evaluation mode."""
         with disable_attention_fast_path():
-            return self.run_forward(batch, vectors)
+            if not self.uses_user_code:
+                return self.run_forward(batch, vectors)
+            return predict_without_placeholders(batch, lambda part: self.run_forward(part, vectors))
 
     def run_forward(self, batch: SampleBatch, vectors: NDArray[np.float32]) -> NDArray[np.float32]:
         """Do as `predict_logits`, with the caller's setting of the attention fast path."""
@@ -205,26 +249,23 @@ class DenseRunner:
         pooled = PooledVectors(self.spec, batch, vectors, NO_VALUES, self._pooling_buffer)
         self._prepare_module(False, "evaluation")
         if self._compiled is not None:
-            return self._compiled.run_forward(self._state.parameter_arrays, pooled)
+            return self._compiled.run_forward(self.state.parameter_arrays, pooled)
         with report_model_errors("the model"), torch.no_grad():
             outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
         return extract_logits(outputs, self.spec.label_names, batch.sample_count).detach().numpy()
 
     def _train_module(self, pooled: PooledVectors) -> tuple[float, list[DenseGradient]]:
-        parameters, batch = self._state.parameters, pooled.batch
-        versions = [parameter._version for parameter in parameters]
+        parameters, batch = self.state.parameters, pooled.batch
         with torch.enable_grad():
             outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
             loss_sum = backpropagate_loss(outputs, batch, self.spec.label_names, self.loss_function)
-        for index, parameter in enumerate(parameters):
-            if parameter._version != versions[index]:
-                raise build_parameter_write_error(self.layout.tensors[index].name)
+        self.state.check_parameters()
         return loss_sum, [take_gradient(parameter) for parameter in parameters]
 
     def _train_compiled_model(
         self, model: CompiledModel, pooled: PooledVectors
     ) -> tuple[float, list[DenseGradient]]:
-        parameters, batch = self._state.parameter_arrays, pooled.batch
+        parameters, batch = self.state.parameter_arrays, pooled.batch
         with np.errstate(all="ignore"):  # NaN and infinity are reported through the magnitudes.
             logits = model.run_forward(parameters, pooled)
             if self.loss_function is None:
@@ -239,9 +280,12 @@ class DenseRunner:
             return loss_sum, model.run_backward(pooled, logit_gradients)
 
     def _prepare_module(self, is_training: bool, random_stream: str) -> None:
+        if self._has_mode_hooks and not self.module.training:
+            # They may clear a cache of the weights. A worker can miss all steps of an interval.
+            self.module.train()
         if self.module.training != is_training:
             self.module.train(is_training)
-        self._state.load_copies()
+        self.state.load_copies()
         # torch.manual_seed would also visit every accelerator backend, which takes longer.
         seed = xxhash.xxh3_64_intdigest(f"{self.job.seed}/{random_stream}".encode())
         torch.default_generator.manual_seed(seed)
@@ -251,10 +295,3 @@ def take_gradient(parameter: Tensor) -> NDArray[np.float32]:
     """Remove the gradient from `parameter` and return it as a flat array."""
     gradient, parameter.grad = parameter.grad, None
     return NO_VALUES if gradient is None else gradient.to_dense().detach().numpy().ravel()
-
-
-def build_parameter_write_error(name: str) -> InvalidJobError:
-    return InvalidJobError(
-        f"the model writes to parameter {name!r} in its forward pass; only the optimizer may "
-        "change a parameter"
-    )

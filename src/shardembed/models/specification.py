@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from shardembed.config.job import Feature, Job
 from shardembed.errors import InvalidJobError
+from shardembed.models.layout import LengthPattern
 
 
 class FeatureColumns(NamedTuple):
@@ -30,6 +31,7 @@ class ModelSpec:
         self.dense_feature_names = job.data.dense_features
         self.label_names = job.data.label_names
         self.table_names = [table.name for table in job.tables]
+        self.length_pattern: LengthPattern = "independent"  # Of the fixed micro-batches.
         self._feature_indices: dict[str, list[int]] = {}
         for index, feature in enumerate(self.features):
             self._feature_indices.setdefault(feature.name, []).append(index)

@@ -16,6 +16,7 @@ import torch
 
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.models.sources import SourceFile, find_sources, get_top_level_name, is_local_module
+from shardembed.models.thread_limit import limit_thread_count
 
 LIBRARY_DIRECTORIES = (f"{Path(torch.__file__).parent}/", f"{Path(__file__).parents[1]}/")
 
@@ -40,9 +41,13 @@ sys.meta_path.insert(0, model_code_finder)
 
 @contextlib.contextmanager
 def report_model_errors(activity: str) -> Iterator[None]:
-    """Convert an exception in the model to InvalidJobError: a restart would raise it again."""
+    """Convert an exception in the model to InvalidJobError: a restart would raise it again.
+
+    It encloses all calls of the user's code, which it also limits to one thread.
+    """
     try:
-        yield
+        with limit_thread_count():
+            yield
     except (ShardembedError, MemoryError):
         raise
     except Exception as error:

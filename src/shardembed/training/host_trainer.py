@@ -42,7 +42,7 @@ from shardembed.workers.pool import WorkerPool
 
 
 class Activity(NamedTuple):
-    counter: int  # Rises with each finished task.
+    counter: int  # Rises with each finished task, and with the bytes of the replicas' fill.
     waiting_for: str
     task_seconds: float  # The age of the oldest unfinished worker task.
 
@@ -71,6 +71,7 @@ class HostTrainer:
         self._gather = GatherGraph(plan.host_count, plan.control_route)
         self._engine: Engine | None = None
         self._has_replicas = False
+        self._fill_bytes = 0
         self._loader: SampleLoader | None = None
         self._loop: TrainingLoop | None = None
         self._forwarders: list[SampleForwarder] = []
@@ -227,7 +228,10 @@ class HostTrainer:
         waiting_for = loop.waiting_for if loop else self._waiting_for
         if engine is None or engine.has_failed:
             return Activity(0, waiting_for, 0.0)
-        task_count = engine.monitor.get_counters().finished_task_count
+        counters = engine.monitor.get_counters()
+        if not self._has_replicas:  # On a slow link, no task may finish for a long time.
+            self._fill_bytes = counters.received_bytes
+        task_count = counters.finished_task_count + self._fill_bytes
         task_count += self._evaluator.activity_counter
         task_count += self._loader.activity_counter if self._loader else 0
         return Activity(task_count, waiting_for, engine.monitor.get_longest_task_seconds())

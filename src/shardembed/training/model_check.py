@@ -10,7 +10,7 @@ import os
 from multiprocessing.connection import Connection
 
 from shardembed.errors import ShardembedError
-from shardembed.models.description import describe_model
+from shardembed.models.description import apply_description, describe_model
 from shardembed.models.determinism import create_synthetic_input, get_synthetic_sample_count
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss import compute_default_loss
@@ -40,6 +40,7 @@ def describe_model_before_fork(runner: DenseRunner) -> ModelDescription:
     process.join()
     if isinstance(reply, ShardembedError):
         raise reply
+    apply_description(runner, reply)
     # Loads the model's kernels once for all workers.
     batch, vectors = create_synthetic_input(
         runner.spec, get_synthetic_sample_count(runner.job), key=0

@@ -9,6 +9,7 @@ from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.data.listing import Listing, check_same_listing
 from shardembed.errors import InvalidJobError
+from shardembed.models.layout import PROBE_KEY, ModelDescription, describe_constant
 
 
 class JobIdentity(Struct, frozen=True):
@@ -17,11 +18,17 @@ class JobIdentity(Struct, frozen=True):
     model_fingerprint: str
     # Settings that may change between runs, but not between the hosts of one run.
     run_settings: dict[str, str]
+    # The model fingerprint covers only what its fixed samples read. Empty before 0.4.1.
+    constant_hashes: dict[str, str] = {}
 
     def get_fingerprint(self) -> str:
-        return hash_value(
-            (self.arithmetic, self.listing.fingerprint, self.model_fingerprint, self.run_settings)
+        parts = (
+            self.arithmetic,
+            self.listing.fingerprint,
+            self.model_fingerprint,
+            self.run_settings,
         )
+        return hash_value((*parts, self.constant_hashes) if self.constant_hashes else parts)
 
 
 def hash_value(value: object) -> str:
@@ -34,7 +41,7 @@ def describe_plan_settings(job: Job) -> str:
 
 
 def build_identity(
-    job: Job, listing: Listing, eval_listing: Listing, model_fingerprint: str, output: str | None
+    job: Job, listing: Listing, eval_listing: Listing, model: ModelDescription, output: str | None
 ) -> JobIdentity:
     run_settings = {
         "data.max_invalid_rows": format_value(job.data.max_invalid_rows),
@@ -48,13 +55,29 @@ def build_identity(
         "the presence of warm_start": format_value(job.warm_start is not None),
         "--output": redact_text(format_value(output)),
     }
-    return JobIdentity(describe_arithmetic(job), listing, model_fingerprint, run_settings)
+    return JobIdentity(
+        describe_arithmetic(job), listing, model.fingerprint, run_settings, model.constant_hashes
+    )
+
+
+def build_constant_error(path: str) -> InvalidJobError:
+    return InvalidJobError(
+        f"{describe_constant(path)} differs from the one that the job was started with. Restore "
+        "the files and environment variables that the model's code reads, or use a new state "
+        "directory."
+    )
 
 
 def check_resumable(stored: JobIdentity, current: JobIdentity) -> None:
     """Raise InvalidJobError if `current` would train another model than `stored`."""
     check_same_arithmetic(stored.arithmetic, current.arithmetic)
     check_same_listing(stored.listing, current.listing)
+    hashes = current.constant_hashes
+    paths = [
+        path for path, value in stored.constant_hashes.items() if hashes.get(path, value) != value
+    ]
+    if paths and paths != [PROBE_KEY]:
+        raise build_constant_error(paths[0])
     if stored.model_fingerprint != current.model_fingerprint:
         raise InvalidJobError(
             "The dense model computes other bits than the one that the job was started with "
@@ -62,6 +85,11 @@ def check_resumable(stored: JobIdentity, current: JobIdentity) -> None:
             "model code, the PyTorch version or the CPU type differs. For mixed CPU types, set "
             "training.portable_arithmetic = true on all hosts."
         )
+    # The hashes of edited code may have other paths, which the fingerprint has now ruled out.
+    if paths or (
+        stored.constant_hashes and (paths := sorted(stored.constant_hashes.keys() ^ hashes))
+    ):
+        raise build_constant_error(paths[0])
 
 
 def check_same_identity(expected: JobIdentity, current: JobIdentity) -> None:

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from shardembed.checkpoint.format.records import Manifest
 from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.cluster.common.host import PreparedJob
-from shardembed.cluster.common.identity import JobIdentity, check_resumable
+from shardembed.cluster.common.identity import JobIdentity, build_constant_error, check_resumable
 from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
 from shardembed.data.listing import has_fingerprint
@@ -72,17 +72,10 @@ def check_same_definition(stored: DenseLayout, current: DenseLayout) -> None:
 
 
 def check_same_constants(stored: DenseLayout, current: DenseLayout) -> None:
-    """The model fingerprint covers only the elements that its fixed samples read."""
-    stored_arrays, arrays = (
-        each.code.constants.arrays if each.code and each.code.constants else {}
-        for each in (stored, current)
-    )
-    for path, array in arrays.items():
-        if path in stored_arrays and not stored_arrays[path].is_equivalent(array):
-            raise InvalidJobError(
-                f"The constant {path!r} of the model differs from the one that the job was started "
-                "with. Restore the files that model.factory reads, or use a new state directory."
-            )
+    """Compare with a tolerance, for a commit whose `constant_hashes` are absent or do not apply."""
+    stored_constants, constants = (each.code and each.code.constants for each in (stored, current))
+    if stored_constants and constants and (path := stored_constants.find_difference(constants)):
+        raise build_constant_error(path)
 
 
 def check_commit(
@@ -93,11 +86,13 @@ def check_commit(
     stored = replace(stored, arithmetic=get_resumed_arithmetic(stored, job))
     enables_portable = job.training.portable_arithmetic > manifest.job.training.portable_arithmetic
     if enables_portable:
-        stored = replace(stored, model_fingerprint=prepared.identity.model_fingerprint)
-    check_same_constants(manifest.dense_layout, prepared.dense_layout)
+        stored = replace(
+            stored, model_fingerprint=prepared.identity.model_fingerprint, constant_hashes={}
+        )
     check_resumable(stored, prepared.identity)
     if enables_portable:
         check_same_definition(manifest.dense_layout, prepared.dense_layout)
+    check_same_constants(manifest.dense_layout, prepared.dense_layout)
     check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     check_step_count(manifest, job, prepared.step_count)
     baseline = cluster_state.baseline

@@ -31,6 +31,7 @@ MOVED_STATE_BYTES = 6
 DIRECTORY_ENTRY_BYTES = 40
 # Dirty marks and digest terms, per row of each shard.
 BOOKKEEPING_BYTES = 24
+COPY_LIST_BYTES = 32
 # A random fraction of skewed lookups has that fraction to this power of their share of repeats.
 THINNING_EXPONENT = 0.25
 REPEATS_PER_SHARED_ROW = 3
@@ -78,6 +79,7 @@ class ShardLoads(NamedTuple):
     gradient_bytes: FloatArray
     id_bytes: FloatArray
     replica_update_bytes: FloatArray  # Sent to each other host.
+    copy_list_bytes: FloatArray  # The memory of the owner's list of a replicated table's rows.
     block_sum_bytes: FloatArray  # Sent to the owners of the other column blocks together.
     # All traffic between hosts for rows that move. It is spread like the samples.
     relocated_bytes: FloatArray
@@ -243,11 +245,13 @@ def compute_shard_loads(profile: AccessProfile, shapes: ShardShapes, is_packed: 
     fixed_state_width = layout.get_state_width(0)
     state_widths = fixed_state_width + (layout.get_state_width(1) - fixed_state_width) * columns
     value_bytes = shapes.row_counts * 4 * (columns + state_widths)
+    is_replicated = (replicated[:, LOOKUPS] > 0) & (sharded[:, LOOKUPS] == 0)
     return ShardLoads(
         reply_bytes=(bag_requests * pooled + row_requests * weight) * (1 - moving),
         gradient_bytes=gradient_bytes * (1 - moving),
         id_bytes=ID_BYTES * requested_rows + REQUEST_BYTES * request_counts,
         replica_update_bytes=replica_updates * (REPLICA_HEADER_BYTES + bits.replica * columns / 8),
+        copy_list_bytes=COPY_LIST_BYTES * shapes.row_counts * is_replicated,
         block_sum_bytes=block_sum_bytes,
         relocated_bytes=shared_row_bytes + move_bytes + location_bytes,
         shared_row_bytes=shared_row_bytes,

@@ -15,6 +15,7 @@ from shardembed.storage.commit_sizes import (
     SNAPSHOT_STEP_BYTES,
 )
 from shardembed.storage.plan import TablePlan
+from shardembed.storage.replica_sizes import count_broadcast_copies
 
 # The sizes below are fitted to measured runs. See journal/cost-model.md.
 # Per host of the cluster: a connection thread, its records and the search for a plan. Any host can
@@ -29,6 +30,8 @@ PYTORCH_WORKER_BYTES = 48 * 2**20
 # sums and outgoing messages in each host.
 WORKER_PARAMETER_BYTES = 16
 HOST_PARAMETER_BYTES = 106
+# The histograms of an evaluation. HOST_BYTES includes those of one label.
+LABEL_METRIC_BYTES = 24 * 2**20
 # Buffer bytes per byte that a host sends or receives, and per byte of its model input, in a step.
 LINK_BUFFER_FACTOR = 2.2
 RELOCATION_BUFFER_FACTOR = 3.0
@@ -51,15 +54,21 @@ def compute_process_bytes(profile: AccessProfile) -> FloatArray:
     job, parameter_count = profile.job, profile.layouts[-1].row_count * profile.layouts[-1].width
     worker_bytes = WORKER_BYTES + WORKER_PARAMETER_BYTES * parameter_count
     if not profile.has_compiled_model:
-        sample_bytes = sum(4 * each.embedding_dim * (each.max_length or 1) for each in job.features)
+        # Only sequences are padded to `max_length`. A pooled feature is one vector.
+        sample_bytes = sum(
+            4 * each.embedding_dim * ((each.pooling == "none" and each.max_length) or 1)
+            for each in job.features
+        )
         sample_count = min(job.training.micro_batch_size, profile.batch_size)
         worker_bytes += PYTORCH_WORKER_BYTES + ACTIVATION_COPY_COUNT * sample_count * sample_bytes
     thread_counts = np.array([count_decoding_threads(int(n)) for n in profile.worker_counts])
     lookup_rate = sum(table.lookup_rate for table in profile.statistics.tables)
+    has_evaluation = bool(job.data.eval or job.data.eval_fraction)
     return (
         HOST_BYTES
         + COORDINATOR_BYTES * min(profile.host_count, HOSTS_PER_COORDINATOR_HOST)
         + min(READER_BYTES * lookup_rate, MAX_READER_BYTES) * thread_counts
+        + LABEL_METRIC_BYTES * (len(job.data.label_names) - 1) * has_evaluation
         + HOST_PARAMETER_BYTES * parameter_count
         + profile.activation_bytes * profile.sample_shares
         + profile.worker_counts.astype(np.float64) * worker_bytes
@@ -93,12 +102,19 @@ def compute_owner_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> Flo
     row_counts = remote_share * loads.served_row_counts + (1 - remote_share) * loads.lookup_counts
     link_bytes = remote_share * (loads.reply_bytes + loads.gradient_bytes)
     pre_image_bytes = loads.pre_image_bytes * bool(profile.job.commit.pre_images)
-    return LINK_BUFFER_FACTOR * link_bytes + OWNER_INDEX_BYTES * row_counts + pre_image_bytes
+    copy_count = count_broadcast_copies(profile.host_count, profile.allows_grid)
+    replica_bytes = copy_count * loads.replica_update_bytes + loads.copy_list_bytes
+    return (
+        LINK_BUFFER_FACTOR * link_bytes
+        + OWNER_INDEX_BYTES * row_counts
+        + pre_image_bytes
+        + replica_bytes
+    )
 
 
 def compute_requester_buffer_bytes(profile: AccessProfile, loads: ShardLoads) -> FloatArray:
     link_bytes = profile.remote_share * (loads.reply_bytes + loads.gradient_bytes).sum()
-    return profile.sample_shares * (
+    return LINK_BUFFER_FACTOR * loads.replica_update_bytes.sum() + profile.sample_shares * (
         LINK_BUFFER_FACTOR * link_bytes
         + RELOCATION_BUFFER_FACTOR * 2 * loads.relocated_bytes.sum()
         + VECTOR_BUFFER_FACTOR * 4 * (profile.vector_counts @ profile.widths)

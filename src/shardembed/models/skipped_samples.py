@@ -1,0 +1,40 @@
+"""Keeps the placeholders of skipped rows from the user's code. See journal/invalid-rows.md."""
+
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from shardembed.data.batch import SampleBatch
+
+
+def find_placeholders(batch: SampleBatch) -> NDArray[np.bool_]:
+    """Return which samples `create_placeholder` has made: they have the weight -0.0 and no ID."""
+    is_placeholder = np.signbit(batch.sample_weights)
+    if is_placeholder.any():
+        is_placeholder &= ~np.diff(batch.offsets).reshape(-1, batch.sample_count).any(axis=0)
+    return is_placeholder
+
+
+def remove_samples(batch: SampleBatch, is_removed: NDArray[np.bool_]) -> SampleBatch:
+    """The removed samples have no IDs, so the vectors of `batch` are also those of the result."""
+    is_kept = ~is_removed
+    starts = batch.offsets[:-1].reshape(-1, batch.sample_count)[:, is_kept]
+    return batch._replace(
+        labels=batch.labels[is_kept],
+        sample_weights=batch.sample_weights[is_kept],
+        dense=batch.dense[is_kept],
+        offsets=np.append(starts, batch.offsets[-1:]),
+    )
+
+
+def predict_without_placeholders(
+    batch: SampleBatch, predict: Callable[[SampleBatch], NDArray[np.float32]]
+) -> NDArray[np.float32]:
+    """Return the outputs of `predict`, and zeros for the placeholders."""
+    if not (is_placeholder := find_placeholders(batch)).any():
+        return predict(batch)
+    valid_outputs = predict(remove_samples(batch, is_placeholder))
+    outputs = np.zeros((batch.sample_count, valid_outputs.shape[1]), np.float32)
+    outputs[~is_placeholder] = valid_outputs
+    return outputs

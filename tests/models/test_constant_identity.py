@@ -1,0 +1,118 @@
+"""A changed constant is restored or refused: on a load, on a resume and when a host joins."""
+
+import re
+import sys
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+import shardembed
+from shardembed.cluster.common.identity import build_identity, check_same_identity
+from shardembed.cluster.common.resume import check_same_constants
+from shardembed.data.listing import list_dataset
+from shardembed.errors import InvalidJobError
+from shardembed.models.description import describe_model
+from shardembed.models.runner import DenseRunner
+from shardembed.reference.trainer import run_reference
+from tests.support.stateful_models import create_model_job, write_setting
+
+# Only an input that exceeds those of all fixed samples would show the change.
+TRAINED_CAP, LATER_CAP = 10**12, 10**10
+DATACLASS = "@dataclasses.dataclass\nclass Limits:\n    cap: float"
+# The definitions, the constructor, the expression of the cap, and the path in the error.
+CONSTANTS = [
+    ("", "self.cap = read_setting()", "self.cap", "cap"),
+    ("", "self.limit = nn.Hardtanh(0, read_setting())", "self.limit.max_val", "limit.max_val"),
+    ("", "self.cap = np.float32(read_setting())", "float(self.cap)", "cap"),
+    ("", "self.caps = {'a': [1, {'b': read_setting()}]}", "self.caps['a'][1]['b']", "caps"),
+    ("", "self.caps = {read_setting()}", "max(self.caps)", "caps"),
+    (DATACLASS, "self.limits = Limits(read_setting())", "self.limits.cap", "limits"),
+    ("", "self.limits = types.SimpleNamespace(cap=read_setting())", "self.limits.cap", "limits"),
+    ("", "cap = read_setting()\nself.get_cap = lambda: cap", "self.get_cap()", "get_cap"),
+    ("", "self.caps = torch.tensor([1.0, read_setting()])", "self.caps[1]", "caps"),
+    ("CAPS = np.array([1.0, read_setting()])", "", "CAPS[1]", "stateful_ranking:CAPS"),
+    (
+        "CAPS = {'a': read_setting()}\ndef get_cap(): return CAPS['a']",
+        "",
+        "get_cap()",
+        "stateful_ranking:CAPS",
+    ),
+]
+
+
+def change_setting(directory, value):
+    write_setting(directory, value)
+    sys.modules.pop("stateful_ranking")  # As in a new process.
+
+
+def describe_host(job):
+    description, listing = describe_model(DenseRunner(job)), list_dataset(job, "train")
+    return description.layout, build_identity(job, listing, listing, description, None)
+
+
+@pytest.mark.parametrize(("definitions", "constructor", "cap", "path"), CONSTANTS)
+def test_changed_constant_never_changes_a_result(tmp_path, definitions, constructor, cap, path):
+    forward = f"extra = dense[:, 0].clamp(max={cap}) / 1e11\ndense = dense.clamp(-1, 1)"
+    job = create_model_job(tmp_path, constructor, forward, definitions, setting=TRAINED_CAP)
+    run_reference(job, tmp_path / "model")
+    columns = pq.read_table(tmp_path / "eval" / "part-00000.parquet").to_pydict()
+    columns["dense_0"] = [1e11] * len(columns["dense_0"])
+    expected = shardembed.load_model(tmp_path / "model").predict(columns)
+    layout, identity = describe_host(job)
+    change_setting(tmp_path, TRAINED_CAP)
+    check_same_identity(identity, describe_host(job)[1])
+
+    change_setting(tmp_path, LATER_CAP)
+    later_layout, later_identity = describe_host(job)
+    message = re.escape(f"constant {path!r}")
+    with pytest.raises(InvalidJobError, match=message):
+        check_same_identity(identity, later_identity)
+    with pytest.raises(InvalidJobError, match=message):
+        check_same_constants(layout, later_layout)
+    try:
+        scores = shardembed.load_model(tmp_path / "model").predict(columns)
+    except InvalidJobError as error:
+        assert re.search(message, str(error))
+    else:
+        np.testing.assert_array_equal(scores, expected)
+
+
+def test_hosts_compare_every_element_of_a_large_array(tmp_path):
+    constructor = "self.priors = torch.ones(10**6)\nself.priors[-1] += read_setting()"
+    job = create_model_job(tmp_path, constructor, "extra = self.priors[dense[:, 0].long()]")
+    identity = describe_host(job)[1]
+    change_setting(tmp_path, 1e-4)
+    with pytest.raises(InvalidJobError, match="constant 'priors'"):
+        check_same_identity(identity, describe_host(job)[1])
+
+
+def test_hosts_compare_the_constants_of_the_loss(tmp_path):
+    definitions = (
+        "WEIGHTS = torch.tensor([1.0, 1.0, read_setting()])\n"
+        "def compute_loss(outputs, labels):\n"
+        "    errors = (outputs['label'] - labels['label']) ** 2\n"
+        "    return errors * WEIGHTS[labels['label'].clamp(0, 2).long()]"
+    )
+    model = {"factory": None, "name": "mlp", "loss": "stateful_ranking:compute_loss"}
+    job = create_model_job(tmp_path, definitions=definitions, model=model)
+    identity = describe_host(job)[1]
+    change_setting(tmp_path, 5)
+    with pytest.raises(InvalidJobError, match="constant 'stateful_ranking:WEIGHTS'"):
+        check_same_identity(identity, describe_host(job)[1])
+
+
+def test_initial_values_and_statistics_of_a_process_are_no_constants(tmp_path):
+    definitions = "INITIAL = torch.tensor([1.0 + read_setting()])\nCALLS = {'count': 0}\nCACHE = {}"
+    constructor = "self.scale = nn.Parameter(INITIAL.clone())"
+    forward = (
+        "CALLS['count'] += 1\n"
+        "extra = self.scale * CACHE.setdefault(len(dense), torch.ones(len(dense)))"
+    )
+    run_reference(create_model_job(tmp_path, constructor, forward, definitions), tmp_path / "model")
+    columns = pq.read_table(tmp_path / "eval" / "part-00000.parquet")
+    expected = shardembed.load_model(tmp_path / "model").predict(columns)
+    change_setting(tmp_path, 5)
+    np.testing.assert_array_equal(
+        shardembed.load_model(tmp_path / "model").predict(columns), expected
+    )

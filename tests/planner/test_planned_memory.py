@@ -1,0 +1,53 @@
+"""The planned memory follows what a host allocates for the model, replicas and metrics."""
+
+import pytest
+from msgspec.structs import replace
+
+from shardembed.config.job import ModelConfig
+from shardembed.planner.cost.memory import compute_process_bytes
+from tests.support.planning import (
+    SMALL_TABLES,
+    build_access_profile,
+    build_cluster,
+    build_job,
+    change_table,
+    create_checked_plan,
+    draw_statistics,
+)
+
+
+def get_process_bytes(job):
+    profile = build_access_profile(job, draw_statistics(SMALL_TABLES), build_cluster(2))
+    return compute_process_bytes(profile)[0]
+
+
+@pytest.mark.parametrize("pooling", ["sum", "mean", "none"])
+def test_max_length_takes_memory_only_for_padded_sequences(pooling):
+    job = replace(build_job(SMALL_TABLES), model=ModelConfig(factory="ranking:Model"))
+    short, long = (
+        get_process_bytes(change_table(job, 0, pooling=pooling, max_length=length))
+        for length in (1, 1000)
+    )
+    assert long - short > 999 * 4 * 128 * 64 if pooling == "none" else long == short
+
+
+def test_each_evaluated_label_takes_memory_for_its_histograms():
+    job = build_job(SMALL_TABLES)
+    labels = tuple(f"label_{index}" for index in range(101))
+    many = replace(job, data=replace(job.data, label=labels, eval="unused"))
+    # Two accumulators have at least three limbs of 2 MiB per label.
+    assert get_process_bytes(many) - get_process_bytes(job) >= 100 * 12 * 2**20
+
+
+def test_frames_of_trained_replicas_are_planned():
+    job = change_table(build_job(SMALL_TABLES, batch_size=65536), 1, sharding="replicated")
+    trained, frozen = (
+        create_checked_plan(each, draw_statistics(SMALL_TABLES), build_cluster(8)).estimate.hosts
+        for each in (job, change_table(job, 1, frozen=True))
+    )
+    # Every host holds all updated rows of a step until the last has arrived.
+    updated_row_count = sum(
+        a.updated_row_count - b.updated_row_count for a, b in zip(trained, frozen, strict=True)
+    )
+    added_bytes = sum(a.buffer_bytes - b.buffer_bytes for a, b in zip(trained, frozen, strict=True))
+    assert added_bytes > 8 * 2 * updated_row_count * 128 * 3
