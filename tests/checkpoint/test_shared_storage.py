@@ -1,12 +1,15 @@
 import errno
 import secrets
+import types
 
 import pytest
 
 from shardembed.checkpoint.errors import CommitUnavailableError, CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
-from shardembed.checkpoint.object_store import open_store
+from shardembed.checkpoint.object_store import ObjectStore, open_store
 from shardembed.checkpoint.reader import open_commit
+from shardembed.checkpoint.redundancy.retention import read_heads
+from shardembed.data.filesystem import resolve_filesystem
 from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults, read_latest_head
 from tests.support.s3 import start_s3
 
@@ -53,11 +56,27 @@ def test_deleted_object_is_rewritten(tmp_path, url):
         cluster.train()
         store = open_store(url)
         store.delete_file(next(name for name in store.list_files() if "-h1-" in name))
-        cluster.commit()
+        with pytest.raises(CommitWriteError, match="missing or corrupt at commit"):
+            cluster.commit()
+        cluster.begin_generation(range(2))
         assert cluster.needs_commit
         cluster.commit()
         cluster.destroy_hosts(0, 1)
         cluster.begin_generation([2])
+
+
+def test_head_that_is_deleted_while_it_is_read_is_absent(bucket_url):
+    url = f"{bucket_url}/{secrets.token_hex(4)}"
+    filesystem, path = resolve_filesystem(url)
+
+    def open_and_delete(file_path):
+        file = filesystem.open_input_file(file_path)
+        filesystem.delete_file(file_path)
+        return file
+
+    open_store(url).publish_file(name := "00000000-c000001-g1-head", bytes(100))
+    store = ObjectStore(types.SimpleNamespace(open_input_file=open_and_delete), path, url)
+    assert read_heads(store, {name: 100}, None) == []
 
 
 def test_state_directory_is_verified_against_its_url(tmp_path):

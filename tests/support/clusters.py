@@ -111,12 +111,13 @@ class JobHarness:
             *("--output", self.output_directory, "--host-timeout", HOST_TIMEOUT_SECONDS, *options),
         )
 
-    def start_agent(self, name, etcd, min_host_count, *options, job_path=None):
+    def start_agent(self, name, etcd, min_host_count, *options, job_path=None, command_prefix=()):
         return self.start_command(
             *("agent", job_path or self.job_path, "--job-id", JOB_ID, "--name", name),
             *("--etcd", ",".join(etcd.urls), "--address", "127.0.0.1:0", "--workers", 1),
             *("--min-hosts", min_host_count, "--state-dir", self.state_directory / name),
             *("--output", self.output_directory, "--host-timeout", HOST_TIMEOUT_SECONDS, *options),
+            command_prefix=command_prefix,
         )
 
     def read_events(self, event_name, **fields):

@@ -1,8 +1,11 @@
 """The coordinator's side of commits and restores, for one generation."""
 
 import contextlib
+import secrets
 import time
 from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
 
 from shardembed.checkpoint.assignment import (
     PieceIndex,
@@ -30,6 +33,7 @@ from shardembed.checkpoint.format.records import (
     encode_record,
     get_next_sequence,
 )
+from shardembed.checkpoint.histories import is_other_history
 from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
 from shardembed.checkpoint.reader import check_readable, read_manifest
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT, list_candidates
@@ -41,6 +45,7 @@ from shardembed.checkpoint.redundancy.retention import (
     write_head,
 )
 from shardembed.checkpoint.repair import FileRepair
+from shardembed.checkpoint.shared_location import list_absent_files
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
 from shardembed.errors import PeerError
@@ -63,7 +68,8 @@ SPARE_TIMEOUT_SECONDS = 3
 class CommitCoordinator:
     """Only this object has the manifest. Each agent receives the part that concerns it.
 
-    `cancellation` ends its calls.
+    `cancellation` ends its calls. `on_stored` gets each head that has become durable without the
+    metadata store, before any agent reports it.
     """
 
     def __init__(
@@ -73,6 +79,7 @@ class CommitCoordinator:
         inventories: Sequence[Inventory],
         fence: RunFence | None = None,
         cancellation: Cancellation | None = None,
+        on_stored: Callable[[CommitHead], object] = lambda head: None,
     ) -> None:
         """Read the manifest of `head`, and check that all of its files can be read."""
         self.head = head
@@ -81,6 +88,14 @@ class CommitCoordinator:
         self.is_redundant = False
         self._checkpointer = checkpointer
         self._fence = fence
+        self._on_stored = on_stored
+        # False while `commit.url` lacks a file of `head`, which only the next commit puts there.
+        self._is_head_stored = False
+        self._logged_step = max((each.logged_step for each in inventories), default=-1)
+        inventories = [
+            replace(each, files={}) if is_other_history(each.head, head) else each
+            for each in inventories
+        ]
         self._cancellation = cancellation or Cancellation()
         # A superseded run can still write a head, which must then be restorable.
         self._other_generations = fence.other_generations if fence else frozenset()
@@ -196,11 +211,7 @@ class CommitCoordinator:
             segments=tuple(segments),
             cluster_state=cluster_state,
         )
-        shared_sizes = self._checkpointer.list_shared_files()
-        self._check_head_is_latest({SHARED_ADDRESS: shared_sizes})  # Another run may use the URL.
-        for name, size in group_pieces(item.file for item in segments)[SHARED_ADDRESS].items():
-            if shared_sizes.get(name) != size:
-                self._corrupt_files.add(name)
+        self._check_shared_segments(segments)
         head = CommitHead(
             job_id=self._checkpointer.job_id,
             sequence=sequence,
@@ -211,6 +222,7 @@ class CommitCoordinator:
             time=time.time(),
             manifest=self._write_manifest_file(sequence, encode_record(manifest)),
             host_count=len(self._members),
+            history_id=self.head.history_id if self.head else secrets.token_hex(8),
         )
         self._proposal = head, manifest, assignments
         return head
@@ -257,6 +269,22 @@ class CommitCoordinator:
                     f"that commit {sequence} was made; refusing to restore an older state"
                 )
 
+    def _check_shared_segments(self, segments: Sequence[Segment]) -> None:
+        """Raise CommitWriteError unless `commit.url`, if it is set, has all of `segments`."""
+        if (store := self._shared_store) is None:
+            return
+        sizes = self._checkpointer.list_shared_files()
+        self._check_head_is_latest({SHARED_ADDRESS: sizes})  # Another run may use the URL.
+        files = [segment.file for segment in segments]
+        lost = [*filter(self._repair.is_degraded, files), *list_absent_files(store, sizes, files)]
+        if lost:
+            raise CommitWriteError(
+                f"{len(set(lost))} commit files are missing or corrupt at commit.url "
+                f"{store.location}, such as that of {lost[0].pieces[0].address}: "
+                f"{lost[0].pieces[-1].name}. The URL must be the same location on that host and "
+                f"on {self._checkpointer.locations.address}"
+            )
+
     def _write_manifest_file(self, sequence: int, content: bytes) -> StoredFile:
         checkpointer = self._checkpointer
         name = FileName(checkpointer.job_tag, sequence, self._generation, MANIFEST_LABEL)
@@ -268,7 +296,10 @@ class CommitCoordinator:
 
     def _complete_head(self, head: CommitHead, failures: dict[str, str]) -> None:
         """Make `head` as durable as its files, given the agents that could not store it."""
+        self._is_head_stored = False
         if self._shared_store:
+            if any(map(self._repair.is_degraded, self.list_files())):
+                return
             try:
                 write_head(self._shared_store, head)
             except OSError as error:
@@ -281,6 +312,15 @@ class CommitCoordinator:
         ):
             message = f"cannot write the head: {'; '.join(failures.values())}"
             raise CommitWriteError(message, min(self._member_set & failures.keys()))
+        self._on_stored(head)
+        self._is_head_stored = True
+
+    def _is_head_logged(self) -> bool:
+        """A restored head that needs other disks than the members' is not logged a second time."""
+        if self.head is None or not self._is_head_stored:
+            return False
+        is_new = self.head.generation == self._generation or self.head.step > self._logged_step
+        return is_new or self.is_redundant
 
     def _send_views(self, assignments: Sequence[Sequence[Segment]], is_first: bool = False) -> None:
         files = self.list_files()
@@ -305,6 +345,7 @@ class CommitCoordinator:
                 head=self.head,
                 referenced_files=referenced.get(address, {}),
                 allows_deletion=allows_deletion,
+                logs_head=self._is_head_logged(),
                 obsolete_files=frozenset(self._inventories[address].files.keys() - piece_names)
                 if is_first and not allows_deletion
                 else frozenset(),
@@ -319,7 +360,8 @@ class CommitCoordinator:
             )
 
         is_own_head = self.head and self.head.generation not in self._other_generations
-        if self._shared_store and self.head and is_own_head and allows_deletion:
+        allows_shared_deletion = is_own_head and allows_deletion and self._is_head_stored
+        if self._shared_store and self.head and allows_shared_deletion:
             maintainer = self._checkpointer.maintainer
             maintainer.schedule_deletion(self._shared_store, self.head, referenced[SHARED_ADDRESS])
         self._call_agents(VIEW_METHOD, build_view)

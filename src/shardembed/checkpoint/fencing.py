@@ -1,4 +1,4 @@
-"""Fences the earlier `train` runs of a job at `commit.url`. See journal/run-fencing.md.
+"""Fences the earlier runs of a job at `commit.url`. See journal/run-fencing.md.
 
 A run publishes its token before it reads the head, and compares tokens after it has written a head.
 So either the successor restores that head, or its writer neither reports it nor deletes a file.
@@ -6,6 +6,7 @@ So either the successor restores that head, or its writer neither reports it nor
 
 import re
 import secrets
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from shardembed.checkpoint.errors import CommitUnavailableError, RunSupersededError
@@ -39,9 +40,21 @@ def publish_fence(store: ManagedFileStore, job_id: str, token: RunToken, generat
     store.publish_file(name, b"")
 
 
+def create_run_token(fences: Iterable[tuple[RunToken, int]]) -> RunToken:
+    """Return a token that supersedes `fences` once it is published."""
+    return RunToken(max((token.number for token, _ in fences), default=0) + 1, secrets.token_hex(8))
+
+
+def read_fences(store: ManagedFileStore, job_id: str) -> list[tuple[RunToken, int]]:
+    """Like `list_fences`, but raise CommitUnavailableError."""
+    try:
+        return list_fences(store, job_id)
+    except OSError as error:
+        raise CommitUnavailableError(f"cannot list {store.location}: {error}") from error
+
+
 def acquire_run_token(store: ManagedFileStore, job_id: str) -> RunToken:
-    number = max((token.number for token, _ in list_fences(store, job_id)), default=0) + 1
-    token = RunToken(number, secrets.token_hex(8))
+    token = create_run_token(list_fences(store, job_id))
     publish_fence(store, job_id, token, 0)
     return token
 
@@ -68,13 +81,11 @@ class RunFence:
         self._list_other_generations()
 
     def _list_other_generations(self) -> frozenset[int]:
-        try:
-            fences = list_fences(self._store, self._job_id)
-        except OSError as error:
-            raise CommitUnavailableError(f"cannot list {self._store.location}: {error}") from error
+        fences = read_fences(self._store, self._job_id)
         if any(token > self._token for token, _ in fences):
             raise RunSupersededError(
                 f"A later run has resumed the job {self._job_id!r} at commit.url "
-                f"{self._store.location} with another state directory, so this run has ended."
+                f"{self._store.location} with another state directory or etcd cluster, so this "
+                "run has ended. Jobs that share a commit.url need different job IDs."
             )
         return frozenset(generation for token, generation in fences if token != self._token)

@@ -32,6 +32,7 @@ from shardembed.checkpoint.format.records import (
     get_next_sequence,
     select_latest_head,
 )
+from shardembed.checkpoint.histories import archive_history, is_other_history
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
 from shardembed.checkpoint.local_snapshots import (
     SNAPSHOT_ADDRESS,
@@ -47,6 +48,7 @@ from shardembed.checkpoint.redundancy.piece_copier import (
     COPY_METHOD,
     INVENTORY_METHOD,
     CopyRequest,
+    CopyResult,
     PieceCopier,
 )
 from shardembed.checkpoint.redundancy.remote import (
@@ -70,6 +72,7 @@ from shardembed.checkpoint.relocation.slot_assignment import start_reassignment
 from shardembed.checkpoint.relocation.slot_loader import load_commit
 from shardembed.checkpoint.relocation.slot_map import PendingSlotMap, read_own_slot_map
 from shardembed.checkpoint.restore import RetainedState
+from shardembed.checkpoint.shared_location import check_separate_location
 from shardembed.checkpoint.snapshot.buffer_sizes import get_resident_bytes
 from shardembed.checkpoint.snapshot.tracker import RowTracker
 from shardembed.config.job import CommitConfig
@@ -122,9 +125,14 @@ class HostCheckpointer:
         self.job_id = job_id
         self.job_tag = get_job_tag(job_id)
         self.confirmed_head: CommitHead | None = None
+        self.reported_step = self.logged_step = -1  # See `Inventory`.
+        # Gets the head of another history, and the directory that now has its files.
+        self.on_archived: Callable[[CommitHead, Path], object] = lambda head, path: None
         self.cancellation = Cancellation()
         self._directory = CommitDirectory(Path(state_directory) / COMMIT_DIRECTORY_NAME)
         shared_store = open_store(config.url) if config.url else None
+        if shared_store:
+            check_separate_location(shared_store, Path(state_directory))
         self.locations = Locations(server.address, self._directory, shared_store, client)
         self.maintainer = FileMaintainer(self._directory)
         self.local_snapshots = LocalSnapshotStore(Path(state_directory), sharing_host_count)
@@ -145,7 +153,7 @@ class HostCheckpointer:
         self.piece_copier = PieceCopier(
             self.job_tag, self.locations, self.maintainer, self._count_activity
         )
-        register_method(server, COPY_METHOD, CopyRequest, self.piece_copier.handle_request)
+        register_method(server, COPY_METHOD, CopyRequest, self._handle_copy)
         register_method(server, INVENTORY_METHOD, type(None), lambda _: self.get_inventory())
         register_bulk_method(server, FILE_METHOD, FileRequest, self._service.handle_request)
         register_method(server, START_METHOD, GenerationStart, self._handle_start)
@@ -203,6 +211,8 @@ class HostCheckpointer:
             files={name: sizes[name] for name in names},
             corrupt_files=self.maintainer.corrupt_files,
             read_error=read_error,
+            reported_step=max(self.reported_step, self.logged_step),
+            logged_step=self.logged_step,
         )
 
     def list_shared_files(self) -> dict[str, int]:
@@ -217,14 +227,17 @@ class HostCheckpointer:
 
     def find_latest_head(self, inventories: Iterable[Inventory]) -> CommitHead | None:
         """Return the newest head on these agents or at `commit.url`, without the metadata store."""
-        heads = [inventory.head for inventory in inventories]
-        if store := self.locations.shared_store:
-            try:
-                heads += read_heads(store, self.list_shared_files(), self.job_tag)
-            except OSError as error:
-                message = f"cannot read a head at {store.location}: {error}"
-                raise CommitUnavailableError(message) from error
-        return select_latest_head(heads)
+        return select_latest_head([*(each.head for each in inventories), self.read_shared_head()])
+
+    def read_shared_head(self) -> CommitHead | None:
+        """Return the newest head at `commit.url`, if that is set."""
+        if (store := self.locations.shared_store) is None:
+            return None
+        try:
+            return select_latest_head(read_heads(store, self.list_shared_files(), self.job_tag))
+        except OSError as error:
+            message = f"cannot read a head at {store.location}: {error}"
+            raise CommitUnavailableError(message) from error
 
     def restore_shards(
         self,
@@ -571,12 +584,32 @@ class HostCheckpointer:
             self._generation, self._view = start.generation, None
         self._service.set_generation(start.generation)
         self._all_to_all.set_generation(start.generation)
+        own_head = self.get_inventory().head
+        if own_head and is_other_history(own_head, start.head):
+            self._archive_history(own_head)
         with contextlib.suppress(OSError):  # The next confirmed commit deletes them too.
             sequence = get_next_sequence(start.head)
             delete_abandoned_files(self._directory, self.job_tag, sequence, start.generation)
-        had_head = start.head == self.get_inventory().head  # Then a full disk is no obstacle.
+        had_head = start.head == own_head  # Then a full disk is no obstacle.
         result = self._store_head(start.head)
         return DiskResult() if had_head else result
+
+    def _archive_history(self, head: CommitHead) -> None:
+        """Make this host like one with an empty disk, but keep the files of `head`."""
+        self.maintainer.wait_for_deletions()  # They would take later files for obsolete ones.
+        self.maintainer.set_referenced_files({}, True)
+        self.discard_rows()
+        self.confirmed_head = None
+        try:
+            self.on_archived(head, archive_history(self._directory, head))
+        except OSError as error:
+            raise PeerError(f"cannot move the commit files of another history: {error}") from error
+
+    def _handle_copy(self, request: CopyRequest) -> CopyResult:
+        if is_other_history(self.get_inventory().head, request.head):
+            message = f"{self.locations.address} has the commits of another history of this job"
+            return CopyResult(error_message=message)
+        return self.piece_copier.handle_request(request)
 
     def _handle_head(self, head: CommitHead) -> DiskResult:
         self._check_generation(head.generation)
@@ -604,8 +637,9 @@ class HostCheckpointer:
             self.maintainer.schedule_deletion(
                 self._directory, view.head, view.referenced_files, candidates
             )
-            if view.head != self.confirmed_head:
-                self.confirmed_head = view.head
+            previous_head, self.confirmed_head = self.confirmed_head, view.head
+            if view.logs_head and view.head != previous_head:
+                self.logged_step = max(self.logged_step, view.head.step)
                 self._on_confirmed(view.head)
         if committer := self._committer:
             committer.confirm_commit(view)

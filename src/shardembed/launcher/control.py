@@ -83,7 +83,7 @@ def fetch_status(store: MetadataStore, job_id: str, token: str | None) -> JobSta
         except RecoverableError as error:
             phase = "waiting"
             waiting_for = f"unknown, because the coordinator does not answer: {error}"
-    head = state.head
+    head = state.reported_head
     return JobStatus(
         job_id=job_id,
         time=time.time(),
@@ -117,7 +117,7 @@ def stop_job(
     while True:
         revision, state = store.get_revision(), metadata.read_state()
         if (state.outcome and state.outcome != previous_outcome) or not metadata.list_members():
-            return state.head
+            return state.reported_head
         if time.monotonic() >= deadline:
             raise ShardembedError(f"The job {job_id!r} has not stopped after {timeout:g} s.")
         store.wait_for_change(metadata.state_prefix, revision, POLL_SECONDS)

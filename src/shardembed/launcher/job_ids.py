@@ -9,10 +9,11 @@ import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from shardembed.checkpoint.branching import copy_commit
 from shardembed.checkpoint.fencing import RunToken, acquire_run_token
 from shardembed.checkpoint.files import ManagedFileStore
-from shardembed.checkpoint.format.names import get_job_tag
-from shardembed.checkpoint.format.records import CommitHead, select_latest_head
+from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
+from shardembed.checkpoint.format.records import CommitHead, Manifest, select_latest_head
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.reader import (
     ALL_SEQUENCES,
@@ -30,10 +31,13 @@ from shardembed.cluster.common.resume import check_same_warm_start, get_resumed_
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.data.listing import check_same_listing, list_dataset
+from shardembed.data.schedule import StepSchedule
 from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.export.lineage import read_published_index
 from shardembed.outages import is_outage
 
-# The fields are the job's tag, the Unix time of the expiry, and the hash of the state directory.
+# The fields are the job's tag, a Unix time that differs with each renewal, and the hash of the
+# state directory. Clocks may differ, so the time is never compared.
 LEASE_PATTERN = re.compile(r"lease-([0-9a-f]{8})-t([0-9]+)-([0-9a-f]+)")
 LEASE_SECONDS = 12
 LEASE_POLL_SECONDS = 0.5
@@ -50,9 +54,20 @@ def list_latest_heads(stores: list[ManagedFileStore]) -> dict[str, CommitHead]:
     }
 
 
-def find_difference(job: Job, stores: list[ManagedFileStore], head: CommitHead) -> str | None:
-    """Return why `job` trains another model than the job of `head`."""
-    manifest = StoredCommit(stores, head).manifest
+def list_shared_heads(store: ManagedFileStore) -> dict[str, CommitHead]:
+    """Omit the heads that releases up to 0.4.0 stored at a new URL before any of their files."""
+    heads = list_latest_heads([store])
+    names = select_job_files(list_store(store), None).values()
+    job_tags = {name.job_tag for name in names if name.label != HEAD_LABEL}
+    return {
+        job_id: head
+        for job_id, head in heads.items()
+        if head.history_id or get_job_tag(job_id) in job_tags
+    }
+
+
+def find_difference(job: Job, manifest: Manifest) -> str | None:
+    """Return why `job` trains another model than the job of `manifest`."""
     cluster_state = decode_cluster_state(manifest)
     identity = cluster_state.identity
     try:
@@ -68,6 +83,39 @@ def find_difference(job: Job, stores: list[ManagedFileStore], head: CommitHead) 
     except InvalidInputError as error:
         return str(error)
     return None
+
+
+def count_steps(job: Job, manifest: Manifest) -> int:
+    """Return the last step of `job`, which has the input of `manifest`."""
+    return StepSchedule(job, decode_cluster_state(manifest).identity.listing, "train").step_count
+
+
+def has_same_warm_start(job: Job, commit: StoredCommit) -> bool:
+    """Return False if `warm_start.path` now has neither the loaded export nor the job's result."""
+    if job.warm_start is None or (index := read_published_index(job.warm_start.path)) is None:
+        return True
+    cluster_state = decode_cluster_state(commit.manifest)
+    if cluster_state.warm_start_id is None:  # Early releases did not record it.
+        return commit.head.step < count_steps(commit.manifest.job, commit.manifest)
+    own, published = cluster_state.provenance, index.provenance
+    is_result = own and published and own.start_time == published.start_time
+    return bool(index.export_id == cluster_state.warm_start_id or is_result)
+
+
+def find_resumable_commit(job: Job, commits: Iterable[StoredCommit]) -> StoredCommit | None:
+    """Prefer the commit of the same job to that of one that ends at another step."""
+    candidates = [
+        commit
+        for commit in commits
+        if find_difference(job, commit.manifest) is None
+        if commit.head.step <= count_steps(job, commit.manifest)
+        if has_same_warm_start(job, commit)
+    ]
+    return max(candidates, key=lambda c: (has_same_end(job, c.manifest), c.head.step), default=None)
+
+
+def has_same_end(job: Job, manifest: Manifest) -> bool:
+    return count_steps(job, manifest) == count_steps(manifest.job, manifest)
 
 
 def check_heads_exist(store: ManagedFileStore, names: Iterable[str]) -> None:
@@ -92,14 +140,18 @@ def choose_job_id(job: Job, url: str, state_directory: Path, stored_job_id: str 
         return job_id
     with contextlib.closing(CommitPin([shared_store], ALL_SEQUENCES)):  # Other jobs may be running.
         names = list_store(shared_store)  # Before the heads, which another job may be writing.
-        heads = list_latest_heads([shared_store])
+        heads = list_shared_heads(shared_store)
         if job_id is None:
-            for head in sorted(heads.values(), key=lambda head: head.step, reverse=True):
-                if find_difference(job, stores, head) is None:
-                    return head.job_id
+            commit = find_resumable_commit(job, (StoredCommit(stores, h) for h in heads.values()))
+            if commit and has_same_end(job, commit.manifest):
+                return commit.head.job_id
             check_heads_exist(shared_store, names)
-            return f"{LOCAL_JOB_ID}-{secrets.token_hex(6)}"
-        if job_id in heads and (difference := find_difference(job, stores, heads[job_id])):
+            job_id = f"{LOCAL_JOB_ID}-{secrets.token_hex(6)}"
+            if commit:
+                copy_commit(commit, shared_store, job_id)
+        elif job_id in heads and (
+            difference := find_difference(job, StoredCommit(stores, heads[job_id]).manifest)
+        ):
             raise InvalidJobError(
                 f"commit.url {url} has commits with the ID {job_id!r} of {state_directory}, but of "
                 f"other settings or input. Restore those, or use another commit.url. {difference}"
@@ -126,11 +178,14 @@ class JobLease:
         """Raise InvalidJobError if another state directory keeps renewing its lease."""
         thread = threading.Thread(target=self._renew_periodically, name="lease", daemon=True)
         try:
-            self._wait_for_other_leases()
+            expired_names = self._wait_for_other_leases()
             self._renew_lease()
             # Of two runs that start together, at least one sees the lease of the other.
-            if self._list_other_leases():
+            if self._list_other_leases() - expired_names:
                 self._raise_conflict()
+            for name in expired_names:
+                with contextlib.suppress(OSError):  # Another user may own it.
+                    self._store.delete_file(name)
             token = acquire_run_token(self._store, self._job_id)
         except OSError as error:
             raise InvalidJobError(
@@ -150,16 +205,17 @@ class JobLease:
         return [match for match in matches if match and match[1] == self._job_tag]
 
     def _list_other_leases(self) -> set[str]:
-        leases = (lease for lease in self._list_leases() if lease[3] != self._owner)
-        return {lease[0] for lease in leases if int(lease[2]) > time.time()}
+        return {lease[0] for lease in self._list_leases() if lease[3] != self._owner}
 
-    def _wait_for_other_leases(self) -> None:
-        """The lease of a run that was killed expires. That of a live run is renewed."""
+    def _wait_for_other_leases(self) -> set[str]:
+        """Return the leases that were not renewed for LEASE_SECONDS, such as a killed run's."""
         first_names = names = self._list_other_leases()
-        while names:
+        deadline = time.monotonic() + LEASE_SECONDS
+        while names and time.monotonic() < deadline:
             time.sleep(LEASE_POLL_SECONDS)
             if (names := self._list_other_leases()) - first_names:
                 self._raise_conflict()
+        return names
 
     def _raise_conflict(self) -> None:
         raise InvalidJobError(
@@ -174,7 +230,7 @@ class JobLease:
 
     def _delete_leases(self, kept_name: str = "") -> None:
         for lease in self._list_leases():
-            if lease[0] != kept_name and (lease[3] == self._owner or int(lease[2]) < time.time()):
+            if lease[0] != kept_name and lease[3] == self._owner:
                 self._store.delete_file(lease[0])
 
     def _renew_periodically(self) -> None:

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -28,6 +28,9 @@ class Event(Struct, frozen=True, kw_only=True, tag_field="event", tag=get_event_
     """Each direct subclass is one type of line: `StepCommittedEvent` is `step_committed`."""
 
     time: float = msgspec.field(default_factory=time.time)
+
+
+EventType = TypeVar("EventType", bound=Event)
 
 
 class AgentStartedEvent(Event, frozen=True):
@@ -151,6 +154,11 @@ class RowSkippedEvent(Event, frozen=True):
     reason: str
 
 
+class HistoryArchivedEvent(Event, frozen=True):
+    step: int
+    path: str
+
+
 class StepCommittedEvent(Event, frozen=True):
     step: int
     model_digest: str = ""
@@ -227,9 +235,10 @@ class EventLog:
         except OSError as error:
             logger.warning("Cannot append %s to %s: %s", type(event).__name__, self._path, error)
 
-    def read_evaluations(self) -> Iterator[EvaluatedEvent]:
+    def read_events(self, event_type: type[EventType]) -> Iterator[EventType]:
+        name = f'"{get_event_name(event_type.__name__)}"'.encode()
         with contextlib.suppress(OSError), self._path.open("rb") as lines:
             for line in lines:
-                if b'"evaluated"' in line:
+                if name in line:
                     with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-                        yield msgspec.json.decode(line, type=EvaluatedEvent)
+                        yield msgspec.json.decode(line, type=event_type)

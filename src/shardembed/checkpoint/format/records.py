@@ -125,6 +125,8 @@ class CommitHead(Struct, frozen=True, kw_only=True):
     time: float
     manifest: StoredFile
     host_count: Count = 0  # The members that made the commit. 0 before release 0.4.0.
+    # Random for a job's first commit, and inherited. Empty if that was made before release 0.4.1.
+    history_id: str = ""
 
 
 class Inventory(Struct, frozen=True, kw_only=True):
@@ -137,6 +139,9 @@ class Inventory(Struct, frozen=True, kw_only=True):
     files: dict[str, int]  # Sizes by name.
     corrupt_files: frozenset[str]
     read_error: str | None = None  # Why `files` or `head` is incomplete.
+    # The highest step that the agent has seen reported, and that it has logged itself, or -1.
+    reported_step: int = -1
+    logged_step: int = -1
 
 
 class HostCommit(Struct, frozen=True, kw_only=True):
@@ -167,6 +172,7 @@ class HostView(Struct, frozen=True, kw_only=True):
     referenced_files: dict[str, int]  # The size of each of the agent's own pieces.
     # False while a referenced piece has not been found: a host may have it without listing it.
     allows_deletion: bool
+    logs_head: bool = True  # Whether the agent logs `head` as a commit, unless it has done so.
     # In a generation's first view without `allows_deletion`: the files that `head` does not name.
     obsolete_files: frozenset[str] = frozenset()
     # The other fields are empty for an agent that is not a member.
@@ -186,7 +192,15 @@ def get_next_sequence(head: CommitHead | None) -> int:
 
 
 def select_latest_head(heads: Iterable[CommitHead | None]) -> CommitHead | None:
-    return max(filter(None, heads), key=lambda head: (head.sequence, head.generation), default=None)
+    """Sequences order only the heads of one history. Of several, the highest step counts."""
+    histories: dict[str, list[CommitHead]] = {}
+    for head in filter(None, heads):
+        histories.setdefault(head.history_id, []).append(head)
+    latest_heads = (
+        max(history, key=lambda head: (head.sequence, head.generation))
+        for history in histories.values()
+    )
+    return max(latest_heads, key=lambda head: head.step, default=None)
 
 
 def encode_record(record: object) -> bytes:

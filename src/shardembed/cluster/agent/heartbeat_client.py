@@ -11,6 +11,7 @@ import msgspec
 
 from shardembed.cluster.agent.generation_executor import GenerationExecutor
 from shardembed.cluster.agent.heartbeat_relay import HeartbeatRelay
+from shardembed.cluster.agent.location_watcher import LocationWatcher
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import JobIdentity, check_same_identity
 from shardembed.cluster.common.job_metadata import MemberRecord
@@ -43,6 +44,8 @@ class HeartbeatClient:
         self._coordinator: MemberRecord | None = None
         self._heartbeat_due = threading.Event()
         self._has_head = host.checkpointer.get_inventory().head is not None
+        watch_seconds = host.timeouts.get_watch_interval(host.settings.min_host_count)
+        self.location_watcher = LocationWatcher(host.checkpointer.job_tag, watch_seconds)
         self._is_closed = False
         self._relay = HeartbeatRelay(host.clock)
         self._sequences = itertools.count(random.randrange(DIRECT_HEARTBEAT_PERIOD))
@@ -97,6 +100,7 @@ class HeartbeatClient:
     def close(self, timeout: float) -> None:
         with self._lock:
             self._is_closed = True
+        self.location_watcher.close()
         self.follow_coordinator(None)
         if self.executor:
             self.executor.abort(None)
@@ -136,6 +140,7 @@ class HeartbeatClient:
             worker_count=host.settings.worker_count,
             sequence=next(self._sequences),
             has_head=self._has_head,
+            location=self.location_watcher.view,
             fingerprint=prepared.fingerprint if prepared else None,
             description=prepared.description if prepared else None,
             is_leaving=self.is_leaving,
@@ -232,6 +237,8 @@ class HeartbeatClient:
     def _apply_heartbeat_response(self, heartbeat_response: HeartbeatResponse) -> None:
         self.heartbeat_response = heartbeat_response
         self.contact_time = self._host.clock.get_time()
+        checkpointer, step = self._host.checkpointer, heartbeat_response.status.committed_step
+        checkpointer.reported_step = max(checkpointer.reported_step, -1 if step is None else step)
         self._membership.report_heartbeat(is_answered=True, has_lease=heartbeat_response.has_lease)
         standby_ids, agent_id = heartbeat_response.standby_ids, self._host.member.agent_id
         self._membership.is_standby = agent_id in standby_ids

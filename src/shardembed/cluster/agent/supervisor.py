@@ -1,6 +1,7 @@
 """The main loop of an agent. It connects the host, its membership and its coordinator."""
 
 import contextlib
+import functools
 import math
 import threading
 import time
@@ -10,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+from shardembed.cluster.agent.commit_reports import load_reported_commit, report_archive
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
 from shardembed.cluster.agent.watchdog import Watchdog
@@ -78,13 +80,14 @@ class Supervisor:
             Watchdog(host, workers, self._heartbeat_client.is_peer_heard) if workers else None
         )
         self._check: Future[None] | None = None
-        head = host.checkpointer.get_inventory().head
+        commit = load_reported_commit(host)
+        host.checkpointer.on_archived = functools.partial(report_archive, host.events)
         self._status = JobStatus(
             job_id=host.settings.job_id,
             time=0,
-            committed_step=head.step if head else None,
-            commit_time=head.time if head else None,
-            model_digest=head.model_digest if head else None,
+            committed_step=commit.step if commit else None,
+            commit_time=commit.time if commit else None,
+            model_digest=commit.model_digest if commit else None,
         )
         self._progress_event_time = 0.0
         self._store_error = ""
@@ -190,6 +193,10 @@ class Supervisor:
         if outcome := host.retry_storage(lambda: self._find_final_outcome(state, prepared)):
             self._set_outcome(outcome)
         else:
+            # The hosts of `train` share their machine's mounts.
+            store = host.checkpointer.locations.shared_store
+            if store and not host.settings.local_agent_count:
+                host.retry_storage(lambda: self._heartbeat_client.location_watcher.start(store))
             host.prepared = prepared
             self._heartbeat_client.request_heartbeat()
 

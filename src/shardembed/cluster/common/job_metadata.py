@@ -10,12 +10,13 @@ import threading
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from shardembed.checkpoint.fencing import RunToken
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.errors import AbortedError, InvalidJobError, RecoverableError
 from shardembed.faults import reach_fault_point
@@ -65,6 +66,9 @@ class JobState:
     outcome: Outcome | None
     # By record name. 0 for an absent record.
     revisions: dict[str, int]
+    # The latest head that hosts and `commit.url` have stored. Only this one is ever reported.
+    reported_head: CommitHead | None = None
+    run_token: RunToken | None = None  # Of agents at `commit.url`.
 
     @property
     def is_stop_requested(self) -> bool:
@@ -111,12 +115,17 @@ class JobMetadata:
         revisions = dict.fromkeys(("coordinator", "generation", "head", "outcome", "stop"), 0)
         for key, entry in entries.items():
             revisions[key.removeprefix(self.state_prefix)] = entry.revision
+        head = decode_record("head", CommitHead)
+        # Releases up to 0.4.0 name no history, and report the head itself.
+        earlier_head = head if head and not head.history_id else None
         return JobState(
             decode_record("coordinator", MemberRecord),
             decode_record("generation", GenerationRecord),
-            decode_record("head", CommitHead),
+            head,
             decode_record("outcome", Outcome),
             revisions,
+            decode_record("reported_head", CommitHead) or earlier_head,
+            decode_record("run_token", RunToken),
         )
 
     def list_members(self) -> dict[MemberRecord, int]:
@@ -253,9 +262,26 @@ class JobMetadata:
             if self._try_transaction("head", state, ("generation", "head"), {"head": head}):
                 return
 
-    def check_generation(self, generation: GenerationRecord, aborted: threading.Event) -> None:
-        if self._read_settled_state(aborted).generation != generation:
+    def publish_record(
+        self,
+        generation: GenerationRecord,
+        name: Literal["reported_head", "run_token"],
+        record: CommitHead | RunToken,
+        aborted: threading.Event,
+    ) -> None:
+        """Store a record, unless `generation` has been replaced."""
+        while True:
+            state = self.check_generation(generation, aborted)
+            if name in state.revisions and getattr(state, name) == record:
+                return
+            if self._try_transaction(name, state, ("generation",), {name: record}):
+                return
+
+    def check_generation(self, generation: GenerationRecord, aborted: threading.Event) -> JobState:
+        """Return the current records, which must still have `generation`."""
+        if (state := self._read_settled_state(aborted)).generation != generation:
             raise FencedError(f"the metadata store no longer has generation {generation.number}")
+        return state
 
     def publish_outcome(self, coordinator: MemberRecord, outcome: Outcome) -> bool:
         """Make one attempt to end the run. Return whether `outcome` is known to be stored."""
@@ -282,7 +308,7 @@ class JobMetadata:
         operation: str,
         state: JobState,
         compared: tuple[str, ...],
-        puts: Mapping[str, Struct],
+        puts: Mapping[str, object],
         deletes: tuple[str, ...] = (),
     ) -> bool:
         """Like `_transact`, but return False for an unknown outcome: the caller reads again."""
@@ -297,7 +323,7 @@ class JobMetadata:
         operation: str,
         state: JobState,
         compared: tuple[str, ...],
-        puts: Mapping[str, Struct],
+        puts: Mapping[str, object],
         deletes: tuple[str, ...] = (),
         lease: int | None = None,
     ) -> bool:

@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from shardembed.checkpoint.format.records import HostCommit, Segment
+from shardembed.checkpoint.shared_location import LocationView
 from shardembed.cluster.common.commit_interval import CommitHistory
 from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
 from shardembed.config.id_rules import UnrecordedSettings
@@ -41,6 +42,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     sequence: int = 0
     # Whether the state directory had a commit when the agent started.
     has_head: bool = False
+    location: LocationView | None = None  # Of `commit.url`.
     # None while the host cannot train: its workers are starting, or its last generation is stuck.
     fingerprint: str | None = None
     description: HostDescription | None = None

@@ -36,7 +36,7 @@ class StepRecorder:
         self._step_durations = array("f")
         self._start: tuple[float, int] | None = None
         self.evaluations: tuple[EvaluatedEvent, ...] = ()
-        for event in events.read_evaluations():
+        for event in events.read_events(EvaluatedEvent):
             self._retain_evaluation(event)
 
     def record_evaluation(self, event: EvaluatedEvent) -> None:

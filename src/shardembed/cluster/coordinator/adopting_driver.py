@@ -5,7 +5,7 @@ import time
 import msgspec
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
-from shardembed.checkpoint.format.records import get_next_sequence, select_latest_head
+from shardembed.checkpoint.format.records import get_next_sequence
 from shardembed.cluster.common.cluster_state import decode_cluster_state
 from shardembed.cluster.common.job_metadata import FencedError
 from shardembed.cluster.common.messages import Adopt, CommitPart, get_commit_key
@@ -64,13 +64,12 @@ class AdoptingDriver(GenerationDriver):
 
     def _read_commit(self) -> CommitCoordinator:
         """Locate the files of the head on the agents that take part in the generation."""
-        checkpointer, head = self._host.checkpointer, self._state.head
+        stored, head = self._read_records(), self._state.head
         number = self._get_generation().number
         inventories = self._collect_inventories()
-        latest_head = select_latest_head([head, checkpointer.find_latest_head(inventories)])
+        latest_head = self._select_head(stored, inventories)
         if latest_head != head or any(each.generation > number for each in inventories):
             raise FencedError("the hosts have a newer head or generation than the metadata store")
-        if self._fence:
-            self._fence.register_generation(number)
+        self._register_generation(stored, inventories)
         inventories = [each for each in inventories if each.generation == number]
-        return CommitCoordinator(checkpointer, head, inventories, self._fence, self._cancellation)
+        return self._create_commit_coordinator(head, inventories)

@@ -154,6 +154,7 @@ class AgentRegistry:
                 has_failed_disk=member.agent_id in self.failed_disk_ids,
                 straggler=self.stragglers.penalized.get(member.agent_id),
                 waiting_for=heartbeat.waiting_for,
+                location=heartbeat.location,
                 is_backing_off=bool(
                     failure_record and now < failure_record.time + failure_record.backoff_seconds
                 ),

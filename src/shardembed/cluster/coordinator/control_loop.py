@@ -118,7 +118,7 @@ class Coordinator:
         self.is_delivering_outcome = self.has_read_store = False
         self._stragglers = self._state.registry.stragglers = StragglerTracker(stragglers)
         self._straggler_monitor = StragglerMonitor(self._stragglers, host.events)
-        self.status = build_job_status(host, (), None, None, None, "", stragglers)
+        self.status = build_job_status(host, (), None, None, None, "", stragglers, {})
         self._responses = ResponseTable(HeartbeatResponse(status=self.status))
         self._early_repair = EarlyRepair(host)
         self._watcher = StoreWatcher(metadata, self._events.put)
@@ -201,6 +201,7 @@ class Coordinator:
         connected = state.registry.get_heartbeats(
             agent.agent_id for agent in select_connected(observation, policy)
         )
+        self._log_other_locations(observation)
         for agent in select_silent_members(observation, policy):
             state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
         self._early_repair.observe_cluster(observation, policy, connected)
@@ -213,15 +214,20 @@ class Coordinator:
         self.has_read_store = True
 
     def _get_head(self) -> CommitHead | None:
-        """Return the latest head that may be reported, which hosts have fsynced if it is new."""
+        """Return the latest head that may be reported. The store's snapshot may lag behind."""
         monitor, snapshot = self._state.last_monitor, self._state.snapshot
-        heads = [monitor.state.confirmed_head if monitor else None]
-        heads.append(self._host.checkpointer.confirmed_head)
-        # An earlier coordinator may have reported any head that this one has not stored itself.
-        stored_head = snapshot.state.head if snapshot else None
-        if not monitor or stored_head != monitor.state.proposed_head:
-            heads.append(stored_head)
+        heads = [monitor.state.reported_head if monitor else None]
+        heads.append(snapshot.state.reported_head if snapshot else None)
         return select_latest_head(heads)
+
+    def _log_other_locations(self, observation: Observation) -> None:
+        agents = [agent for agent in observation.agents if agent.has_other_location]
+        for agent in agents:
+            if agent.agent_id not in self._state.location_errors:
+                reason = f"{agent.name}: {agent.waiting_for} ({self._host.job.commit.url})"
+                self._host.events.append(WaitingEvent(reason=reason))
+                logger.warning("A host is left out. %s", reason)
+        self._state.location_errors = {agent.agent_id: agent.waiting_for for agent in agents}
 
     def _apply_decision(
         self, decision: decisions.Decision, connected: tuple[Heartbeat, ...], policy: Policy
@@ -430,6 +436,7 @@ class Coordinator:
             self._get_head(),
             waiting_for,
             self._stragglers.list_stragglers(),
+            state.location_errors,
         )
         is_stopping = monitor and monitor.is_stopping
         relay_addresses = assign_relays(connected, member.agent_id)

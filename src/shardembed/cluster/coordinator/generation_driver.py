@@ -9,13 +9,14 @@ from typing import Any
 import msgspec
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
-from shardembed.checkpoint.fencing import RunFence, RunToken
-from shardembed.checkpoint.format.records import CommitHead, Inventory, Manifest, select_latest_head
+from shardembed.checkpoint.fencing import RunFence, RunToken, create_run_token, read_fences
+from shardembed.checkpoint.format.records import CommitHead, Inventory, Manifest
+from shardembed.checkpoint.histories import is_other_history, select_restored_head
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.commit_interval import merge_histories
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import describe_plan_settings
-from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata
+from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata, JobState
 from shardembed.cluster.common.live_state import (
     BeginResult,
     LiveState,
@@ -108,10 +109,6 @@ class GenerationDriver:
         self._state = GenerationState()
         self._is_from_local_snapshot = False
         self._fence: RunFence | None = None
-        if (token := host.settings.run_token) and (
-            store := host.checkpointer.locations.shared_store
-        ):
-            self._fence = RunFence(store, host.settings.job_id, RunToken(*token))
 
     @property
     def _trusts_snapshots(self) -> bool:
@@ -128,6 +125,8 @@ class GenerationDriver:
         commits, live_state = self._begin_generation()
         manifest = commits.manifest
         previous_state = self._load_cluster_state(manifest) if manifest else None
+        if commits.head and commits.head != self._state.head:
+            self._publish_head(commits.head)  # Of another history, which has proved usable.
         if outcome := self._publisher.begin_generation(self._state.head, previous_state):
             return outcome
         self._update_state(deadline=self._publisher.deadline)
@@ -163,7 +162,8 @@ class GenerationDriver:
             # A commit that only records the plan writes no row. A repair first waits for new steps.
             has_steps_left = progress.step < self._host.get_prepared_job().step_count
             defers_repair = not commits.is_redundant and has_steps_left
-            starts_with_commit = self.request.requires_commit or not (is_unchanged or defers_repair)
+            is_complete = is_unchanged and commits.is_redundant
+            starts_with_commit = self.request.requires_commit or not (is_complete or defers_repair)
         self._update_state(requires_commit=starts_with_commit or defers_repair)
         self._start_training(progress, starts_with_commit, results, placement, cluster_state)
         return self._follow_training(commits, cluster_state)
@@ -353,17 +353,20 @@ class GenerationDriver:
             begin = Begin(generation, host.member.address, self.addresses, request.pause_reason)
             results: list[BeginResult] = self._run_command(begin, BeginResult)
             inventories = self._collect_inventories()
-            if self._fence:
-                self._fence.register_generation(generation.number)
+            stored = self._read_records()
+            self._register_generation(stored, inventories)
             # Hosts know only heads and generations that were stored, so a newer one means that
             # the store was emptied or restored from a backup.
-            head = select_latest_head([head, host.checkpointer.find_latest_head(inventories)])
+            head = self._select_head(stored, inventories)
             used_numbers = [head.generation if head else 0, *(i.generation for i in inventories)]
             used_numbers += self._fence.other_generations if self._fence else ()
             min_number, is_recovery = max(used_numbers) + 1, False
             if generation.number >= min_number:
                 break
-        if head and head != self._state.head:
+        known_heads = [self._state.head, *(inventory.head for inventory in inventories)]
+        if any(is_other_history(each, head) for each in known_heads):
+            results = [BeginResult(None, ())] * len(results)  # They may build on another history.
+        elif head and head != self._state.head:
             self._publish_head(head)
         offers = [result.live_state for result in results]
         live_state = None if request.is_full_restore else find_live_state(offers, head)
@@ -373,10 +376,50 @@ class GenerationDriver:
         self._update_state(
             has_live_state=bool(live_state and head and live_state.progress.step > head.step)
         )
-        commits = CommitCoordinator(
-            host.checkpointer, head, inventories, self._fence, self._cancellation
+        return self._create_commit_coordinator(head, inventories), live_state
+
+    def _create_commit_coordinator(
+        self, head: CommitHead | None, inventories: Sequence[Inventory]
+    ) -> CommitCoordinator:
+        checkpointer = self._host.checkpointer
+        return CommitCoordinator(
+            checkpointer, head, inventories, self._fence, self._cancellation, self._report_head
         )
-        return commits, live_state
+
+    def _read_records(self) -> JobState:
+        self._update_state(store_call_time=time.monotonic())
+        state = self._metadata.check_generation(self._get_generation(), self._cancellation.canceled)
+        self._update_state(store_call_time=None)
+        return state
+
+    def _select_head(self, stored: JobState, inventories: Sequence[Inventory]) -> CommitHead | None:
+        shared_head, url = self._host.checkpointer.read_shared_head(), self._host.job.commit.url
+        return select_restored_head(
+            stored.head, stored.reported_head, inventories, shared_head, url or ""
+        )
+
+    def _register_generation(self, stored: JobState, inventories: Sequence[Inventory]) -> None:
+        """Fence other runs at `commit.url`. The run of agents is that of their metadata store."""
+        settings, generation = self._host.settings, self._get_generation()
+        if (store := self._host.checkpointer.locations.shared_store) is None:
+            return
+        token = RunToken(*settings.run_token) if settings.run_token else stored.run_token
+        if not settings.run_token:
+            fences = read_fences(store, settings.job_id)
+            latest_token, latest_number = max(fences, default=(token, 0))
+            # The hosts have been in the generations of a token that a restored store lacks.
+            is_own_run = any(each.generation >= latest_number for each in inventories)
+            is_superseded = token and latest_token and latest_token > token
+            if token is None or (is_superseded and (self.request.is_restart or is_own_run)):
+                self._select_head(stored, inventories)  # A run that is refused fences no other.
+                token = create_run_token(fences)
+                # First in the store, so that a replaced coordinator cannot fence its successor.
+                self._metadata.publish_record(
+                    generation, "run_token", token, self._cancellation.canceled
+                )
+        assert token
+        self._fence = RunFence(store, settings.job_id, token)
+        self._fence.register_generation(generation.number)
 
     def _collect_inventories(self) -> list[Inventory]:
         start_calls, timeouts = self._host.control_rpc.start_calls, self._host.timeouts
@@ -396,6 +439,14 @@ class GenerationDriver:
             self._get_generation(), self._state.head, head, self._cancellation.canceled
         )
         self._update_state(head=head, store_call_time=None)
+
+    def _report_head(self, head: CommitHead) -> None:
+        """Every report of a commit follows this call, and `status` shows only such heads."""
+        self._update_state(store_call_time=time.monotonic())
+        self._metadata.publish_record(
+            self._get_generation(), "reported_head", head, self._cancellation.canceled
+        )
+        self._update_state(reported_head=head, store_call_time=None)
 
     def _commit_snapshots(
         self, commits: CommitCoordinator, cluster_state: ClusterState

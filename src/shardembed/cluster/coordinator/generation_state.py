@@ -31,6 +31,8 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     # The head in the metadata store, and the latest one that the hosts have fsynced.
     head: CommitHead | None = None
     confirmed_head: CommitHead | None = None
+    # The latest one that is also complete at `commit.url`, if that is set.
+    reported_head: CommitHead | None = None
     confirmed_manifest: Manifest | None = None
     # Whether `confirmed_head` has its full redundancy on the members alone.
     is_redundant: bool = False

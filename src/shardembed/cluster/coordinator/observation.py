@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
+from shardembed.checkpoint.shared_location import LocationView
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.common.settings import AgentSettings, Timeouts
 from shardembed.config.job import Job
@@ -51,6 +52,8 @@ class AgentView:
     # Whether it failed a probe and has not been a member since.
     is_unreachable: bool = False
     has_failed_disk: bool = False
+    location: LocationView | None = None
+    has_other_location: bool = False  # Than most hosts, or than the job's commits.
     straggler: Straggler | None = None  # Set while it is penalized.
     waiting_for: str = ""
 

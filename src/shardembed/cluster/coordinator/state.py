@@ -11,6 +11,7 @@ from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.hand_over import HandOver
+from shardembed.cluster.coordinator.locations import exclude_other_locations
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     Observation,
@@ -92,6 +93,8 @@ class CoordinatorState:
     listing_counters: dict[str, int] = field(default_factory=dict)
     waiting_for: str = ""
     logged_wait_reason: str = ""
+    # By agent ID, why a host at another location of `commit.url` is left out.
+    location_errors: dict[str, str] = field(default_factory=dict)
     pause_reason: str = "the coordinator was replaced"
     outcome: Outcome | None = None
     unacknowledged_ids: set[str] = field(default_factory=set)
@@ -132,6 +135,7 @@ class CoordinatorState:
         indices = {disk_id: index for index, disk_id in enumerate(self.committed_disk_ids)}
         indices = indices or self.registry.get_latest_host_indices()
         agents = self.registry.build_views(snapshot.registered_ids, indices, now)
+        agents = exclude_other_locations(agents)
         self._record_progress(agents, now)
         previous = snapshot.state.generation
         return Observation(

@@ -1,0 +1,62 @@
+"""Copies a commit to a new job ID, so that a longer job continues it without replacing it."""
+
+import contextlib
+import functools
+import secrets
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
+from shardembed.checkpoint.files import ManagedFileStore, PieceWriter
+from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_job_tag
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile, encode_record
+from shardembed.checkpoint.reader import StoredCommit, check_readable
+from shardembed.checkpoint.redundancy.retention import select_job_files, write_head
+from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
+from shardembed.errors import RecoverableError
+
+
+def copy_commit(commit: StoredCommit, store: ManagedFileStore, job_id: str) -> None:
+    """Store `commit`, which the caller has pinned, in `store` as the only one of `job_id`."""
+    check_readable(commit.head, commit.files)
+    try:
+        write_copy(commit, store, job_id)
+    except (OSError, RecoverableError) as error:
+        with contextlib.suppress(OSError):
+            for name in select_job_files(store.list_files(), get_job_tag(job_id)):
+                store.delete_file(name)
+        raise CommitUnavailableError(
+            f"cannot copy the commit of the job {commit.head.job_id!r} in {store.location}: {error}"
+        ) from error
+
+
+def write_copy(commit: StoredCommit, store: ManagedFileStore, job_id: str) -> None:
+    def write_file(label: str, append_contents: Callable[[PieceWriter], object]) -> StoredFile:
+        # With sequence 0, the files of an interrupted copy do not show that a commit was made.
+        name = FileName(get_job_tag(job_id), 0, commit.head.generation, label)
+        writer = PieceWriter(store, name.extend_uniquely("1of1"))
+        try:
+            append_contents(writer)
+            writer.finish()
+        except BaseException:
+            writer.discard()
+            raise
+        pieces = (Piece(name.extend_uniquely("full"), ""), Piece(writer.name, SHARED_ADDRESS))
+        return StoredFile(writer.byte_count, writer.hasher.intdigest(), 1, pieces)
+
+    def append_file(file: StoredFile, writer: PieceWriter) -> None:
+        for offset in range(0, file.byte_count, MAX_TRANSFER_BYTES):
+            byte_count = min(MAX_TRANSFER_BYTES, file.byte_count - offset)
+            writer.append(commit.reader.read_valid_range(file, offset, byte_count, lambda _: True))
+        if writer.hasher.intdigest() != file.checksum:
+            raise CorruptFileError(f"{file.name} does not match the checksum in the manifest")
+
+    segments = []
+    for segment in commit.manifest.segments:
+        file = write_file(f"h{segment.host_index}", functools.partial(append_file, segment.file))
+        segments.append(replace(segment, file=file, slot_map=None))  # It has the earlier names.
+    content = encode_record(replace(commit.manifest, segments=tuple(segments)))
+    manifest = write_file(MANIFEST_LABEL, lambda writer: writer.append(content))
+    history_id = secrets.token_hex(8)
+    write_head(store, replace(commit.head, job_id=job_id, manifest=manifest, history_id=history_id))

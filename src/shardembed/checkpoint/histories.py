@@ -1,0 +1,79 @@
+"""Keeps apart the commits of runs that did not know each other. See journal/commit-histories.md.
+
+A history is a sequence of commits, each of which continues the previous one. A job gets a second
+one if it starts, or resumes an old commit, while no copy of its latest head is reachable.
+"""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+
+from shardembed.checkpoint.directory import CommitDirectory, sync_directory
+from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
+from shardembed.checkpoint.format.records import CommitHead, Inventory, select_latest_head
+from shardembed.checkpoint.redundancy.retention import select_job_files
+from shardembed.errors import InvalidJobError
+from shardembed.system.durability import create_directory
+
+
+def is_other_history(other: CommitHead | None, head: CommitHead | None) -> bool:
+    """Return whether `other` is known to be neither a predecessor nor a successor of `head`."""
+    if other is None or head is None:
+        return False
+    # Two histories that continue one commit have its ID. Within one, steps never decrease.
+    is_later = (other.sequence, other.generation) > (head.sequence, head.generation)
+    return other.history_id != head.history_id or (is_later and other.step < head.step)
+
+
+def select_restored_head(
+    stored_head: CommitHead | None,
+    reported_head: CommitHead | None,
+    inventories: Sequence[Inventory],
+    shared_head: CommitHead | None,
+    url: str = "",
+) -> CommitHead | None:
+    """Return the head from which the next generation starts, which has every reported step.
+
+    The first two heads are those of the metadata store. `shared_head` is the latest one at `url`.
+    """
+    reports = {f"the agent at {each.address}": each.reported_step for each in inventories}
+    for source, known_head in (("the metadata store", reported_head), (url, shared_head)):
+        reports[source] = known_head.step if known_head else -1
+    source, reported_step = max(reports.items(), key=lambda item: item[1])
+    own_heads = list(filter(None, [stored_head, *(each.head for each in inventories)]))
+    head = select_latest_head(
+        each for each in (*own_heads, shared_head) if each and each.step >= reported_step
+    )
+    if head is None and reported_step > 0:
+        raise CommitUnavailableError(
+            f"{source} has seen step {reported_step} reported as committed, but no reachable host "
+            "has the head of that commit. Bring back a host that has it. To give up that commit, "
+            "stop that agent and delete its state directory"
+        )
+    if head and shared_head:
+        is_unrelated = own_heads and all(each.history_id != head.history_id for each in own_heads)
+        if is_unrelated or is_other_history(shared_head, head):
+            raise InvalidJobError(
+                f"commit.url {url} has step {shared_head.step} of another run with the job ID "
+                f"{head.job_id!r}, while the hosts or the metadata store have step "
+                f"{max(each.step for each in own_heads)}. Neither continues the other. Use another "
+                "commit.url or, to resume the run at this one, new state directories and no "
+                "earlier metadata."
+            )
+    return head
+
+
+def archive_history(directory: CommitDirectory, head: CommitHead) -> Path:
+    """Move the job's files, whose latest head is `head`, to a subdirectory that no agent reads."""
+    target = directory.path / f"history-{head.history_id}-c{head.sequence}-g{head.generation}"
+    create_directory(target, sync_directory)
+    names = select_job_files(directory.list_files(), get_job_tag(head.job_id))
+    # The heads go last, so that the next generation completes an interrupted move.
+    for is_head in (False, True):
+        for name in sorted(names):
+            if (names[name].label == HEAD_LABEL) == is_head:
+                os.rename(directory.path / name, target / name)
+        sync_directory(target)
+        sync_directory(directory.path)
+    return target

@@ -1,0 +1,89 @@
+"""Checks of what `commit.url` has, and of where it is. The setting alone proves neither."""
+
+import contextlib
+import os
+import re
+import secrets
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+from msgspec import Struct
+
+from shardembed.checkpoint.directory import CommitDirectory
+from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
+from shardembed.checkpoint.files import ManagedFileStore
+from shardembed.checkpoint.format.names import HEAD_LABEL
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
+from shardembed.checkpoint.redundancy.retention import select_job_files
+from shardembed.checkpoint.redundancy.stripes import get_piece_size
+from shardembed.errors import InvalidJobError
+from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME, SNAPSHOT_DIRECTORY_NAME
+
+MARKER_PATTERN = re.compile(r"location-[0-9a-f]{16}")
+
+
+class LocationView(Struct, frozen=True):
+    """What one host sees at `commit.url`. Hosts at the same location have a marker in common."""
+
+    marker_names: frozenset[str]
+    has_head: bool  # Of this job.
+
+
+def read_location(store: ManagedFileStore, job_tag: str) -> LocationView:
+    """Of two hosts that create a marker at the same time, at least one lists that of the other."""
+    if not any(map(MARKER_PATTERN.fullmatch, names := store.list_files())):
+        store.publish_file(f"location-{secrets.token_hex(8)}", b"")
+        names = store.list_files()
+    return LocationView(
+        frozenset(filter(MARKER_PATTERN.fullmatch, names)),
+        any(name.label == HEAD_LABEL for name in select_job_files(names, job_tag).values()),
+    )
+
+
+def has_file(store: ManagedFileStore, name: str, size: int) -> bool:
+    """Open the file by name. An NFS client may list a directory from its cache."""
+    try:
+        store.read_range(name, size, 0)
+    except (FileNotFoundError, CorruptFileError):
+        return False
+    return True
+
+
+def list_absent_files(
+    store: ManagedFileStore, sizes: Mapping[str, int], files: Iterable[StoredFile]
+) -> list[StoredFile]:
+    """Return those of `files` that lack a complete piece in `store`, whose listing is `sizes`."""
+
+    def is_present(file: StoredFile) -> bool:
+        return any(
+            sizes.get(piece.name) == (size := get_piece_size(file, index))
+            or has_file(store, piece.name, size)
+            for index, piece in enumerate(file.pieces)
+            if SHARED_ADDRESS in piece.addresses
+        )
+
+    try:
+        return [file for file in files if not is_present(file)]
+    except OSError as error:
+        raise CommitUnavailableError(f"cannot read from {store.location}: {error}") from error
+
+
+def is_same_directory(first: Path, second: Path) -> bool:
+    """Follow links and bind mounts, also if the directories have yet to be created."""
+    first, second = Path(os.path.realpath(first)), Path(os.path.realpath(second))
+    with contextlib.suppress(OSError):
+        return first.samefile(second)
+    return first.name == second.name and (
+        first == second or is_same_directory(first.parent, second.parent)
+    )
+
+
+def check_separate_location(store: ManagedFileStore, state_directory: Path) -> None:
+    """The deletions of two locations in one directory would each remove the other's pieces."""
+    for name in (COMMIT_DIRECTORY_NAME, SNAPSHOT_DIRECTORY_NAME):
+        own_path = state_directory / name
+        if isinstance(store, CommitDirectory) and is_same_directory(store.path, own_path):
+            raise InvalidJobError(
+                f"commit.url {store.location} is the directory {name!r} of the state directory "
+                f"{state_directory}, in which this host deletes files. Use another directory."
+            )

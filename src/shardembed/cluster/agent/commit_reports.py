@@ -1,0 +1,40 @@
+"""What an agent knows and says about the commits that its state directory had at its start."""
+
+import logging
+from pathlib import Path
+
+from shardembed.checkpoint.format.records import CommitHead
+from shardembed.cluster.common.host import Host
+from shardembed.telemetry.events import EventLog, HistoryArchivedEvent, StepCommittedEvent
+from shardembed.telemetry.status import read_latest_status
+
+logger = logging.getLogger(__name__)
+
+
+def load_reported_commit(host: Host) -> StepCommittedEvent | None:
+    """Tell the checkpointer what earlier agents here saw reported. Return their last commit.
+
+    The directory's head is stored before it is reported, so it proves no report.
+    """
+    checkpointer = host.checkpointer
+    if (head := checkpointer.get_inventory().head) is None:
+        # A spare that arrived during a generation has only the job's status.
+        status = read_latest_status([host.directory])
+        if status and status.committed_step is not None:
+            checkpointer.reported_step = status.committed_step
+        return None
+    event = max(host.events.read_events(StepCommittedEvent), key=lambda e: e.step, default=None)
+    if event and event.step > head.step:  # In a copy of a running job's directory.
+        event = StepCommittedEvent(head.step, head.model_digest, time=head.time)
+    checkpointer.logged_step = event.step if event else -1
+    return event
+
+
+def report_archive(events: EventLog, head: CommitHead, path: Path) -> None:
+    events.append(HistoryArchivedEvent(step=head.step, path=str(path)))
+    logger.warning(
+        "The state directory had step %d of another run of this job, and the job continues from a "
+        "commit with at least as many steps. The unused files are now in %s.",
+        head.step,
+        path,
+    )
