@@ -135,7 +135,9 @@ class HostCheckpointer:
             check_separate_location(shared_store, Path(state_directory))
         self.locations = Locations(server.address, self._directory, shared_store, client)
         self.maintainer = FileMaintainer(self._directory)
-        self.local_snapshots = LocalSnapshotStore(Path(state_directory), sharing_host_count)
+        self.local_snapshots = LocalSnapshotStore(
+            Path(state_directory), self.job_tag, sharing_host_count
+        )
         self._buffer_fraction = config.buffer_fraction
         self._max_stripe_count = 1 if config.redundancy == "copies" else MAX_DATA_STRIPE_COUNT
         self._on_confirmed = on_confirmed

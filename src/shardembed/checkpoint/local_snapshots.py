@@ -6,6 +6,7 @@ them, and otherwise loads the commit.
 """
 
 import contextlib
+import re
 import secrets
 import shutil
 import threading
@@ -30,6 +31,7 @@ from shardembed.checkpoint.format.records import (
     get_next_sequence,
 )
 from shardembed.checkpoint.redundancy.blocks import BlockStream
+from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.checkpoint.redundancy.writer import PieceSender, get_block_bytes
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSample
@@ -42,6 +44,8 @@ from shardembed.system.durability import create_directory
 SNAPSHOT_ADDRESS = "local snapshots"
 RECORD_SUFFIX = ".record"
 ATTEMPT_SUFFIX = ".attempt"
+# Records, also those that are being written, and attempts. A segment has the name of a commit file.
+MARKER_PATTERN = re.compile(r"g[0-9]+-s[0-9]+\.record(\.[0-9a-f]{8}\.tmp)?|[0-9a-f]{8}\.attempt")
 # A snapshot whose restores keep failing, for example for lack of memory, must not block the job.
 MAX_ATTEMPT_COUNT = 3
 # The free space that a snapshot and a commit need, relative to the unpacked size of their rows. A
@@ -98,9 +102,10 @@ class LocalSnapshotStore:
     `sharing_host_count` agents have their state directories on this disk.
     """
 
-    def __init__(self, state_directory: Path, sharing_host_count: int = 1) -> None:
+    def __init__(self, state_directory: Path, job_tag: str, sharing_host_count: int = 1) -> None:
         self.directory = CommitDirectory(state_directory / SNAPSHOT_DIRECTORY_NAME)
         self.activity_counter = 0  # Rises with each block that is written.
+        self._job_tag = job_tag
         self._sharing_host_count = sharing_host_count
         self._lock = threading.Lock()
         self._deleter = ThreadPoolExecutor(1, "snapshot-delete")
@@ -112,8 +117,14 @@ class LocalSnapshotStore:
         return next(reversed(self._snapshots), None)
 
     def list_files(self) -> dict[str, int]:
+        """Return the sizes of this job's files. The directory may also have the user's."""
         with contextlib.suppress(OSError):
-            return self.directory.list_files()
+            sizes = self.directory.list_files()
+            names = [
+                *select_job_files(sizes, self._job_tag),
+                *filter(MARKER_PATTERN.fullmatch, sizes),
+            ]
+            return {name: sizes[name] for name in names}
         return {}
 
     def list_snapshots(self) -> list[LocalSnapshot]:
