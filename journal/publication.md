@@ -18,19 +18,23 @@ many tests and fine-tuning pipelines use, would count as finished. For the same 
 only if the export is in the job's output, or replaced its own warm start. Refusing any file that an
 ancestor has trained on was rejected, because sliding windows do that every night.
 
-Known gap: a retry with one late file, or with another learning rate, is a new job.
+A retry with another learning rate is a new job: it cannot be told from a second stage. One with
+[a late file](bug-retry-with-late-file-trains-twice.md) is refused. A job without steps is a retry only of
+the published export; matching older ancestors made a return to earlier code publish nothing.
 
 ## Ancestors
 
 The commit of step 0 stores the digests of the warm start and its ancestors, so the check needs no
-access to the warm start later. It runs before the parts are written and again just before the rename,
-because a large export takes minutes. A rollback between that check and the rename is not seen.
+access to the warm start later. It runs before the parts are written, and again on the state that the
+swap replaces.
 
 The search for a withdrawn ancestor ends at the first one that the published model shares. Otherwise one
 forced `shardembed export` of a descendant would block every later night. A commit of 0.3.0 has no
-ancestors, so a job that is upgraded in the middle of a night is not checked.
+ancestors, so they are looked up at its resume, if the warm start's location still has that export.
 
-## The history
+## The history in 0.4.0
+
+Since 0.4.1 the first option is in use: see [compare-and-swap](#compare-and-swap).
 
 | Option | Outcome |
 |---|---|
@@ -48,11 +52,64 @@ both. Such a model gets a marker for its digest and definition.
 Three exports are kept, so that two bad nights leave a good one. Deleting the oldest before writing would
 keep the peak at 0.3.0's three copies, but a failing export would then cost a good one.
 
+## Compare-and-swap
+
+0.4.0 replaced `model.json` blindly, and spread the output's state over links and markers. Tests found 17
+races and faults in that. Now `model.json` holds the whole state, and is replaced only if it is unchanged.
+
+| Question | Options | Choice |
+|---|---|---|
+| A directory | `flock` blocks behind a paused process, and is local to one machine on some shared file systems | Each writer writes a pending file, deletes those of the others, compares and renames. Two writers can defeat each other, so they retry after a random delay, 20 times |
+| S3 | The API reference gives 412 for a false condition, and 409 for a concurrent write. On SeaweedFS 4.18, exactly one of 8 concurrent `If-Match` writes won in each of 60 rounds. Amazon S3 itself was not tested | `PutObject` with `If-Match`, or `If-None-Match` for the first export |
+| An S3-compatible store without conditions | Comparing first leaves the races of delayed and repeated requests | Refused before training, by a probe |
+| Other URL schemes | Arrow has no conditional write | The protocol of a directory. It is only as atomic as their rename, and untested |
+| Recurring content | A rollback published stored bytes, so an old ETag could become valid again | Each version has a random change ID. The last 32 also tell a writer whether its lost request was applied |
+
+A rollback now rewrites one key of the index as plain JSON, so indexes of earlier releases stay as they are.
+The `index.previous` files and markers are still written. They give the state if `model.json` has no record,
+or was deleted. A job of 0.4.0 that writes to the same output compares nothing, and deletes running attempts.
+
+Costs: on S3, three more requests at the start of each agent, and several more reads of `model.json` for each
+publication. The index grows by about 60 bytes for each of the last 400 results, and 11 for each training file.
+
+Two models with equal weights shared a marker, so `rollback --to` one of them restored both. Each withdrawn
+model now has a marker of its own too.
+
+## Abandoned attempts
+
+Safety never depends on knowing whether an attempt is alive: the tombstones make a deleted attempt fail. But
+deleting every other attempt let two jobs starve each other. Letting only newer jobs delete still fails a
+running older one. A timeout alone keeps a killed attempt's space from the immediate retry. So an empty file
+names the owner, which needs no space on a full disk, and three rules end an attempt: a later generation of
+its job, an exited process on the same machine, and 10 minutes without a write by the storage's own clock.
+An attempt that is killed on another machine therefore holds its space for those 10 minutes.
+
+A completion of a multipart upload whose reply is lost is repeated by the client. SeaweedFS accepts that. For
+a store that answers NoSuchUpload, a token in the object's metadata tells whether the first one was applied.
+
+## Identity
+
+A model is its digest and a hash of its code, constants, dense layout and all settings but a list of those
+that act only through the weights. Taking one model for two costs a kept export's slot, and the opposite
+deletes a good export, so the hash errs towards difference. It includes the probes of a user's model, which can
+differ between CPU types. A withdrawn model is therefore also marked by its digest alone, unless a remaining
+export has the same one. Only in that case can a rerun on other CPUs publish it again.
+
+## The order of jobs
+
+Two jobs that start from the same export can be ordered only by clocks, unless each writes to the output at its
+start. All others are ordered by what they saw: a job's order is its start time, raised above that of its warm
+start and of the output's model. A plain counter was rejected, because a job that starts without an output
+would sort before all others. The output also records its last 400 results, so a rerun needs no clock.
+
+Jobs without a warm start are not withheld for starting earlier, because a weekly retraining overlaps the
+nightly jobs. A job that is given more steps or another deadline after a rollback publishes its new result.
+
 ## A full output
 
 A host deletes its own parts after a write error. Deleting the whole attempt's files was rejected: the
 other hosts would report missing files first, and hide the cause. Their parts, and those of killed hosts,
-are deleted before the next attempt, by the tombstone protocol. That step deletes nothing if `model.json`
+are deleted before the next attempt, if they are [abandoned](#abandoned-attempts). That step deletes nothing if `model.json`
 is damaged. No retry within the run can then free more, so it ends at once with status 75.
 
 ## Deadlines

@@ -87,8 +87,8 @@ def draw_regions(layouts, rng):
     return regions
 
 
-def write_host_parts(url, values, rng, host_count=3):
-    attempt_id, regions = create_attempt_id(), draw_regions(values.layouts, rng)
+def write_host_parts(url, values, rng, host_count=3, attempt_id=None):
+    attempt_id, regions = attempt_id or create_attempt_id(), draw_regions(values.layouts, rng)
     owners = rng.integers(host_count, size=len(regions))
     parts = []
     for host_index in range(host_count):

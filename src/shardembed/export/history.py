@@ -17,7 +17,12 @@ from shardembed.export.index import (
     PublishedResult,
     StoredExport,
 )
-from shardembed.export.model_identity import ModelIdentity, get_legacy_marker_name, identify_export
+from shardembed.export.model_identity import (
+    ModelIdentity,
+    get_job_marker_name,
+    get_legacy_marker_name,
+    identify_export,
+)
 
 PREVIOUS_SUFFIX = "index.previous"
 WITHDRAWN_SUFFIX = "index.withdrawn"
@@ -127,6 +132,8 @@ def rebuild_publication(
         if marker_names & {weights_marker, definition_marker, legacy_marker}:
             withdrawn_ids.add(index.export_id)
             marker_names.add(definition_marker)
+            if legacy_marker in marker_names and index.provenance:
+                marker_names.add(get_job_marker_name(index.model_digest, index.provenance))
     if published:
         # After an interrupted rollback, or two of release 0.3.0, the published model has a marker.
         marker_names -= set(identify_export(published).get_marker_names())

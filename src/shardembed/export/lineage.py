@@ -9,12 +9,13 @@ import msgspec
 
 from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
-from shardembed.errors import InvalidJobError, ShardembedError
+from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import OutputState, read_index_copies, read_output_state
 from shardembed.export.index import INDEX_FILE_NAME, ExportIndex, InvalidExportError
 from shardembed.export.model_identity import (
     ModelIdentity,
+    get_job_marker_name,
     get_legacy_marker_name,
     get_marker_name,
     hash_definition,
@@ -72,6 +73,12 @@ def add_predecessors(
         if index and index.provenance:
             provenance = provenance.order_after(index.provenance)
     return provenance.add_ancestors(list_lineage(warm_start) if warm_start else ())
+
+
+def check_warm_start_unchanged(job: Job, index: ExportIndex | None) -> None:
+    """After a failed load of `index`, raise RecoverableError if a publication has replaced it."""
+    if job.warm_start and read_published_index(job.warm_start.path) != index:
+        raise RecoverableError("warm_start.path was replaced while the job read it.")
 
 
 def recover_ancestors(job: Job, warm_start_id: str | None) -> tuple[Ancestor, ...]:
@@ -163,7 +170,8 @@ def find_earlier_result(
 
 
 def get_creation_time(index: ExportIndex) -> float:
-    return datetime.datetime.fromisoformat(index.created_at).timestamp()
+    created_time = datetime.datetime.fromisoformat(index.created_at).timestamp()  # Whole seconds.
+    return max(created_time, index.provenance.start_time if index.provenance else 0.0)
 
 
 def format_refusal(url: str, is_withdrawn: bool) -> str:
@@ -223,6 +231,7 @@ def describe_outdated_result(
     digests = [each.model_digest for each in publication.results if each.result_key == result_key]
     marker_names = (
         get_legacy_marker_name(digest, job, dense_layout),
+        get_job_marker_name(digest, provenance),
         *map(get_marker_name, digests),
     )
     if state.is_withdrawn(identity) or set(marker_names) & set(publication.marker_names):

@@ -8,7 +8,7 @@ from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_exported_job
 from shardembed.export.index import ExportIndex, compute_checksum
-from shardembed.export.provenance import hash_document
+from shardembed.export.provenance import Provenance, hash_document
 from shardembed.models.layout import DenseLayout
 
 # These change a score only through the weights. Every other setting counts, so a new one is safe.
@@ -64,6 +64,11 @@ def identify_model(digest: str, job: Job, dense_layout: DenseLayout) -> ModelIde
 
 def identify_export(index: ExportIndex) -> ModelIdentity:
     return identify_model(index.model_digest, index.job, index.dense_layout)
+
+
+def get_job_marker_name(digest: str, provenance: Provenance) -> str:
+    """For a model that 0.4.0 withdrew. Its rerun records more constants than that release did."""
+    return get_marker_name(f"{digest}/job/{provenance.training_hash}")
 
 
 def get_legacy_marker_name(digest: str, job: Job, dense_layout: DenseLayout) -> str:

@@ -112,19 +112,16 @@ def register_attempt(
 
     Enter it before the first `write_part`, in the process that calls `publish_export`.
     """
+    # A coordinator must not wait for the output after a fault. Its next generation supersedes it.
+    cleanup_errors = () if owner else (BaseException,)
     owner = owner or create_owner()
     name = owner.get_file_name(compute_export_id(attempt_id))
-    with (
-        translate_write_errors(output_url),
-        contextlib.ExitStack() as stack,
-    ):
-        directory = ExportDirectory(output_url)
-        directory.create()
-        stack.enter_context(delete_on_error(directory, [name]))
-        directory.write_file(name, b"")
-        delete_unused_exports(directory, owner, on_progress=on_progress)
-        cleanup = stack.pop_all()
-    with cleanup:
+    directory = ExportDirectory(output_url)
+    with delete_on_error(directory, [name], cleanup_errors):
+        with translate_write_errors(output_url):
+            directory.create()
+            directory.write_file(name, b"")
+            delete_unused_exports(directory, owner, on_progress=on_progress)
         yield
     with contextlib.suppress(OSError):  # The file only delays the deletion of its export.
         directory.delete(name)
@@ -134,7 +131,7 @@ def register_attempt(
 def delete_on_error(
     directory: ExportDirectory,
     prefixes: list[str],
-    error_types: tuple[type[BaseException], ...] = (BaseException,),
+    error_types: tuple[type[BaseException], ...],
 ) -> Iterator[None]:
     """`prefixes` selects the files to delete. It may grow until the context ends."""
     try:

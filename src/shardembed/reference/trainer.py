@@ -35,8 +35,12 @@ from shardembed.data.schedule import StepSchedule
 from shardembed.errors import QualityGateError
 from shardembed.export.baseline import build_baseline
 from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
-from shardembed.export.index import ExportIndex
-from shardembed.export.lineage import add_predecessors, find_earlier_result
+from shardembed.export.index import ExportIndex, InvalidExportError
+from shardembed.export.lineage import (
+    add_predecessors,
+    check_warm_start_unchanged,
+    find_earlier_result,
+)
 from shardembed.export.model import isolate_torch_state
 from shardembed.export.provenance import Provenance, build_provenance
 from shardembed.export.publication import Precondition
@@ -124,7 +128,11 @@ class ReferenceTrainer:
         self.warm_start_index: ExportIndex | None = None
         if job.warm_start is not None:
             self.warm_start_index = index = read_warm_start_index(job)
-            self._load_warm_start(WarmStart(job, self.layouts, dense_layout, index))
+            try:
+                self._load_warm_start(WarmStart(job, self.layouts, dense_layout, index))
+            except InvalidExportError:
+                check_warm_start_unchanged(job, index)
+                raise
         self.runner.bind_values(self.dense_values)
 
     def run_step(self, batch: SampleBatch) -> None:

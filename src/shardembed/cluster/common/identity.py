@@ -45,6 +45,7 @@ def build_identity(
 ) -> JobIdentity:
     run_settings = {
         "data.max_invalid_rows": format_value(job.data.max_invalid_rows),
+        "model.raw_outputs": format_value(job.model.raw_outputs),
         "training.epochs": format_value(job.training.epochs),
         "training.max_steps": format_value(job.training.max_steps),
         "[commit]": redact_text(format_value(job.commit)),

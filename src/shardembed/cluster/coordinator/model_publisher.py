@@ -26,7 +26,7 @@ from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.config.deadline import Deadline, check_deadline
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.overlap import check_held_out
-from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.attempts import create_owner
 from shardembed.export.baseline import Baseline, build_baseline
 from shardembed.export.baseline_scoring import ShareResult, merge_shares
@@ -37,6 +37,7 @@ from shardembed.export.lineage import (
     EarlierResult,
     add_predecessors,
     build_earlier_result,
+    check_warm_start_unchanged,
     describe_lineage_conflict,
     describe_outdated_result,
     find_earlier_result,
@@ -143,8 +144,7 @@ class ModelPublisher:
         warm_start_ids = {result.warm_start_id for result in results}
         warm_start_ids.add(self._warm_start.export_id if self._warm_start else None)
         if len(warm_start_ids) > 1:
-            if read_warm_start_index(self._host.job) != self._warm_start:
-                raise RecoverableError("warm_start.path was replaced while the hosts read it")
+            check_warm_start_unchanged(self._host.job, self._warm_start)
             raise InvalidJobError(
                 f"warm_start.path has {len(warm_start_ids)} different exports on the hosts of this "
                 "job."

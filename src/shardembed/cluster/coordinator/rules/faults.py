@@ -32,5 +32,7 @@ def find_fault(
         return Pause(Failure(kind="peer", message=message))
     if generation.stalled_seconds > policy.timeouts.progress_seconds * 2**observation.stall_count:
         message = f"no progress in {generation.phase} for {generation.stalled_seconds:.0f} s"
+        if generation.phase == "exporting":  # The timeouts of its requests may not have ended yet.
+            message += ", which waits for the storage of the output"
         return Pause(Failure(kind="stall", message=message))
     return None

@@ -1,0 +1,115 @@
+"""Conditional writes, repeated requests and silence of an S3-compatible store."""
+
+import errno
+import http.server
+import threading
+
+import pytest
+
+from shardembed.data import s3_upload
+from shardembed.errors import InvalidJobError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.writer import check_output
+from shardembed.outages import get_exit_status
+
+UPLOAD_REPLY = b"<Result><UploadId>1</UploadId></Result>"
+TOKEN_HEADER = f"x-amz-meta-{s3_upload.UPLOAD_TOKEN_KEY}"
+
+
+class ScriptedHandler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def reply_to_request(self):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        status, content, headers = self.server.build_reply(self) or (200, UPLOAD_REPLY, {})
+        self.send_response(status)
+        for name, value in {"ETag": "1", "Content-Length": len(content), **headers}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(content * (self.command != "HEAD"))
+
+    do_DELETE = do_GET = do_HEAD = do_POST = do_PUT = reply_to_request
+
+    def log_message(self, *arguments):
+        pass
+
+
+def build_error(status, code):
+    return status, f"<Error><Code>{code}</Code></Error>".encode(), {}
+
+
+@pytest.fixture
+def server(monkeypatch):
+    monkeypatch.setattr(s3_upload, "MIN_PART_BYTES", 4)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        for name, value in {
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{server.server_port}",
+            "AWS_REGION": "us-east-1",
+            "AWS_ACCESS_KEY_ID": "test",
+            "AWS_SECRET_ACCESS_KEY": "test",
+            "no_proxy": "127.0.0.1",
+        }.items():
+            monkeypatch.setenv(name, value)
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize("reply", [None, build_error(501, "NotImplemented")])
+def test_store_without_conditional_writes_is_refused_as_an_output(server, reply):
+    server.build_reply = lambda request: reply if "If-Match" in request.headers else None
+    with pytest.raises(InvalidJobError, match="does not support PutObject with If-Match") as raised:
+        check_output("s3://bucket/model")
+    assert get_exit_status(raised.value) == 2
+
+
+@pytest.mark.parametrize(
+    "error", [(412, "PreconditionFailed"), (409, "ConditionalRequestConflict"), (404, "NoSuchKey")]
+)
+def test_refused_condition_is_a_conflict(server, error):
+    conditions = []
+
+    def refuse_write(request):
+        if request.command == "PUT":
+            conditions.append((request.headers["If-Match"], request.headers["If-None-Match"]))
+            return build_error(*error)
+
+    server.build_reply, directory = refuse_write, ExportDirectory("s3://bucket/model")
+    for expected_content in (UPLOAD_REPLY, None, b"another version"):
+        assert not directory.replace_object("model.json", b"new", expected_content)
+    assert conditions == [("1", None), (None, "*")]
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_repeated_completion_succeeds_only_if_the_first_one_was_applied(server, is_applied):
+    metadata = {TOKEN_HEADER: "of an earlier upload"}
+
+    def forget_upload(request):
+        if TOKEN_HEADER in request.headers and is_applied:
+            metadata[TOKEN_HEADER] = request.headers[TOKEN_HEADER]
+        if request.command == "POST" and "uploadId" in request.path:
+            return build_error(404, "NoSuchUpload")
+        return (200, b"", metadata) if request.command == "HEAD" else None
+
+    server.build_reply, directory = forget_upload, ExportDirectory("s3://bucket/model")
+    if is_applied:
+        directory.write_file("a", b"123456")
+    else:
+        with pytest.raises(OSError, match="NoSuchUpload"):
+            directory.write_file("a", b"123456")
+
+
+def test_upload_is_aborted_without_retries_in_an_outage(server):
+    abort_paths = []
+
+    def refuse_abort(request):
+        if request.command == "DELETE":
+            abort_paths.append(request.path)
+            return build_error(503, "SlowDown")
+
+    server.build_reply, directory = refuse_abort, ExportDirectory("s3://bucket/model")
+    with pytest.raises(OSError, match="injected"), directory.create_file("a") as file:
+        file.write(b"123456")
+        raise OSError(errno.EIO, "injected")
+    assert len(abort_paths) == 1

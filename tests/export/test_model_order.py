@@ -1,0 +1,221 @@
+"""Which of two models of an output is the later one, and which job is the retry of which."""
+
+import shutil
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from shardembed.config.loader import load_job
+from shardembed.errors import InvalidJobError, QualityGateError, RecoverableError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.verdict import Candidate, judge_candidate
+from shardembed.reference.trainer import ReferenceTrainer, run_reference
+from shardembed.telemetry.summary import Summary
+from tests.support.nights import Nights
+
+ZERO_STEPS = ("training.max_steps=0", "export.max_log_loss_increase=off")
+OTHER_TRANSFORM = "data.dense_transform=signed_log1p"
+
+
+@pytest.fixture
+def nights(tmp_path):
+    nights = Nights(tmp_path)
+    nights.run_night()
+    return nights
+
+
+def read_index(directory):
+    return ExportDirectory(directory).read_index()
+
+
+def build_candidate(index, finish_time=None, planned_step_count=47, **summary_fields):
+    """Return what a run of the job of `index` would offer."""
+    summary = Summary(model_digest=index.model_digest, stop_reason="completed")
+    provenance = replace(index.provenance, finish_time=finish_time)
+    model = (index.job, index.dense_layout, provenance, replace(summary, **summary_fields))
+    return Candidate(*model, None, None, planned_step_count)
+
+
+def is_publishable(candidate, nights):
+    return judge_candidate(candidate, str(nights.output_directory)).is_publishable
+
+
+def export_commit_at(nights, job_path, step):
+    """Publish step `step` as `shardembed export` would, and return the job's complete export."""
+    run_reference(load_job(job_path), nights.directory / "complete")
+    index = read_index(nights.directory / "complete")
+    trainer = ReferenceTrainer(index.job)
+    trainer.progress = replace(trainer.progress, step=step)
+    trainer.dense_values[0, 0] += 0.5
+    summary = Summary(model_digest=trainer.get_digest(), stop_reason="exported_commit")
+    trainer.export_model(str(nights.output_directory), summary, index.provenance)
+    return index
+
+
+@pytest.mark.parametrize("point", ["export.write", "export.rename"])
+def test_rollback_just_before_the_swap_withholds_the_descendant(nights, fault_handlers, point):
+    expected = nights.read_published_digest()
+    nights.run_night()
+
+    def roll_back(name, file_name="", **context):
+        if name == point and file_name.endswith("index.pending"):
+            fault_handlers.clear()
+            restore_previous_export(nights.output_directory)
+
+    fault_handlers.append(roll_back)
+    with pytest.raises(QualityGateError, match="rolled back"):
+        nights.run_night()
+    assert nights.read_published_digest() == expected
+    assert len(list(nights.output_directory.glob("*.weights.safetensors"))) == 2
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_warm_start_must_be_readable_or_absent_at_the_end(nights, is_deleted):
+    def damage_warm_start(trainer):
+        if trainer.progress.step == 3:
+            (nights.output_directory / "model.json").unlink()
+            if is_deleted:
+                shutil.rmtree(nights.output_directory)
+            else:
+                (nights.output_directory / "model.json").mkdir()
+
+    arguments = (load_job(nights.write_job()), nights.directory / "other", damage_warm_start)
+    if is_deleted:
+        assert run_reference(*arguments)["model_digest"] == read_index(arguments[1]).model_digest
+    else:
+        with pytest.raises(
+            QualityGateError, match="unknown whether its warm start was rolled back"
+        ):
+            run_reference(*arguments)
+
+
+def test_eviction_of_the_warm_start_during_its_load_is_resumable(nights, monkeypatch):
+    other_path, path = nights.write_job(export={"keep_count": 1}), nights.write_job()
+    read_verified = ExportDirectory.read_verified
+
+    def publish_before_read(*arguments):
+        monkeypatch.undo()
+        nights.run_job(other_path)
+        return read_verified(*arguments)
+
+    monkeypatch.setattr(ExportDirectory, "read_verified", publish_before_read)
+    with pytest.raises(RecoverableError, match="was replaced while the job read it"):
+        nights.run_job(path)
+    assert nights.run_job(path)["model_digest"] == nights.read_published_digest()
+
+
+def test_descendant_of_a_withdrawn_change_of_settings_is_withheld(nights):
+    nights.run_job(nights.write_job(), *ZERO_STEPS, OTHER_TRANSFORM)
+
+    def roll_back(trainer):
+        if trainer.progress.step == 3:
+            restore_previous_export(nights.output_directory)
+
+    job = load_job(nights.write_job(), [OTHER_TRANSFORM])
+    with pytest.raises(QualityGateError, match="rolled back"):
+        run_reference(job, nights.output_directory, roll_back)
+    assert nights.run_night()["model_digest"] == nights.read_published_digest()
+
+
+def test_job_without_steps_may_return_to_earlier_settings(nights):
+    path = nights.write_job()
+    for transform in ("signed_log1p", "none", "signed_log1p"):
+        nights.run_job(path, *ZERO_STEPS, f"data.dense_transform={transform}")
+        assert read_index(nights.output_directory).job.data.dense_transform == transform
+    history = describe_history(nights.output_directory)
+    nights.run_job(path, *ZERO_STEPS, OTHER_TRANSFORM)
+    assert describe_history(nights.output_directory) == history
+
+
+def test_retry_does_not_take_a_partial_export_for_its_result(nights):
+    index = export_commit_at(nights, path := nights.write_job(), step=5)
+    with pytest.raises(InvalidJobError, match="is an export of step 5 of the 47 steps"):
+        nights.run_job(path)
+    nights.run_night()
+    with pytest.raises(InvalidJobError, match="continues an export of step 5"):
+        nights.run_job(path)
+    restore_previous_export(nights.output_directory)
+    restore_previous_export(nights.output_directory)
+    assert nights.run_job(path)["model_digest"] == index.model_digest
+    assert nights.read_published_digest() == index.model_digest
+
+
+def test_export_of_an_early_commit_does_not_block_the_final_model(nights):
+    index = export_commit_at(nights, nights.write_job(), step=5)
+    assert is_publishable(build_candidate(index, finish_time=time.time() - 60), nights)
+
+
+def test_retry_with_a_late_file_is_refused(nights):
+    path, pattern = nights.write_job(), "data.train=night-[12]-train.parquet"
+    digest = nights.run_job(path, pattern)["model_digest"]
+    late_path = nights.write_job()
+    with pytest.raises(InvalidJobError, match=r"new files only, or start from the export before"):
+        nights.run_job(path, pattern)
+    assert nights.read_published_digest() == digest
+    restore_previous_export(nights.output_directory)
+    assert nights.run_job(path, pattern)["committed_samples"] == 12000
+    # A sliding window leaves out a file of its warm start.
+    nights.write_job()
+    summary = nights.run_job(late_path, "data.train=night-[23]-train.parquet")
+    assert summary["model_digest"] == nights.read_published_digest()
+
+
+@pytest.mark.parametrize("warm_start", [{"path": "model"}, {"path": "base"}])
+def test_job_replaces_the_model_of_an_earlier_job_with_a_fast_clock(nights, warm_start):
+    shutil.copytree(nights.output_directory, nights.directory / "base")
+    fast_time = time.time() + 7200
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(time, "time", lambda: fast_time)
+        nights.run_night()
+    assert nights.run_night(warm_start=warm_start)["model_digest"] == nights.read_published_digest()
+
+
+def test_rerun_never_replaces_the_successor_of_its_result(nights):
+    index = read_index(nights.output_directory)
+    for _ in range(4):  # The first export is evicted.
+        nights.run_night(warm_start=None)
+        for finish_time in (None, time.time() + 7200):
+            assert not is_publishable(build_candidate(index, finish_time), nights)
+
+
+def test_retry_without_a_warm_start_does_not_replace_its_descendant(nights):
+    expected = nights.run_night()["model_digest"]
+    nights.run_job(nights.directory / "night-0.toml")
+    assert nights.read_published_digest() == expected
+
+
+def test_rerun_replaces_the_model_of_an_earlier_job_that_ended_later(nights):
+    earlier_job, later_job = load_job(nights.write_job()), load_job(nights.write_job())
+
+    def run_later_job(trainer):
+        if trainer.progress.step == 3:
+            run_reference(later_job, nights.directory / "later")
+
+    run_reference(earlier_job, nights.output_directory, run_later_job)
+    candidate = build_candidate(read_index(nights.directory / "later"), time.time() - 60)
+    assert is_publishable(candidate, nights)
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_further_steps_before_the_same_deadline_do_not_publish_again(nights, is_withdrawn):
+    nights.run_night(training={"deadline": "2999-01-01T00:00:00", "stop_at_deadline": True})
+    candidate = build_candidate(read_index(nights.output_directory), model_digest="0" * 16)
+    assert is_publishable(candidate, nights)
+    if is_withdrawn:
+        restore_previous_export(nights.output_directory)
+    else:
+        nights.run_night(warm_start=None)
+    verdict = judge_candidate(candidate, str(nights.output_directory))
+    assert (verdict.is_publishable, verdict.exit_status) == (False, 0)
+
+
+@pytest.mark.parametrize(("path", "exit_status"), [("model", 0), ("base", 3)])
+def test_short_job_replaces_only_the_model_that_it_began_as(nights, path, exit_status):
+    base_job = load_job(nights.directory / "night-0.toml", ["training.max_steps=0"])
+    run_reference(base_job, nights.directory / "base")
+    run_reference(load_job(nights.write_job(warm_start={"path": path})), nights.directory / "short")
+    index = read_index(nights.directory / "short")
+    candidate = build_candidate(index, None, 100_000, stop_reason="deadline", committed_step=47)
+    assert judge_candidate(candidate, str(nights.output_directory)).exit_status == exit_status
