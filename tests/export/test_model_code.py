@@ -9,8 +9,10 @@ import pytest
 
 import shardembed
 from shardembed.errors import InvalidJobError
+from shardembed.models import user_code
 from shardembed.reference.trainer import run_reference
 from tests.support.jobs import create_job
+from tests.support.stateful_models import create_model_job
 
 SOURCES = {
     "served_model.py": """
@@ -81,3 +83,26 @@ def test_exports_with_equal_module_names_get_their_own_code(tmp_path):
     assert not np.allclose(*expected.values())
     for directory, predictions in expected.items():
         np.testing.assert_array_equal(predict_evaluation_rows(directory), predictions)
+
+
+def test_loaded_models_keep_the_modules_that_their_forward_passes_import(tmp_path):
+    models, expected = [], []
+    for offset in (0, 3):
+        directory = tmp_path / str(offset)
+        train_model(directory, SOURCES | {"served_layers/offset.py": f"OFFSET = {offset}\n"})
+        rows = pq.read_table(directory / "eval")
+        models.append(shardembed.load_model(directory / "model"))
+        expected.append(models[-1].predict(rows))
+    assert not np.allclose(*expected)
+    for model, predictions in 2 * list(zip(models, expected, strict=True)):
+        np.testing.assert_array_equal(model.predict(rows), predictions)
+
+
+def test_module_that_the_caller_imported_before_an_edit_is_not_used(tmp_path, monkeypatch):
+    job = create_model_job(tmp_path, "", "if len(dense) > 300: extra = 1")
+    run_reference(job, tmp_path / "model")
+    # As in a process that has imported an earlier version, and no model.
+    monkeypatch.delitem(user_code.imported_sources, "stateful_ranking")
+    outdated = sys.modules["stateful_ranking"]
+    model_class = type(shardembed.load_model(tmp_path / "model").dense_module)
+    assert model_class is not outdated.Model

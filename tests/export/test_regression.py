@@ -77,6 +77,10 @@ def create_two_label_job(directory, expression, **model):
         ("functional.softplus(output) - label * output", False),
         ("output.clamp(min=0) - label * output + (-output.abs()).exp().log1p()", False),
         ("-functional.logsigmoid((2 * label - 1) * output) + output**2", False),
+        ("cross_entropy(output, label) + 0.1 * output**2", False),
+        ("functional.soft_margin_loss(output, 2 * label - 1, reduction='none')", False),
+        ("(1 + 2 ** ((1 - 2 * label) * output)).log()", False),
+        ("(output - label) ** 2 + functional.softplus(output.roll(1) - output)", True),
         ("(output.sigmoid() - label) ** 2 + 0.5 * output**2", False),
         ("(output - label) ** 2 - functional.logsigmoid(output - output.roll(1))", True),
     ],
@@ -91,6 +95,7 @@ def test_output_type_is_inferred_from_the_loss(tmp_path, expression, is_raw):
     [
         "functional.softplus(output) - (label >= 30) * output",
         "label * (-output).exp() + output",
+        "functional.softplus(output) - label * output + 0.2 * output**2",
         "(label >= 2) * (functional.softplus(output) - label).abs()",
     ],
 )

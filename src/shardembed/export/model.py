@@ -35,12 +35,14 @@ if TYPE_CHECKING:
     import torch
 
     from shardembed.models.runner import DenseRunner
+    from shardembed.models.user_code import ModelImports
 
 
 class DenseModel(NamedTuple):
     runner: "DenseRunner"
     raw_labels: tuple[str, ...]
     interleaves_predictions: bool
+    draws_random_numbers: bool  # In evaluation mode.
 
 
 class ExportedModel:
@@ -157,8 +159,7 @@ class ExportedModel:
 
         logits = np.empty((batch.sample_count, len(self.label_names) + includes_loss), np.float32)
         size = self.job.training.micro_batch_size
-        with self._lock, isolate_torch_state():
-            runner = self._dense_model.runner
+        with self._lock, self._activate_model() as runner:
             predict = partial(predict_with_loss, runner) if includes_loss else runner.predict_logits
             for start in range(0, batch.sample_count, size):
                 part = slice_batch(batch, start, start + size)
@@ -167,18 +168,36 @@ class ExportedModel:
                 logits[start : start + size] = predict(part, vectors[:value_count])
         return logits
 
+    @contextlib.contextmanager
+    def _activate_model(self) -> Iterator["DenseRunner"]:
+        runner = self._dense_model.runner
+        with self._activate_modules(), isolate_torch_state(runner.seeds_predictions):
+            yield runner
+        # The first call was seeded in any case, since a model may draw a constant in it.
+        runner.seeds_predictions = self._dense_model.draws_random_numbers
+
+    def _activate_modules(self) -> contextlib.AbstractContextManager[None]:
+        return self._imports.activate_modules() if self._imports else contextlib.nullcontext()
+
+    @cached_property
+    def _imports(self) -> "ModelImports | None":
+        from shardembed.models.user_code import ModelImports
+
+        if (code := self._dense_layout.code) is None:
+            return None
+        return ModelImports(verify_sources(self.job, code.sources), self.job.base_directory)
+
     @cached_property
     def _dense_model(self) -> DenseModel:
         from shardembed.models.constants import check_constants, restore_constants
+        from shardembed.models.determinism import has_random_predictions
         from shardembed.models.mixing import should_interleave_predictions
         from shardembed.models.module_state import allocate_dense_values
         from shardembed.models.output_types import find_raw_labels
         from shardembed.models.runner import DenseRunner
         from shardembed.models.synthetic_lengths import call_with_accepted_lengths
-        from shardembed.models.user_code import register_sources
 
-        if code := self._dense_layout.code:
-            register_sources(verify_sources(self.job, code.sources), self.job.base_directory)
+        code = self._dense_layout.code
 
         def create_runner() -> DenseRunner:
             runner = DenseRunner(self.job)
@@ -187,7 +206,7 @@ class ExportedModel:
                 restore_constants(runner, code.constants)
             return runner
 
-        with isolate_torch_state():
+        with self._activate_modules(), isolate_torch_state():
             runner = create_runner()
             if code and code.constants:
                 check_constants(runner, code.constants)
@@ -195,6 +214,7 @@ class ExportedModel:
             interleaves_predictions = call_with_accepted_lengths(
                 runner.spec, partial(should_interleave_predictions, runner)
             )
+            draws_random_numbers = has_random_predictions(runner)
             if self.job.model.factory:  # The module may have cached the weights of these checks.
                 runner = create_runner()
         values = allocate_dense_values(runner.layout.row_count)
@@ -203,18 +223,21 @@ class ExportedModel:
             tensor.write(values, stored_tensors[tensor.name].read(self._dense_values))
         runner.bind_values(values)
         runner.module.eval()
-        return DenseModel(runner, raw_labels, interleaves_predictions)
+        return DenseModel(runner, raw_labels, interleaves_predictions, draws_random_numbers)
 
 
 @contextlib.contextmanager
-def isolate_torch_state() -> Iterator[None]:
-    """Use one thread as in training, then restore the caller's thread count and random state."""
+def isolate_torch_state(restores_generator: bool = True) -> Iterator[None]:
+    """Use one thread as in training, then restore the caller's thread count and random state.
+
+    Restoring the generator also undoes the draws of other threads.
+    """
     import torch
 
     thread_count = torch.get_num_threads()
     torch.set_num_threads(1)
     try:
-        with torch.random.fork_rng(devices=[]):
+        with torch.random.fork_rng(devices=[], enabled=restores_generator):
             yield
     finally:
         torch.set_num_threads(thread_count)

@@ -25,7 +25,7 @@ def describe_code(runner: DenseRunner) -> tuple[DenseLayout, dict[str, str]]:
     layer_modules = {type(layer).__module__ for layer in runner.module.modules()}
     local_modules = [name for name in layer_modules if is_local_module(name, directory)]
     sources = find_sources([*entry_modules, *local_modules], directory)
-    register_sources(sources, directory)
+    register_sources(sources, directory, are_current=True)
     fingerprints = {name: source.fingerprint for name, source in sources.items()}
     new_runner = DenseRunner(runner.job) if runner.job.model.factory else runner
     new_runner.spec.length_pattern = runner.spec.length_pattern

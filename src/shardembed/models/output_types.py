@@ -6,7 +6,7 @@ range of the labels. Where they leave both types possible, the slopes of the los
 
 import itertools
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Literal
 
 import torch
@@ -22,12 +22,18 @@ from shardembed.models.runner import DenseRunner
 NEGATIVE_OUTPUT, POSITIVE_OUTPUT = -0.25, 1.25
 # Between this magnitude and twice that, the slope of a loss on logits does not grow.
 SATURATED_OUTPUT = 15.0
+# A slope that grows by less than this factor there is that of a polynomial.
+MAX_POLYNOMIAL_GROWTH = 10.0
 MIN_SAMPLE_COUNT = 64
 # Labels of 0 and 1 are multiplied by these, to reach branches such as `if (seconds > 30).any()`.
 LABEL_SCALES = (1.0, 0.5, 5.0, 1e3, 1e6, -1.0)
 # The names of autograd nodes.
-LOGISTIC_PATTERN = re.compile(r"(Sigmoid|LogSigmoid|BinaryCrossEntropyWithLogits)Backward")
-EXPONENTIAL_PATTERN = re.compile(r"(Exp(2|m1)?|Softplus|.*Softmax|Log.*exp2?|Tanh)Backward", re.I)
+LOGISTIC_PATTERN = re.compile(
+    r"(Sigmoid|LogSigmoid|BinaryCrossEntropyWithLogits|SoftMarginLoss)Backward"
+)
+EXPONENTIAL_PATTERN = re.compile(
+    r"(Exp(2|m1)?|Softplus|.*Softmax|Log.*exp2?|Tanh)Backward|PowBackward2", re.I
+)
 LOGARITHM_PATTERN = re.compile(r"Log(2|10|1p|it)?Backward")
 LAYER_PATTERN = re.compile(r"(Addmm|Mm|Bmm)Backward")
 
@@ -98,7 +104,23 @@ def is_raw_output(
     )
     if near is None or far is None:
         return None
-    return True if (far > 1.5 * near.clamp(min=0) + 1e-3).any() else None
+    if not (far > 1.5 * near.clamp(min=0) + 1e-3).any():
+        return None
+    if "other" in kinds and (far.abs() <= MAX_POLYNOMIAL_GROWTH * near.abs()).all():
+        # The term that grows is either an error or a penalty on a logit.
+        return True if has_direct_error(name, loss_function, calls) else None
+    return True
+
+
+@torch.enable_grad()
+def has_direct_error(name: str, loss_function: LossFunction, calls: list[LossArguments]) -> bool:
+    """Return whether the terms without an exponential function are flat at the label."""
+    outputs, labels = calls[0]
+    output = labels[name].clone().requires_grad_()
+    label_copies = {key: values.clone() for key, values in labels.items()}
+    loss = loss_function(outputs | {name: output.clone()}, label_copies).sum()
+    patterns = (LOGISTIC_PATTERN, EXPONENTIAL_PATTERN)
+    return not compute_gradient_without(patterns, loss, output).any()
 
 
 @torch.enable_grad()
@@ -115,14 +137,16 @@ def is_logistic_with_penalty(
                 loss = loss_function(outputs | {name: output.clone()}, scaled).sum()
             except (AssertionError, IndexError, RuntimeError, ValueError):
                 break  # The loss does not accept such labels.
-            gradients.append(compute_nonlogistic_gradient(loss, output))
+            gradients.append(compute_gradient_without([LOGISTIC_PATTERN], loss, output))
         if len(gradients) == 2 and not torch.allclose(gradients[0], gradients[1]):
             return False
     return True
 
 
-def compute_nonlogistic_gradient(loss: Tensor, output: Tensor) -> Tensor:
-    """Return the gradient of `output` along the paths that have no logistic operation."""
+def compute_gradient_without(
+    patterns: Sequence[re.Pattern[str]], loss: Tensor, output: Tensor
+) -> Tensor:
+    """Return the gradient of `output` along the paths that have no operation of `patterns`."""
 
     def block_gradients(
         gradients: tuple[Tensor | None, ...], _: object
@@ -134,7 +158,7 @@ def compute_nonlogistic_gradient(loss: Tensor, output: Tensor) -> Tensor:
     while pending:
         if (node := pending.pop()) and node not in visited:
             visited.add(node)
-            if LOGISTIC_PATTERN.match(node.name()):
+            if any(pattern.match(node.name()) for pattern in patterns):
                 node.register_hook(block_gradients)
             pending += [child for child, _ in node.next_functions]
     return torch.autograd.grad(root, output)[0]

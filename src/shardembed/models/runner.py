@@ -75,6 +75,8 @@ class DenseRunner:
         self._input_buffer = ReusableBuffer()
         # The model check clears it if no sample affects another's gradient.
         self.mixes_samples = True
+        # The generator is global, so a process that has other threads seeds it only if it must.
+        self.seeds_predictions = self.uses_user_code
         self._has_mode_hooks = any(
             type(layer).train is not nn.Module.train for layer in self.module.modules()
         )
@@ -286,6 +288,8 @@ class DenseRunner:
         if self.module.training != is_training:
             self.module.train(is_training)
         self.state.load_copies()
+        if not (is_training or self.seeds_predictions):
+            return
         # torch.manual_seed would also visit every accelerator backend, which takes longer.
         seed = xxhash.xxh3_64_intdigest(f"{self.job.seed}/{random_stream}".encode())
         torch.default_generator.manual_seed(seed)

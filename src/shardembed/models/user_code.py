@@ -5,6 +5,7 @@ import contextlib
 import importlib
 import inspect
 import sys
+import threading
 import traceback
 from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
@@ -12,6 +13,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+import psutil
 import torch
 
 from shardembed.errors import InvalidJobError, ShardembedError
@@ -80,8 +82,23 @@ def import_function(setting: str, reference: str, base_directory: str) -> Callab
             return getattr(importlib.import_module(module_name), function_name)
 
 
-def register_sources(sources: dict[str, SourceFile], base_directory: str) -> None:
-    """Ensure that imports get `sources`, not the modules of another job or of an edited file."""
+def may_be_outdated(name: str, source: SourceFile, base_directory: str) -> bool:
+    """Return whether a module that the caller has imported may have other code than `source`.
+
+    An installed one is imported again only after a change, since its import may register names.
+    """
+    if is_local_module(name, base_directory):
+        return True
+    return Path(source.path).stat().st_ctime > psutil.Process().create_time()
+
+
+def register_sources(
+    sources: dict[str, SourceFile], base_directory: str, are_current: bool = False
+) -> None:
+    """Ensure that imports get `sources`, not the modules of another job or of an edited file.
+
+    `are_current` says that the factory has just imported those that are in `sys.modules`.
+    """
     is_stale = False
     for name, source in sources.items():
         if name in imported_sources:
@@ -92,6 +109,7 @@ def register_sources(sources: dict[str, SourceFile], base_directory: str) -> Non
                 raise InvalidJobError(
                     f"{source.path} has the name of the imported module {name!r}; rename it"
                 )
+            is_stale |= not are_current and may_be_outdated(name, source, base_directory)
     packages = set(map(get_top_level_name, sources))
     if is_stale:  # Any other module of the user's code can hold a reference to a stale one.
         for name in {*imported_sources, *sources, *packages}:
@@ -102,6 +120,34 @@ def register_sources(sources: dict[str, SourceFile], base_directory: str) -> Non
             model_code_finder.directories[package] = base_directory
         elif package in packages:
             model_code_finder.directories.pop(package, None)
+
+
+class ModelImports:
+    """The modules of one loaded model, for imports in its forward pass.
+
+    Another model of the process may have other code under the same module names.
+    """
+
+    _lock = threading.RLock()  # `sys.modules` is global.
+
+    def __init__(self, sources: dict[str, SourceFile], base_directory: str) -> None:
+        self._sources, self._base_directory = sources, base_directory
+        self._names = {*sources, *map(get_top_level_name, sources)}
+        self._modules: dict[str, ModuleType] = {}
+
+    @contextlib.contextmanager
+    def activate_modules(self) -> Iterator[None]:
+        with self._lock:
+            is_active = self._sources.items() <= imported_sources.items()
+            if not (self._modules and is_active and self._modules.items() <= sys.modules.items()):
+                register_sources(self._sources, self._base_directory)
+                sys.modules.update(self._modules)
+            try:
+                yield
+            finally:
+                self._modules = {
+                    name: sys.modules[name] for name in self._names if name in sys.modules
+                }
 
 
 def read_normalized_sources(functions: Iterable[Callable[..., Any]]) -> list[str]:

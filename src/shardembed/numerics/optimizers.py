@@ -31,6 +31,8 @@ OPTIMIZER_CODES = {
     "adamw": ADAM,
 }
 DEFAULT_ADAMW_WEIGHT_DECAY = 0.01
+# Below this decay, the difference from the previous moment would cancel a small squared gradient.
+MIN_INCREMENTAL_BETA = 0.01
 FLOAT32_INFINITY_BITS = 0x7F800000
 ROW_PREFETCH_DISTANCE = 6
 
@@ -222,7 +224,10 @@ def update_row(
                 simd.store_prefix(address, direction, count)
                 address += 4 * column_count
                 second = simd.load_block(lanes, address, np.float32, count)
-                second += (squares - second) * (1.0 - rule.beta2)
+                if rule.beta2 < MIN_INCREMENTAL_BETA:
+                    second = second * rule.beta2 + squares * (1.0 - rule.beta2)
+                else:
+                    second += (squares - second) * (1.0 - rule.beta2)
             else:
                 second = simd.load_block(lanes, address, np.float32, count) + squares
             simd.store_prefix(address, second, count)
