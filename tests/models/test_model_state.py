@@ -101,6 +101,7 @@ def test_assignment_in_a_branch_that_the_check_misses_ends_training(tmp_path):
     [
         ("self.head = nn.utils.spectral_norm(self.head)", ""),
         ("self.head = nn.utils.parametrizations.weight_norm(self.head)", ""),
+        ("self.layer = torch.jit.script(nn.Linear(2, 1))", "extra = self.layer(dense)[:, 0]"),
         ("self.unused = self.head.weight[0]", "extra = self.unused.shape[0]"),
         ("self.layer = nn.GRU(2, 1)", "extra = self.layer(dense[None])[0][0, :, 0]"),
         ("", "extra = self.head.weight.data.clamp(-1, 1).sum()"),

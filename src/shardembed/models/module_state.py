@@ -183,7 +183,7 @@ class ModuleState:
             if get_view_state(named.tensor) != state:
                 raise build_parameter_write_error(named.names[0])
         for path, layer, name, parameter in self._parameter_owners:
-            if layer._parameters.get(name) is not parameter:
+            if layer._parameters[name] is not parameter:
                 raise build_parameter_write_error(path)
 
     def list_initial_ranges(self) -> dict[str, range]:
