@@ -75,8 +75,10 @@ def test_head_that_is_deleted_while_it_is_read_is_absent(bucket_url):
         return file
 
     open_store(url).publish_file(name := "00000000-c000001-g1-head", bytes(100))
-    store = ObjectStore(types.SimpleNamespace(open_input_file=open_and_delete), path, url)
-    assert read_heads(store, {name: 100}, None) == []
+    proxy = types.SimpleNamespace(
+        open_input_file=open_and_delete, get_file_info=filesystem.get_file_info
+    )
+    assert read_heads(ObjectStore(proxy, path, url), {name: 100}, None) == []
 
 
 def test_state_directory_is_verified_against_its_url(tmp_path):

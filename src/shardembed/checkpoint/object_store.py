@@ -95,8 +95,10 @@ class ObjectStore:
                 return memoryview(file.read_buffer(byte_count)).cast("B")
             except OSError as error:
                 # Arrow raises FileNotFoundError only if the object is missing when it is opened.
-                if "AWS Error NO_SUCH_KEY" in str(error):
-                    raise FileNotFoundError(str(error)) from error
+                # The type of a later error depends on whether the reply fits into the buffer.
+                info = self._filesystem.get_file_info(f"{self._path}/{name}")
+                if info.type == pyarrow.fs.FileType.NotFound:
+                    raise FileNotFoundError(f"{self.location}/{name} was deleted") from error
                 raise
 
         return read_from_file(self._filesystem, f"{self._path}/{name}", read_buffer)
