@@ -172,8 +172,6 @@ class GenerationDriver:
         """Check that the job may continue from `manifest`."""
         cluster_state = decode_cluster_state(manifest)
         check_commit(manifest, cluster_state, self._host.job, self._host.get_prepared_job())
-        names = list_unrecorded_settings(manifest.job)
-        self._host.job = adopt_unrecorded_settings(self._host.job, names)
         self._update_state(committed_disk_ids=cluster_state.disk_ids)
         return cluster_state
 
@@ -381,10 +379,15 @@ class GenerationDriver:
     def _create_commit_coordinator(
         self, head: CommitHead | None, inventories: Sequence[Inventory]
     ) -> CommitCoordinator:
-        checkpointer = self._host.checkpointer
-        return CommitCoordinator(
-            checkpointer, head, inventories, self._fence, self._cancellation, self._report_head
+        """Read the manifest, and take over its ID rules for later manifests and the export."""
+        host = self._host
+        commits = CommitCoordinator(
+            host.checkpointer, head, inventories, self._fence, self._cancellation, self._report_head
         )
+        if commits.manifest:
+            names = list_unrecorded_settings(commits.manifest.job)
+            host.job = adopt_unrecorded_settings(host.job, names)
+        return commits
 
     def _read_records(self) -> JobState:
         self._update_state(store_call_time=time.monotonic())

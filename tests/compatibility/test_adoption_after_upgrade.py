@@ -1,0 +1,36 @@
+"""A standby that adopts a generation keeps the ID rules of a commit of an earlier release."""
+
+import contextlib
+import shutil
+import signal
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from shardembed.checkpoint.reader import open_commit
+from shardembed.export.directory import ExportDirectory
+from tests.support.clusters import JobHarness, wait_until
+from tests.support.etcd import start_etcd
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
+def test_standby_stores_the_unrecorded_settings(tmp_path):
+    with tarfile.open(Path(__file__).with_name("release-0.2.0.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    with contextlib.closing(JobHarness(tmp_path)) as harness, start_etcd(tmp_path / "etcd") as etcd:
+        harness.job_path = tmp_path / "job.toml"
+        shutil.rmtree(harness.output_directory)
+        harness.faults.add_rule("crash", "commit.confirmation", "kill")
+        options = ("--job-id", "local", "--coordinator-hosts", 2, "--host-timeout", 4)
+        options += ("--set=training.epochs=50", "--set=commit.interval_steps=4")
+        harness.add_step_delay()
+        agents = [harness.start_agent(f"host-{index}", etcd, 5, *options) for index in range(5)]
+        harness.wait_for_event("generation_adopted")
+        harness.faults.release("delay")
+        wait_until(lambda: all(agent.process.poll() is not None for agent in agents), "the exits")
+        assert sorted(agent.process.returncode for agent in agents) == [-signal.SIGKILL, 0, 0, 0, 0]
+    with open_commit([str(path) for path in harness.state_directory.glob("host-*")]) as commit:
+        jobs = [commit.manifest.job, ExportDirectory(harness.output_directory).read_index().job]
+    for job in jobs:
+        assert (job.data.na_is_null, job.tables[0].verbatim_ids) == ("unrecorded", "unrecorded")
