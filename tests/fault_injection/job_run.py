@@ -11,11 +11,11 @@ from typing import NamedTuple
 
 from shardembed.errors import ShardembedError
 from shardembed.export.inspection import describe_export, verify_export
-from tests.fault_injection.directed_scenarios import DirectedScenarios
 from tests.fault_injection.disks import enter_private_mount_namespace
 from tests.fault_injection.handler import FEATURES_VARIABLE
 from tests.fault_injection.injected_bugs import INJECTED_BUG_VARIABLE
 from tests.fault_injection.injector import REDUNDANT_HOST_COUNT
+from tests.fault_injection.location_scenarios import LocationScenarios
 from tests.fault_injection.record import Violation, check_record
 from tests.fault_injection.scenarios import SCENARIO_WEIGHTS
 from tests.fault_injection.testbed import ViolationError, create_testbed
@@ -134,7 +134,7 @@ def run_job(settings):
     }
     violations, export_digest = [], None
     with create_testbed(directory, settings.host_count, arguments, environment) as testbed:
-        scenarios = DirectedScenarios(testbed, random.Random(settings.seed))
+        scenarios = LocationScenarios(testbed, random.Random(settings.seed))
         try:
             testbed.start_agents(testbed.hosts)
             testbed.wait_for_members(testbed.hosts)
