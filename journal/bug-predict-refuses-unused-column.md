@@ -1,13 +1,12 @@
 # `predict` refused a data frame for an unused column
 
-**Found by** an independent model-run test of exports.
+**Found by** an independent model-run test of the exports.
 
-**Symptom.** A pandas column with a number and a string, which the model does not use, raised an error.
-The same columns in a dictionary were accepted.
+**Symptom.** A pandas frame whose unused column had a number and a string raised an error.
 
-**Cause.** Arrow converted the whole frame.
+**Cause.** The whole frame was converted to Arrow.
 
-**Fix.** A frame that Arrow cannot convert is read column by column, by the rules for a dictionary.
+**Fix.** A frame is converted by column, like a dictionary, with the named levels of its index.
 
 **Test.** `test_unused_column_of_a_data_frame_is_not_converted` in
-`tests/export/test_prediction_files.py`. It uses a stand-in, since pandas is no dependency.
+`tests/export/test_request_values.py`.

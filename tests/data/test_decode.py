@@ -151,11 +151,25 @@ def test_hash_vectors(key, row):
 
 def test_hash_follows_its_specification():
     integers = [0, 7, -7, 10, 2**63 - 1, -(2**63), 2**63, 2**64 - 1]
-    others = [2**64, -(2**63) - 1, "-0", "00", "0.0", ".0", "-", "+7", "7 7", "7.01", "7.5", "日本"]
+    others = [
+        2**64,
+        -(2**63) - 1,
+        "-00",
+        "00",
+        "0.0",
+        ".0",
+        "-",
+        "+7",
+        "7 7",
+        "7.01",
+        "7.5",
+        "日本",
+    ]
     texts = [*map(str, [*integers, *others])]
     expected = [[compute_specified_row(text, 2**40)] for text in texts]
     settings = {"hash": True, "num_embeddings": 2**40}
     assert list_bags(decode({"item": texts}, **settings)) == expected
+    assert list_bags(decode({"item": ["-0"]}, **settings)) == expected[:1]
     assert list_bags(decode({"item": integers[:6]}, **settings)) == expected[:6]
     assert list_bags(decode({"item": np.uint64(integers[6:])}, **settings)) == expected[6:8]
     assert list_bags(decode({"item": np.int8([0, 7, -7])}, **settings)) == expected[:3]

@@ -10,11 +10,13 @@ from msgspec.structs import replace
 
 from shardembed.config.job import Job
 
-UnrecordedSettings = tuple[Literal["na_is_null", "verbatim_ids"], ...]
+UnrecordedSettings = tuple[Literal["id_notations", "na_is_null", "verbatim_ids"], ...]
 
 
 def list_unrecorded_settings(stored_job: Job) -> UnrecordedSettings:
     names: UnrecordedSettings = ()
+    if stored_job.data.id_notations == "unrecorded":
+        names += ("id_notations",)
     if stored_job.data.na_is_null == "unrecorded":
         names += ("na_is_null",)
     if all(table.verbatim_ids == "unrecorded" for table in stored_job.tables):
@@ -23,6 +25,8 @@ def list_unrecorded_settings(stored_job: Job) -> UnrecordedSettings:
 
 
 def adopt_unrecorded_settings(job: Job, names: UnrecordedSettings) -> Job:
+    if "id_notations" in names:
+        job = replace(job, data=replace(job.data, id_notations="unrecorded"))
     if "na_is_null" in names:
         job = replace(job, data=replace(job.data, na_is_null="unrecorded"))
     if "verbatim_ids" in names:

@@ -18,6 +18,7 @@ IGNORED_SETTINGS = frozenset(
         "commit",
         "data.check_quotes",
         "data.eval",
+        "data.id_notations",  # A resumed job takes it over. See `id_rules`.
         "data.max_invalid_rows",
         "data.train",
         "evaluation",

@@ -64,6 +64,9 @@ class DataConfig(Section, frozen=True, kw_only=True):
     # country code. Turn it on for files that R has written. See journal/id-decoding.md.
     # Jobs stored before 0.4.0 have "unrecorded", which decodes as true.
     na_is_null: bool | Literal["unrecorded"] = False
+    # Not a key of the job file. Jobs stored before 0.4.1 have "unrecorded": they hash `-0.0`, and
+    # list elements such as `UUID('...')`, as text.
+    id_notations: Literal["0.4.1", "unrecorded"] = "0.4.1"
     # Lets a job pass a few corrupt rows. 0 by default, because an invalid row usually means a wrong
     # job file; raise it after reading the error. See journal/invalid-rows.md.
     max_invalid_rows: NonNegativeInt = 0

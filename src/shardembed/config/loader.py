@@ -59,6 +59,8 @@ def build_job(document: Document, base_directory: str, overrides: Sequence[str] 
         job = msgspec.convert(document, Job)
     except msgspec.ValidationError as error:
         raise InvalidJobError(describe_schema_error(error, document)) from None
+    if job.data.id_notations == "unrecorded":
+        raise InvalidJobError("data.id_notations cannot be set: only a stored job records it.")
     validate_job(job)
     return resolve_paths(job, resolve_path(job.base_directory, base_directory))
 

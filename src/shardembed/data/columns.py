@@ -10,6 +10,7 @@ from shardembed.config.null_markers import NULL_TEXTS
 
 NULL_MARKERS = pa.array([None, "", *NULL_TEXTS], pa.large_string())
 UNWRAPPED_TYPES = (pa.JsonType, pa.FixedShapeTensorType)
+VIEW_REPLACEMENTS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 MAX_SHOWN_VALUE_LENGTH = 100
 DENSE_VECTOR_HINT = 'For a vector of 8 numbers, name the dense feature "{name}[{{0..7}}]"'
 
@@ -130,9 +131,13 @@ def unwrap_type(data_type: pa.DataType) -> pa.DataType:
 
 
 def unwrap_values(values: pa.Array) -> pa.Array:
-    """Convert `values` to the type that `unwrap_type` returns."""
+    """Convert `values` to the type that `unwrap_type` returns, or to one without views."""
     if types.is_dictionary(values.type):
-        return values.dictionary_decode()
+        # Arrow cannot take from views, which Polars uses for its categories.
+        dictionary = values.dictionary
+        if types.is_string_view(dictionary.type) or types.is_binary_view(dictionary.type):
+            dictionary = dictionary.cast(VIEW_REPLACEMENTS[dictionary.type])
+        return dictionary.take(values.indices)
     return values.storage if isinstance(values.type, UNWRAPPED_TYPES) else values
 
 

@@ -26,6 +26,7 @@ from shardembed.data.ids import (
     convert_ids,
     convert_unrecorded_ids,
     describe_out_of_range_id,
+    has_current_notations,
     has_unrecorded_rules,
     split_unrecorded_text,
 )
@@ -237,7 +238,12 @@ class SampleDecoder:
             return self.split_cells(columns.convert_text(values) if is_text else values, table)
 
         def convert_bags(values: pa.Array, table: TableConfig) -> pa.Array:
-            convert = partial(convert_ids, table=table, na_is_null=bool(data.na_is_null))
+            convert = partial(
+                convert_ids,
+                table=table,
+                na_is_null=bool(data.na_is_null),
+                reads_negative_zero=has_current_notations(data),
+            )
             if has_unrecorded_rules(table):
                 is_delimited = is_text or separator is not None or data.format in ("csv", "tsv")
                 convert = partial(convert_unrecorded_ids, table=table, is_text=is_delimited)
@@ -259,8 +265,10 @@ class SampleDecoder:
         return plan
 
     def split_cells(self, values: pa.Array, table: TableConfig) -> pa.Array:
-        split = split_unrecorded_text if has_unrecorded_rules(table) else split_text
-        return split(values, self.job.data.list_separator)
+        data = self.job.data
+        if has_unrecorded_rules(table):
+            return split_unrecorded_text(values, data.list_separator)
+        return split_text(values, data.list_separator, has_current_notations(data))
 
     def describe_features(self, schema: pa.Schema, column_indices: list[int]) -> NDArray:
         descriptors = []

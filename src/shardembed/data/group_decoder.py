@@ -25,7 +25,7 @@ class GroupDecoder:
             verbatim_ids=any(each.hash and each.verbatim_ids for each in tables),
         )
         na_is_null = job.data.na_is_null or any(not each.hash for each in tables)
-        data = DataConfig(train=(), na_is_null=na_is_null)
+        data = DataConfig(train=(), na_is_null=na_is_null, id_notations=job.data.id_notations)
         self._decoder = SampleDecoder(Job(data=data, tables=(table,)), False)
 
     def decode_keys(self, rows: RawRows) -> NDArray[np.int64]:

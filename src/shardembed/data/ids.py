@@ -37,7 +37,9 @@ NON_INTEGER_REMEDIES = {
 }
 
 
-def convert_ids(values: pa.Array, table: TableConfig, na_is_null: bool) -> pa.Array:
+def convert_ids(
+    values: pa.Array, table: TableConfig, na_is_null: bool, reads_negative_zero: bool = False
+) -> pa.Array:
     """Return the integer keys of scalar `values`. Null means no lookup."""
     values = columns.unwrap_values(values)
     if types.is_integer(values.type):
@@ -61,7 +63,13 @@ def convert_ids(values: pa.Array, table: TableConfig, na_is_null: bool) -> pa.Ar
     is_verbatim = table.hash and bool(table.verbatim_ids)
     markers = HASHED_NULL_MARKERS if table.hash and not na_is_null else columns.NULL_MARKERS
     is_null = pc.equal(text, "") if is_verbatim else pc.is_in(text, markers)
+    if reads_negative_zero and not is_verbatim and pc.starts_with(text, "-0").true_count:
+        text = pc.replace_substring_regex(text, r"^-0(\.0+)?$", "0")
     return parse_strings(text, is_null, table.hash, is_verbatim)
+
+
+def has_current_notations(data: DataConfig) -> bool:
+    return data.id_notations != "unrecorded"
 
 
 def has_unrecorded_rules(table: TableConfig) -> bool:
@@ -167,9 +175,9 @@ def compute_padding_key(table: TableConfig, data: DataConfig) -> int | None:
     if table.padding_idx is None:
         return None
     try:
-        return convert_ids(pa.array([str(table.padding_idx)]), table, bool(data.na_is_null))[
-            0
-        ].as_py()
+        text = pa.array([str(table.padding_idx)])
+        keys = convert_ids(text, table, bool(data.na_is_null), has_current_notations(data))
+        return keys[0].as_py()
     except InvalidValueError as error:
         raise InvalidJobError(f"tables.{table.name}.padding_idx: {error}.") from None
 

@@ -37,16 +37,33 @@ ELEMENT_PROBLEMS = {
         "is part of a list with another separator than data.list_separator. Correct that setting"
     ),
 }
+# Python prints the elements of a list with `repr`. The month and the day are padded first.
+OBJECT_REPLACEMENTS = {
+    r"\b(?:UUID|Decimal)\(('[\w.+-]+')\)": r"\1",
+    r"\b(datetime\.date\(\d{4}), (\d),": r"\1, 0\2,",
+    r"\b(datetime\.date\(\d{4}, \d\d), (\d)\)": r"\1, 0\2)",
+    r"\bdatetime\.date\((\d{4}), (\d\d), (\d\d)\)": r"'\1-\2-\3'",
+}
+OBJECT_PROBLEMS = {
+    r"""^(?:[A-Za-z_][\w.]*\([ub]?['"]|datetime\.\w+\()""": (
+        "is the source text of an object. Convert the elements to strings before printing the list"
+    ),
+}
 
 
-def split_text(values: pa.Array, separator: str | None) -> pa.Array:
-    """Split strings such as `1|2` or `['a', 'b']` into lists. Other types are unchanged."""
+def split_text(values: pa.Array, separator: str | None, reads_objects: bool = True) -> pa.Array:
+    """Split strings such as `1|2` or `['a', 'b']` into lists. Other types are unchanged.
+
+    Without `reads_objects`, an element such as `UUID('...')` is ordinary text.
+    """
     values = columns.unwrap_values(values)
     if separator is None or not columns.is_any_string(values.type):
         return values
     text, is_enclosed = remove_enclosures(columns.trim_text(columns.convert_text(values)))
     is_truncated = pc.match_substring_regex(text, r"^\[[^\]]*\.\.\.$")
     columns.reject_values(text, is_truncated, TRUNCATION_PROBLEM)
+    if reads_objects and is_enclosed.true_count:
+        text = replace_objects(text, is_enclosed)
     text = pc.if_else(pc.equal(text, ""), None, text)
     lists = (
         pc.ascii_split_whitespace(text) if separator == " " else pc.split_pattern(text, separator)
@@ -61,9 +78,19 @@ def split_text(values: pa.Array, separator: str | None) -> pa.Array:
     return columns.convert_elements(
         lists,
         lambda elements: pc.coalesce(
-            unquote_elements(pc.if_else(is_selected, elements, None)), elements
+            unquote_elements(pc.if_else(is_selected, elements, None), reads_objects), elements
         ),
     )
+
+
+def replace_objects(text: pa.Array, is_enclosed: pa.BooleanArray) -> pa.Array:
+    """Replace the source text of UUIDs, decimals and dates in printed lists by quoted text."""
+    if not pc.match_substring(text, "(").true_count:
+        return text
+    replaced = text
+    for pattern, replacement in OBJECT_REPLACEMENTS.items():
+        replaced = pc.replace_substring_regex(replaced, pattern, replacement)
+    return pc.if_else(is_enclosed, replaced, text)
 
 
 def build_numeric_list_pattern(separator: str) -> str:
@@ -97,12 +124,12 @@ def remove_enclosures(text: pa.Array) -> tuple[pa.Array, pa.BooleanArray]:
     return pc.ascii_trim_whitespace(content) if is_enclosed.true_count else text, is_enclosed
 
 
-def unquote_elements(elements: pa.Array) -> pa.Array:
+def unquote_elements(elements: pa.Array, reads_objects: bool) -> pa.Array:
     """Remove the quotes of list elements. Raise InvalidValueError for an ambiguous element."""
     elements = columns.trim_text(elements)
     elements = pc.replace_substring_regex(elements, NUMPY_SCALAR_PATTERN, r"\1\2")
     is_quoted = pc.match_substring_regex(elements, QUOTED_ELEMENT_PATTERN)
     unquoted = pc.if_else(is_quoted, None, elements)
-    for pattern, problem in ELEMENT_PROBLEMS.items():
+    for pattern, problem in (ELEMENT_PROBLEMS | (OBJECT_PROBLEMS if reads_objects else {})).items():
         columns.reject_values(elements, pc.match_substring_regex(unquoted, pattern), problem)
     return pc.coalesce(unquoted, remove_outer_bytes(pc.ascii_ltrim(elements, "ub")))

@@ -1,12 +1,14 @@
 """The input and the output of `predict`, for loaded models and serving exports alike."""
 
+import contextlib
 import datetime
 import decimal
+import functools
 import itertools
 import math
 import re
 import uuid
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from types import NoneType
 from typing import Any
 
@@ -17,7 +19,8 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.data import columns
 from shardembed.data.batch import SampleBatch
-from shardembed.data.decode import SampleDecoder
+from shardembed.data.decode import SampleDecoder, check_columns
+from shardembed.data.ids import has_current_notations
 from shardembed.data.list_text import split_text
 from shardembed.errors import InvalidInputError
 
@@ -31,6 +34,11 @@ PLAIN_TYPES: dict[frozenset[type], pa.DataType] = {
     frozenset([float]): pa.float64(),
     frozenset([str]): pa.string(),
 }
+# As `iterate_value_types` yields them.
+INTEGER_TYPES = {int, *(np.dtype(code).str for code in np.typecodes["AllInteger"])}
+FLOAT_TYPES = {float, *(np.dtype(code).str for code in np.typecodes["Float"])}
+
+Splitter = Callable[[pa.Array], pa.Array]
 
 
 class RequestDecoder:
@@ -38,7 +46,11 @@ class RequestDecoder:
 
     def __init__(self, job: Job) -> None:
         self._decoder = SampleDecoder(job, has_labels=False, skips_unseen_ids=True)
-        self._separator = job.data.list_separator
+        self._split_text: Splitter | None = None
+        if separator := job.data.list_separator:
+            self._split_text = functools.partial(
+                split_text, separator=separator, reads_objects=has_current_notations(job.data)
+            )
         # The job's columns, and the structs and vectors that may contain them.
         self._source_names = {
             name[: match.start()]
@@ -61,16 +73,18 @@ class RequestDecoder:
     def _convert_request(self, request: Any) -> pa.Table | pa.RecordBatch:
         if isinstance(request, pa.Table | pa.RecordBatch):
             return request
-        if not isinstance(request, Mapping):
+        # The conversion of a pandas frame would infer types, and include the unused columns.
+        if not hasattr(request, "items"):
             try:
                 return pa.table(request)
             except CONVERSION_ERRORS as error:
-                if not hasattr(request, "items"):
-                    raise InvalidInputError(f"The input is not a table: {error}") from None
-            request = dict(request.items())  # A data frame with a column of mixed types.
+                raise InvalidInputError(f"The input is not a table: {error}") from None
+        items = list_columns(request)
+        names = [name for name, _ in items]
+        check_columns(list(self._source_names.intersection(names)), names, "The input")
         arrays = {
-            name: convert_column(name, values, self._separator)
-            for name, values in request.items()
+            name: convert_column(name, values, self._split_text)
+            for name, values in items
             if name in self._source_names
         }
         row_count = len(next(iter(arrays.values()), ()))
@@ -82,10 +96,20 @@ class RequestDecoder:
                 )
         # The message about a missing column suggests the name of an unused one.
         unused = pa.nulls(row_count)
-        return pa.table({str(name): arrays.get(name, unused) for name in request})
+        return pa.table({name: arrays.get(name, unused) for name in names})
 
 
-def convert_column(name: str, values: Any, separator: str | None) -> pa.Array | pa.ChunkedArray:
+def list_columns(request: Any) -> list[tuple[str, Any]]:
+    """Return the columns of a mapping or a pandas frame, named as Parquet would store them."""
+    items = [(str(name), values) for name, values in request.items()]
+    index = getattr(request, "index", None)
+    for level, name in enumerate(getattr(index, "names", ())):
+        if index is not None and name is not None and name not in request:
+            items.append((str(name), index.get_level_values(level)))
+    return items
+
+
+def convert_column(name: str, values: Any, split: Splitter | None) -> pa.Array | pa.ChunkedArray:
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return values
     try:
@@ -97,25 +121,72 @@ def convert_column(name: str, values: Any, separator: str | None) -> pa.Array | 
                 elements = convert_column(name, values.reshape(-1), None)
                 offsets = np.arange(len(values) + 1) * values.shape[1]
                 return pa.LargeListArray.from_arrays(offsets, elements)
-        return convert_values(values, separator)
+        return convert_values(values, split)
     except (*CONVERSION_ERRORS, columns.InvalidValueError) as error:
         raise InvalidInputError(f"The input, column {name!r}: {error}.") from None
 
 
-def convert_values(values: Any, separator: str | None) -> pa.Array | pa.ChunkedArray:
-    """Values that have no common Arrow type are converted to text, which has the same meaning."""
-    try:
-        array = pa.array(values, find_plain_type(values))
-        # Arrow converts strings among bytes to bytes, which are decoded by other rules.
-        if not columns.is_binary(columns.get_element_type(array.type)) or not has_string(values):
-            return array
-    except CONVERSION_ERRORS:
-        pass
+def convert_values(values: Any, split: Splitter | None) -> pa.Array | pa.ChunkedArray:
+    """Values of several types are converted to text, which has the same meaning.
+
+    Arrow would convert them to one type, such as -1 to a date, and can crash while it does.
+    """
+    plain_type = find_plain_type(values)
+    value_types = set[Any]()
+    if plain_type is None and has_python_objects(values):
+        values = values if hasattr(values, "dtype") else list(values)
+        value_types = set(iterate_value_types(values))
+    if value_types == {dict}:
+        return convert_structs(list(values), split)
+    if len(value_types) > 1 and set() < value_types - INTEGER_TYPES <= FLOAT_TYPES:
+        has_lists = any(isinstance(cell, LIST_TYPES) for cell in values)
+        plain_type = pa.list_(pa.float64()) if has_lists else pa.float64()
+    # Arrow gives all decimals one scale, which is part of the text of an ID.
+    if plain_type is not None or (len(value_types) < 2 and decimal.Decimal not in value_types):
+        with contextlib.suppress(*CONVERSION_ERRORS):
+            return pa.array(values, plain_type)
     cells = [np.asarray(cell) if hasattr(cell, "__dlpack__") else cell for cell in values]
     cells = [cell[()] if isinstance(cell, np.ndarray) else cell for cell in cells]
     if not any(isinstance(cell, LIST_TYPES) for cell in cells):
         return pa.array(map(format_scalar, cells), pa.string())
-    return pa.array([format_list(cell, separator) for cell in cells], pa.list_(pa.string()))
+    return pa.array([format_list(cell, split) for cell in cells], pa.list_(pa.string()))
+
+
+def convert_structs(cells: list[Any], split: Splitter | None) -> pa.Array:
+    if not all(isinstance(cell, dict) or is_missing(cell) for cell in cells):
+        raise TypeError("a list of dictionaries is not supported")
+    cells = [cell if isinstance(cell, dict) else {} for cell in cells]
+    fields = {}
+    for key in dict.fromkeys(itertools.chain.from_iterable(cells)):
+        values = [cell.get(key) for cell in cells]
+        # An unused field may have any type. A used one that is left out is reported as missing.
+        with contextlib.suppress(*CONVERSION_ERRORS):
+            fields[str(key)] = convert_values(values, split)
+    if not fields:
+        return pa.array([{}] * len(cells), pa.struct([]))
+    return pa.StructArray.from_arrays(list(fields.values()), list(fields))
+
+
+def has_python_objects(values: Any) -> bool:
+    if hasattr(values, "dtype"):
+        return str(values.dtype) in ("object", "category")
+    return not hasattr(values, "__arrow_c_array__") and not hasattr(values, "__arrow_c_stream__")
+
+
+def iterate_value_types(values: Iterable[Any]) -> Iterator[Any]:
+    """Yield the type of each value that is not missing, at any depth of lists."""
+    for value in values:
+        if isinstance(value, np.ndarray | np.generic) and value.dtype.kind != "O":
+            yield value.dtype.kind if value.dtype.kind in "SU" else value.dtype.str
+        elif isinstance(value, (*LIST_TYPES, set)):
+            yield from iterate_value_types(value)
+        elif not is_missing(value):
+            yield dict if isinstance(value, dict) else type(value)
+
+
+def is_missing(value: Any) -> bool:
+    """pandas, which is no dependency, has its own types for missing values."""
+    return value is None or type(value).__name__ in ("NAType", "NaTType")
 
 
 def find_plain_type(values: Any) -> pa.DataType | None:
@@ -130,30 +201,32 @@ def find_plain_type(values: Any) -> pa.DataType | None:
     return None if element_type is None else pa.list_(element_type)
 
 
-def has_string(values: Any) -> bool:
-    return any(
-        has_string(value) if isinstance(value, LIST_TYPES) else isinstance(value, str)
-        for value in values
-    )
-
-
-def format_list(cell: Any, separator: str | None) -> list[str | None] | None:
+def format_list(cell: Any, split: Splitter | None) -> list[str | None] | None:
     if isinstance(cell, LIST_TYPES):
         return list(map(format_scalar, cell))
     if (text := format_scalar(cell)) is None:
         return None
-    return split_text(pa.array([text]), separator)[0].as_py() if separator else [text]
+    return split(pa.array([text]))[0].as_py() if split else [text]
 
 
 def format_scalar(value: Any) -> str | None:
-    if value is None or (isinstance(value, float | np.floating) and math.isnan(value)):
+    if isinstance(value, np.datetime64) and (np.isnat(value) or value.dtype == "datetime64[D]"):
+        value = value.item()
+    is_fractional = isinstance(value, float | np.floating | decimal.Decimal)
+    if is_missing(value) or (is_fractional and math.isnan(value)):
         return None
+    # As text, a narrow float that may be a rounded ID would be accepted.
+    is_exact = isinstance(value, np.floating) and abs(np.spacing(value)) <= 1
+    if isinstance(value, float) or is_exact:
+        return str(float(value) + 0.0)  # The sum is not -0.0.
+    if isinstance(value, decimal.Decimal) and value.is_finite() and value == int(value):
+        value = int(value)
     if isinstance(value, int | np.integer | np.bool_):
         return str(int(value))
     if isinstance(value, bytes):
         return value.decode()
     is_date = type(value) is datetime.date
-    if is_date or isinstance(value, str | float | decimal.Decimal | uuid.UUID):
+    if is_date or isinstance(value, str | decimal.Decimal | uuid.UUID):
         return str(value)
     raise TypeError(
         f"{columns.format_value(value)} of type {type(value).__name__} cannot be converted "

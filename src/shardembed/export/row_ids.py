@@ -11,6 +11,7 @@ from shardembed.config.job import Job, TableConfig
 from shardembed.data.columns import format_value
 from shardembed.data.decode import decode_table
 from shardembed.errors import InvalidInputError
+from shardembed.export.requests import CONVERSION_ERRORS, convert_values
 
 
 def convert_to_arrow(ids: Any) -> pa.Array | pa.ChunkedArray:
@@ -20,10 +21,8 @@ def convert_to_arrow(ids: Any) -> pa.Array | pa.ChunkedArray:
         raise InvalidInputError(f"ids must be a sequence of IDs, such as [{format_value(ids)}]")
     try:
         ids = np.asarray(ids) if hasattr(ids, "__array__") else list(ids)
-        return pa.array(ids)
-    except OverflowError:  # Arrow infers int64. A larger integer has the key of its decimal form.
-        return pa.array([value if value is None else str(value) for value in ids])
-    except (pa.ArrowException, TypeError) as error:
+        return convert_values(ids, None)
+    except CONVERSION_ERRORS as error:
         raise InvalidInputError(f"ids must be a sequence of IDs: {error}") from None
 
 

@@ -145,8 +145,10 @@ def parse_id(
 
 @inline_kernel
 def is_normalized(text: NDArray[np.uint8]) -> bool:
-    """Return False if `text` may be a null marker, or may begin or end with Unicode whitespace."""
+    """Return False if `text` may be a null marker or `-0.0`, or need Unicode trimming."""
     if len(text) == 0 or (len(text) <= MAX_NULL_TEXT_LENGTH and text[0] in NULL_TEXT_INITIALS):
+        return False
+    if text[0] == MINUS and text[-1] == ZERO and text[1] == ZERO:
         return False
     return bool(SPACE < text[0] < ASCII_LIMIT and SPACE < text[-1] < ASCII_LIMIT)
 

@@ -67,6 +67,7 @@ class ServingIndex(Struct, frozen=True, dict=True):
     checksums: dict[str, int]  # The CRC-32 of each file.
     na_is_null: bool = True
     data_format: Literal["auto", "parquet", "csv", "tsv"] = "auto"
+    id_notations: Literal["0.4.1", "unrecorded"] = "unrecorded"
 
     @cached_property
     def job(self) -> Job:
@@ -96,6 +97,7 @@ class ServingIndex(Struct, frozen=True, dict=True):
             dense_transform=self.dense_transform,
             list_separator=self.list_separator,
             na_is_null=self.na_is_null,
+            id_notations=self.id_notations,
             format=self.data_format,
         )
         training = TrainingConfig(exchange_bits=self.exchange_bits)

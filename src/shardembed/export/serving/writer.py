@@ -68,6 +68,7 @@ def write_serving_export(
         list_separator=job.data.list_separator,
         na_is_null=bool(job.data.na_is_null),
         data_format=job.data.format,
+        id_notations=job.data.id_notations,
         exchange_bits=job.training.exchange_bits,
         batch_size=program.batch_size,
         is_batch_size_fixed=program.is_batch_size_fixed,
