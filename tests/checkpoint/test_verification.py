@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from shardembed.checkpoint.inspection import open_stored_commit, verify_commit
-from shardembed.errors import RecoverableError, ShardembedError
+from shardembed.errors import InvalidInputError, RecoverableError, ShardembedError
 from tests.support.checkpoints import CheckpointCluster, build_job, flip_byte, inject_faults
 
 
@@ -83,3 +83,15 @@ def test_unpinned_commit_that_is_replaced_is_not_called_lost(cluster, monkeypatc
     ):
         cluster.train(3, fraction=1.0)
         verify_commit(commit)
+
+
+def test_directories_of_two_histories_are_not_ordered(tmp_path):
+    for name in ("first", "second"):
+        with CheckpointCluster(tmp_path / name) as cluster:
+            cluster.begin_generation([0])
+            cluster.train()
+    with (
+        pytest.raises(InvalidInputError, match=r"first.*second"),
+        open_stored_commit([str(tmp_path / "first"), str(tmp_path / "second")], None),
+    ):
+        pass

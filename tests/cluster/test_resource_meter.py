@@ -43,3 +43,11 @@ def test_a_stalled_connection_is_the_slowest(monkeypatch):
 
 def test_a_host_that_sends_nothing_has_no_busy_link(monkeypatch):
     assert measure_connections(monkeypatch, [IDLE] * 3).link_fraction == 0
+
+
+def test_connections_that_carry_only_summaries_have_no_rate(monkeypatch):
+    """As measured on a host of an incomplete grid row. Their busy time is the round trip's."""
+    summaries, vectors = (0.04, 660, 9, 1), (0.11, 14000, 9, 0)
+    usage = measure_connections(monkeypatch, [summaries] * 4 + [vectors] * 3)
+    assert usage.median_bytes_per_second == usage.slowest_bytes_per_second == 14000 / 0.11
+    assert measure_connections(monkeypatch, [summaries] * 4).connection_count == 4

@@ -19,6 +19,7 @@ from shardembed.checkpoint.format.records import (
     decode_record,
     select_latest_head,
 )
+from shardembed.checkpoint.histories import is_other_history
 from shardembed.checkpoint.object_store import open_store
 from shardembed.checkpoint.open_files import retain_open_files
 from shardembed.checkpoint.redundancy.retention import (
@@ -191,6 +192,20 @@ def find_latest_commit(stores: Sequence[ManagedFileStore], job_id: str | None) -
     return head
 
 
+def check_single_history(stores: Sequence[ManagedFileStore], head: CommitHead) -> None:
+    """Raise InvalidInputError if a store has the commit of a run that `head` does not continue."""
+    heads = {}
+    for store in stores:
+        with contextlib.suppress(InvalidInputError):
+            heads[store.location] = find_head([store], head.job_id)
+    if any(is_other_history(other, head) for other in heads.values()):
+        steps = ", ".join(f"step {each.step} in {name}" for name, each in heads.items() if each)
+        raise InvalidInputError(
+            f"the locations have commits of runs that do not continue each other: {steps}. Pass "
+            "only those of one run."
+        )
+
+
 def pin_stores(
     stores: Sequence[ManagedFileStore],
     stack: contextlib.ExitStack,
@@ -237,6 +252,7 @@ def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator
     with contextlib.ExitStack() as stack:
         with contextlib.ExitStack() as search_stack:
             stores = pin_stores(sources, stack, search_stack)
+            check_single_history(stores, find_commit())
             commit = StoredCommit(stores, find_commit(), sources)
             # The last piece is the one that was written to the URL. Only a copy of the URL has it.
             is_cache = commit.manifest_file.pieces[-1].is_missing and all(

@@ -20,6 +20,8 @@ LOSS_PENALTY = 20
 MIN_BUSY_FRACTION = 1e-9
 # A connection with less busy time and fewer bytes per second is idle, and has no rate.
 MIN_USED_FRACTION, MIN_USED_BYTES = 1e-3, 10
+# Nor has one whose TCP segments are smaller than this fraction of the host's mean.
+MIN_SEGMENT_FRACTION = 0.25
 # The agent's own traffic counts as a transfer above this rate, and this fraction of the steps'.
 MIN_TRANSFER_BYTES_PER_SECOND, MIN_TRANSFER_FRACTION = 2**20, 0.1
 
@@ -38,6 +40,20 @@ class RateAverage:
         self._increases = decay * self._increases + np.maximum(self._counters - previous, 0)
         self._seconds = decay * self._seconds + elapsed_seconds
         return self._increases / self._seconds
+
+
+def find_used_connections(link_rates: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Select the rows of `SendCounters` rates that show the speed of the link.
+
+    A host of an incomplete last grid row and its relays exchange only summaries in one direction.
+    Their bytes per busy second measure the round trip, and would count as a slow link.
+    """
+    busy_fractions, sent_bytes, segment_counts, _ = link_rates.T
+    min_segment_bytes = MIN_SEGMENT_FRACTION * sent_bytes.sum() / max(segment_counts.sum(), 1)
+    is_stalled = sent_bytes <= MIN_USED_BYTES
+    is_used = (busy_fractions > MIN_USED_FRACTION) | (sent_bytes > MIN_USED_BYTES)
+    is_used &= is_stalled | (sent_bytes >= min_segment_bytes * segment_counts)
+    return is_used | (not is_used.any())
 
 
 class ResourceMeter:
@@ -64,9 +80,7 @@ class ResourceMeter:
             host_rates.tolist()
         )
         link_rates = self._link_rates.update_rates(send_counters, elapsed_seconds)
-        # A relay for the incomplete last row of a grid only receives from that row.
-        is_used = (link_rates[:, 0] > MIN_USED_FRACTION) | (link_rates[:, 1] > MIN_USED_BYTES)
-        is_used |= not is_used.any()
+        is_used = find_used_connections(link_rates)
         peers = np.compress(is_used, self._peers).tolist()
         busy_fractions, sent_bytes, tcp_segment_counts, retransmission_counts = link_rates[
             is_used
