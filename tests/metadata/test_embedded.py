@@ -1,4 +1,5 @@
 import contextlib
+import os
 import subprocess
 import sys
 
@@ -8,7 +9,15 @@ import pytest
 from shardembed.errors import ShardembedError
 from shardembed.metadata import sqlite_process
 from shardembed.metadata.embedded import EmbeddedStore
+from shardembed.metadata.store import MetadataUnavailableError
 
+FROZEN_TRANSACTION_SCRIPT = """
+import os, signal, sqlite3, sys
+connection = sqlite3.connect(sys.argv[1], isolation_level=None)
+connection.execute("BEGIN IMMEDIATE")
+connection.execute("UPDATE entries SET value = ''")
+os.kill(os.getpid(), signal.SIGSTOP)
+"""
 WRITER_SCRIPT = """
 import itertools, sys
 from shardembed.metadata.embedded import EmbeddedStore
@@ -70,3 +79,24 @@ def test_corrupt_file_is_an_error_that_names_it(tmp_path):
         pytest.raises(ShardembedError, match=f"cannot read the metadata file {path}"),
     ):
         store.get("head")
+
+
+@pytest.mark.parametrize("is_own_process", [True, False])
+def test_lock_of_a_frozen_process_is_released_only_if_it_serves_a_client(tmp_path, is_own_process):
+    path = tmp_path / "metadata.sqlite"
+    arguments = [path, sqlite_process.__file__ if is_own_process else "the user's program"]
+    command = [sys.executable, "-c", FROZEN_TRANSACTION_SCRIPT, *arguments]
+    with contextlib.closing(EmbeddedStore(path, timeout=3)) as store:
+        store.transact({}, {"key": b"confirmed"})
+        with subprocess.Popen(command) as holder:
+            try:
+                os.waitid(os.P_PID, holder.pid, os.WSTOPPED | os.WNOWAIT)
+                with pytest.raises(MetadataUnavailableError):
+                    store.transact({}, {"other": b""})
+                if is_own_process:
+                    assert store.transact({}, {"other": b""})
+                    assert store.get("key").value == b"confirmed"
+                else:
+                    assert holder.poll() is None
+            finally:
+                holder.kill()

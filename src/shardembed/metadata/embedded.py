@@ -14,6 +14,7 @@ from typing import Any
 
 from shardembed.errors import ShardembedError
 from shardembed.metadata import sqlite_process
+from shardembed.metadata.sqlite_lock import kill_lock_holder
 from shardembed.metadata.store import (
     Entry,
     LeaseExpiredError,
@@ -92,6 +93,8 @@ class EmbeddedStore:
                 raise ShardembedError(f"cannot read the metadata file {self._path}: {message}")
             # SQLite does not wait for the lock while concurrent clients create the database.
             if code != sqlite3.SQLITE_BUSY or time.monotonic() > deadline:
+                if code == sqlite3.SQLITE_BUSY:  # Freezing a cgroup also stops its SQLite process.
+                    kill_lock_holder(self._path)
                 raise MetadataUnavailableError(f"metadata file {self._path}: {message}")
             time.sleep(BUSY_RETRY_SECONDS)
 
