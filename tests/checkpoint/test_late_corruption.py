@@ -1,9 +1,11 @@
-"""Pieces that are lost just before or during a commit, and the disk space of a returning host."""
+"""Pieces and disks that fail just before or during a commit, and a returning host's disk space."""
 
+import errno
 import itertools
 
 import pytest
 
+from shardembed.checkpoint.errors import CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
 from tests.checkpoint.test_redundancy import CORRUPTIONS, check_two_host_tolerance
@@ -70,3 +72,22 @@ def test_returning_host_deletes_its_obsolete_files_although_pieces_are_missing(c
     cluster.begin_generation(range(3))
     assert set(cluster.list_files()).isdisjoint(obsolete_paths)
     assert cluster.list_files(host="[01]") == kept_paths
+
+
+@pytest.mark.parametrize("failing_write_index", [0, 2])
+def test_failed_write_of_a_large_file_ends_a_commit_without_steps(tmp_path, failing_write_index):
+    """No update closes the queue between the writer of the full copy and that of the stripes."""
+    indices = itertools.count()
+
+    def fill_disk(name, path=None, **context):
+        is_copy = name == "commit.write" and path.match("*-h0-*.full")
+        if is_copy and next(indices) == failing_write_index:
+            raise OSError(errno.ENOSPC, "injected")
+
+    with CheckpointCluster(tmp_path, build_job(((280_000, 128),))) as cluster:
+        cluster.begin_generation(range(2))
+        cluster.update_rows(1.0)
+        with inject_faults(fill_disk):
+            cluster.take_snapshot()
+            with pytest.raises(CommitWriteError, match="injected"):
+                cluster.futures[0].result(timeout=60)

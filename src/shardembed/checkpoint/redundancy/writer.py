@@ -69,9 +69,11 @@ class PieceSender:
         piece: Piece,
         cancellation: Cancellation,
         can_avoid_link: Callable[[str], bool] = lambda address: False,
+        on_failure: Callable[[], None] = lambda: None,
     ) -> None:
         self._piece = piece
         self._can_avoid_link = can_avoid_link
+        self._on_failure = on_failure
         self._cancellation = cancellation
         self._executor = ThreadPoolExecutor(1, "commit-send")
         self._pending: deque[Future[None]] = deque()
@@ -121,6 +123,7 @@ class PieceSender:
                         function(*arguments)
                 except BaseException:
                     self._has_stopped = True
+                    self._on_failure()
                     raise
                 self._cancellation.notify()
 
@@ -207,7 +210,9 @@ class RedundantWriter:
 
     def _create_sender(self, piece: Piece) -> PieceSender:
         store = self._locations.get_store(piece.address)
-        return PieceSender(store, piece, self._cancellation, self._can_avoid_link)
+        # The producer notices a failed write only in a later call, so it must not block before it.
+        on_failure = self.byte_queue.close
+        return PieceSender(store, piece, self._cancellation, self._can_avoid_link, on_failure)
 
     def _can_avoid_link(self, address: str) -> bool:
         """Return whether the link to `address` is broken, and other hosts can take its piece."""
