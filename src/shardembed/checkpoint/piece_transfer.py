@@ -230,9 +230,12 @@ class PieceTransfer:
     def _check_result(self, address: str, request: CopyRequest, result: CopyResult) -> None:
         """After a failure, the next plan has a piece, a source or a receiver fewer."""
         self._verified_copies.difference_update(result.unreadable_copies)
-        if result.error_message:
+        if not result.error_message:
+            self._verified_copies.update(set(request.checks) - self._unreadable_copies)
+        elif result.is_leaving and self._leaving_addresses:  # A hand-over includes it from now on.
+            self._leaving_addresses.add(address)
+        else:
             self._unreadable_copies.update(request.checks)
-        self._verified_copies.update(set(request.checks) - self._unreadable_copies)
         for source, message in result.source_errors.items():
             if source in self._leaving_addresses:
                 self._source_errors[source] = message

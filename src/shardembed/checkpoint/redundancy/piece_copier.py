@@ -74,6 +74,7 @@ class CopyResult(Struct, frozen=True):
     source_errors: dict[str, str] = {}
     # Set if this host's disk has failed, or the copies have stalled.
     error_message: str | None = None
+    is_leaving: bool = False  # Whether that is the cause of the error.
 
 
 class PieceCopier:
@@ -115,7 +116,9 @@ class PieceCopier:
         self._cancellation.cancel()
         self._cancellation = cancellation = Cancellation()
         if self._is_closed:
-            return CopyResult(error_message=f"{self._locations.address} is leaving")
+            return CopyResult(
+                error_message=f"{self._locations.address} is leaving", is_leaving=True
+            )
         self._activity_time = time.monotonic()
         task = start_thread("piece-copy", self._copy_pieces, request, cancellation)
         try:
@@ -125,7 +128,9 @@ class PieceCopier:
             return task.result()
         except (OSError, RecoverableError) as error:
             cancellation.cancel()
-            return CopyResult(error_message=f"{self._locations.address}: {error}")
+            return CopyResult(
+                error_message=f"{self._locations.address}: {error}", is_leaving=self._is_closed
+            )
 
     def _copy_pieces(self, request: CopyRequest, cancellation: Cancellation) -> CopyResult:
         self._maintainer.retain_files(request.sequence)

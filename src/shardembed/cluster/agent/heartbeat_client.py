@@ -27,6 +27,7 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.common.settings import Timeouts
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError
+from shardembed.faults import reach_fault_point
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
 
 # One of this many heartbeats bypasses the relay, to fetch the current RecipientState.
@@ -55,6 +56,7 @@ class HeartbeatClient:
         self.contact_time = host.clock.get_time()
         self.leave_time: float | None = None
         self.needs_release = True
+        self.is_disk_expendable = False
         host.control_rpc.register_command_handler(
             self._handle_command, host.timeouts.command_seconds
         )
@@ -146,6 +148,7 @@ class HeartbeatClient:
             is_leaving=self.is_leaving,
             leaving_seconds=host.clock.get_time() - self.leave_time if self.leave_time else 0.0,
             needs_release=self.needs_release,
+            is_disk_expendable=self.is_disk_expendable,
             snapshot_generation=snapshot.generation if snapshot else 0,
             snapshot_index=snapshot.context.host_index if snapshot else 0,
             snapshot_seconds=snapshot.context.training_seconds if snapshot else 0.0,
@@ -231,6 +234,8 @@ class HeartbeatClient:
         response = control_rpc.call(
             coordinator.address, "heartbeat", beats, HeartbeatResponse, timeouts.probe_seconds
         )
+        if heartbeat.is_leaving:
+            reach_fault_point("cluster.signal_announced")
         self._relay.set_response(coordinator.agent_id, response, 2 * timeouts.relay_seconds)
         return response
 

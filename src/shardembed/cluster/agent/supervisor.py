@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from shardembed.cluster.agent.commit_reports import load_reported_commit, report_archive
+from shardembed.cluster.agent.departure import Departure
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
 from shardembed.cluster.agent.watchdog import Watchdog
@@ -25,6 +26,7 @@ from shardembed.cluster.common.job_metadata import (
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import (
     AgedHeartbeat,
+    AgedMember,
     Failure,
     HeartbeatResponse,
     ResultHeader,
@@ -76,6 +78,7 @@ class Supervisor:
             self._set_outcome,
         )
         self._heartbeat_client = HeartbeatClient(host, self._membership, self._set_outcome)
+        self._departure = Departure(host, self._heartbeat_client, leave_requested)
         self._watchdog = (
             Watchdog(host, workers, self._heartbeat_client.is_peer_heard) if workers else None
         )
@@ -99,6 +102,9 @@ class Supervisor:
 
     def run(self) -> Outcome:
         start_thread("join", self._join_job).add_done_callback(self._check_task)
+        start_thread(
+            "departure", self._departure.announce_signal, self._is_coordinating, self._ended
+        ).add_done_callback(self._check_task)
         try:
             while not self._ended.wait(PASS_SECONDS):
                 self._run_pass()
@@ -161,6 +167,9 @@ class Supervisor:
         is_overdue = seconds > self._host.timeouts.host_seconds / 2
         return self._workers is not None and (is_overdue or not self._leave_requested.is_set())
 
+    def _is_coordinating(self) -> bool:
+        return bool(self._coordinator and self._coordinator.status.host_count)
+
     def _check_task(self, task: Future[Any]) -> None:
         if error := task.exception():
             self._set_outcome(build_error_outcome(error, is_job_ended=False))
@@ -184,7 +193,9 @@ class Supervisor:
         if preparation:
             preparation.add_done_callback(self._check_task)
         state = self._read_initial_state()
-        if state.is_stop_requested and not host.settings.local_agent_count:
+        # The end of a stopped job waits for the files of leaving hosts, so these still join it.
+        is_refusable = not (host.settings.local_agent_count or self._leave_requested.is_set())
+        if state.is_stop_requested and is_refusable:
             raise JobStoppedError(f"The job {host.settings.job_id!r} is stopped. {RESUME_ADVICE}")
         self._membership.start(state.outcome)
         if preparation is None:
@@ -214,6 +225,10 @@ class Supervisor:
         return msgspec.structs.replace(outcome, message=refusal) if refusal else None
 
     def _set_outcome(self, outcome: Outcome) -> None:
+        if not self._departure.defer_outcome(outcome):
+            self._end_agent(outcome)
+
+    def _end_agent(self, outcome: Outcome) -> None:
         coordinator = self._coordinator
         # A coordinator ends last, after it has informed the other agents.
         is_delivering_outcome = coordinator and coordinator.is_delivering_outcome
@@ -229,6 +244,8 @@ class Supervisor:
                 self._coordinator.close()
         elif self._coordinator is None or self._coordinator.is_closed:
             response = self._heartbeat_client.heartbeat_response
+            seconds = self._host.clock.get_time() - self._heartbeat_client.contact_time
+            receivers = response.receivers if response else ()
             self._coordinator = Coordinator(
                 self._host,
                 self._metadata,
@@ -237,6 +254,7 @@ class Supervisor:
                 self._set_outcome,
                 self.get_status().stragglers,
                 response.coordinator_cost if response else None,
+                [AgedMember(each.member, each.age_seconds + seconds) for each in receivers],
             )
         self._heartbeat_client.follow_coordinator(member)
 
@@ -259,8 +277,8 @@ class Supervisor:
         if status.hosts and self.is_healthy():
             self._host.control_rpc.router.intermediaries = [each.address for each in status.hosts]
         self._log_progress(now)
-        if self._leave_requested.is_set():
-            self._continue_leaving(now)
+        if outcome := self._departure.find_outcome(now, self._build_signal_outcome):
+            self._end_agent(outcome)
         failure = self._metadata.get_write_failure()
         blocked_seconds = failure.last_time - failure.first_time if failure else 0.0
         if max(now - self._heartbeat_client.contact_time, blocked_seconds) > timeouts.wait_seconds:
@@ -298,39 +316,14 @@ class Supervisor:
             with contextlib.suppress(RecoverableError):
                 coordinator.end_term()
 
-    def _continue_leaving(self, now: float) -> None:
-        """The disk may be deleted after the exit, so only the coordinator can allow that."""
-        host, heartbeat_client = self._host, self._heartbeat_client
-        is_disk_expendable = bool(host.settings.local_agent_count or host.job.commit.url)
-        if heartbeat_client.leave_time is None:
-            host.checkpointer.piece_copier.close()
-            heartbeat_client.needs_release = (
-                heartbeat_client.executor is not None
-                or bool(self._coordinator and self._coordinator.status.host_count)
-                or (host.checkpointer.piece_copier.has_pieces() and not is_disk_expendable)
-            )
-            heartbeat_client.leave_time = now
-            heartbeat_client.request_heartbeat()
-            return
-        recipient_state = heartbeat_client.recipient_state
-        is_disconnected = now - heartbeat_client.contact_time > 2 * host.timeouts.host_seconds
-        if (
-            not heartbeat_client.needs_release
-            or (recipient_state and recipient_state.may_leave)
-            or (is_disconnected and is_disk_expendable)
-            or now - heartbeat_client.leave_time > host.timeouts.wait_seconds
-        ):
-            head = self._host.checkpointer.confirmed_head
-            summary = build_summary(head, "signal", self.get_status().recovery_count)
-            message = "This host received a signal."
-            self._set_outcome(
-                Outcome(
-                    exit_status=RESUMABLE_EXIT_STATUS,
-                    message=message,
-                    summary=summary,
-                    is_job_ended=False,
-                )
-            )
+    def _build_signal_outcome(self) -> Outcome:
+        head = self._host.checkpointer.confirmed_head
+        return Outcome(
+            exit_status=RESUMABLE_EXIT_STATUS,
+            message="This host received a signal.",
+            summary=build_summary(head, "signal", self.get_status().recovery_count),
+            is_job_ended=False,
+        )
 
     def _publish_status(self, status: JobStatus) -> None:
         self._on_status(status)

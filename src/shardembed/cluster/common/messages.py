@@ -50,6 +50,8 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     leaving_seconds: float = 0.0  # Since the signal.
     # False for a leaving agent that exits at once, because the job has nothing on its host.
     needs_release: bool = True
+    # For a leaving agent: whether the commit is at `commit.url`, or its disk outlives the agent.
+    is_disk_expendable: bool = False
     # Of the latest local snapshot: its generation, host index and training time since the head.
     snapshot_generation: int = 0
     snapshot_index: int = 0
@@ -83,6 +85,11 @@ class AgedHeartbeat(NamedTuple):
     age_seconds: float  # The time for which a relay has buffered it.
 
 
+class AgedMember(NamedTuple):
+    member: MemberRecord
+    age_seconds: float  # Since its last heartbeat.
+
+
 class RecipientState(Struct, frozen=True, kw_only=True):
     is_registered: bool
     # The address of a host whose job differs from the recipient's. The recipient must exit.
@@ -108,6 +115,8 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     silent_addresses: tuple[str, ...] = ()
     # For a successor, if the coordinator is a member: its address and the cost of replacing it.
     coordinator_cost: tuple[str, float] | None = None
+    # For a successor too: some of the agents that can take the files of leaving hosts.
+    receivers: tuple[AgedMember, ...] = ()
     # These agents stand for the next election first.
     standby_ids: tuple[str, ...] = ()
     # With relays, more frequent heartbeats do not overload the coordinator.

@@ -140,6 +140,7 @@ class AgentRegistry:
                 is_leaving=heartbeat.is_leaving,
                 leaving_seconds=heartbeat.leaving_seconds,
                 needs_release=heartbeat.needs_release,
+                is_disk_expendable=heartbeat.is_disk_expendable,
                 has_trained=heartbeat.generation is not None,
                 is_commit_member=member.disk_id in commit_indices,
                 commit_index=commit_indices.get(member.disk_id),

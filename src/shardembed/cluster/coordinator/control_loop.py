@@ -6,7 +6,7 @@ import logging
 import queue
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import wait
 
 import msgspec
@@ -17,6 +17,7 @@ from shardembed.cluster.common.job_metadata import RETRY_SECONDS, FencedError, J
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import (
     AgedHeartbeat,
+    AgedMember,
     Heartbeat,
     HeartbeatResponse,
     ResultHeader,
@@ -50,6 +51,7 @@ from shardembed.cluster.coordinator.rules.returning import (
     select_recently_silent_ids,
     select_silent_members,
 )
+from shardembed.cluster.coordinator.silent_agents import SilentAgentTracker
 from shardembed.cluster.coordinator.state import (
     ControlEvent,
     CoordinatorState,
@@ -102,6 +104,7 @@ class Coordinator:
         on_outcome: Callable[[Outcome], None],
         stragglers: tuple[Straggler, ...] = (),
         predecessor_cost: tuple[str, float] | None = None,
+        receivers: Sequence[AgedMember] = (),
     ) -> None:
         self._host = host
         self._metadata = metadata
@@ -119,7 +122,10 @@ class Coordinator:
         self._stragglers = self._state.registry.stragglers = StragglerTracker(stragglers)
         self._straggler_monitor = StragglerMonitor(self._stragglers, host.events)
         self.status = build_job_status(host, (), None, None, None, "", stragglers, {})
-        self._responses = ResponseTable(HeartbeatResponse(status=self.status))
+        self._silent_agents = SilentAgentTracker(self._state.registry, receivers, now)
+        self._responses = ResponseTable(
+            HeartbeatResponse(status=self.status, receivers=tuple(receivers))
+        )
         self._early_repair = EarlyRepair(host)
         self._watcher = StoreWatcher(metadata, self._events.put)
         host.events.append(CoordinatorElectedEvent())
@@ -163,7 +169,7 @@ class Coordinator:
                     if state.snapshot and not self.is_closed and state.outcome is None:
                         self._run_pass()
             if state.outcome:
-                self._publish_outcome(state.outcome)
+                self._deliver_outcome(state.outcome)
         except Exception as error:
             logger.exception("The coordinator failed")
             self._on_outcome(build_error_outcome(error, is_job_ended=False))
@@ -198,6 +204,8 @@ class Coordinator:
         # Heartbeats that arrived after `tick_time` are still in the queue.
         observation = state.observe_cluster(host.member.agent_id, self.tick_time)
         policy = build_policy(host.job, host.settings, observation)
+        if silent := self._silent_agents.list_silent_agents(observation, policy, self.tick_time):
+            observation = dataclasses.replace(observation, silent_agents=silent)
         connected = state.registry.get_heartbeats(
             agent.agent_id for agent in select_connected(observation, policy)
         )
@@ -205,12 +213,15 @@ class Coordinator:
         for agent in select_silent_members(observation, policy):
             state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
         self._early_repair.observe_cluster(observation, policy, connected)
-        generation = None if state.last_monitor else state.snapshot.state.generation
+        generation = (
+            None if state.last_monitor or state.pending_outcome else state.snapshot.state.generation
+        )
         decision: decisions.Decision | None
         decision = decide_adoption(observation, policy, generation, connected)
         decision = decision or decide_action(observation, policy)
         self._apply_decision(decision, connected, policy)
-        self._publish_responses(connected, observation, policy, decision)
+        if not isinstance(decision, decisions.PublishOutcome):
+            self._publish_responses(connected, observation, policy, decision)
         self.has_read_store = True
 
     def _get_head(self) -> CommitHead | None:
@@ -280,7 +291,11 @@ class Coordinator:
                 self.end_term()
             case decisions.End(exit_status, message, stop_reason):
                 summary = self._build_stop_summary(stop_reason) if stop_reason else None
-                state.outcome = Outcome(exit_status=exit_status, message=message, summary=summary)
+                state.pending_outcome = Outcome(
+                    exit_status=exit_status, message=message, summary=summary
+                )
+            case decisions.PublishOutcome():
+                self._publish_outcome()
         self._events.put(None)
 
     def _search_plan(self, agent_ids: tuple[str, ...]) -> None:
@@ -452,33 +467,42 @@ class Coordinator:
             coordinator_cost=(member.address, estimate_replacement_seconds(observation, policy))
             if monitor and member.agent_id in monitor.driver.agent_ids
             else None,
+            receivers=self._silent_agents.select_shared_receivers(
+                observation, policy, self.tick_time
+            ),
             standby_ids=select_standby_ids(observation, policy),
             has_relays=bool(relay_addresses),
         )
         released_ids = select_released_ids(observation, policy, decision)
+        self._silent_agents.record_releases(released_ids)
         self._responses = ResponseTable(
             shared, snapshot.registered_ids, released_ids, dict(state.refusals), relay_addresses
         )
 
-    def _publish_outcome(self, outcome: Outcome) -> None:
-        """Store `outcome`, then serve it until the connected agents have it."""
-        state, clock, timeouts = self._state, self._host.clock, self._host.timeouts
+    def _publish_outcome(self) -> None:
+        """Make one attempt to store the outcome. A host may get a signal before the next pass."""
+        state, timeouts, now = self._state, self._host.timeouts, self._host.clock.get_time()
+        outcome = state.pending_outcome
+        assert outcome
         self.is_delivering_outcome = True
         if state.monitor:
             state.monitor.driver.abort()
-        deadline = clock.get_time() + (
-            timeouts.host_seconds if outcome.exit_status else timeouts.wait_seconds
-        )
-        while clock.get_time() < deadline:
-            self.tick_time = clock.get_time()
-            try:
-                if self._metadata.publish_outcome(self._host.member, outcome):
-                    break
-            except FencedError:
-                return
-            except RecoverableError:
-                time.sleep(RETRY_SECONDS)
-                self._receive_events()
+        if state.is_outcome_settled:
+            state.outcome = outcome
+            return
+        seconds = timeouts.host_seconds if outcome.exit_status else timeouts.wait_seconds
+        state.outcome_deadline = min(state.outcome_deadline, now + seconds)
+        try:
+            state.is_outcome_settled = self._metadata.publish_outcome(self._host.member, outcome)
+        except FencedError:
+            self.close()
+        except RecoverableError:
+            time.sleep(RETRY_SECONDS)
+        state.is_outcome_settled |= self._host.clock.get_time() >= state.outcome_deadline
+
+    def _deliver_outcome(self, outcome: Outcome) -> None:
+        """Serve `outcome` until the connected agents have it."""
+        state, clock, timeouts = self._state, self._host.clock, self._host.timeouts
         views = state.registry.build_views((), {}, clock.get_time())
         state.unacknowledged_ids = {
             v.agent_id for v in views if v.heartbeat_age_seconds < timeouts.probe_seconds

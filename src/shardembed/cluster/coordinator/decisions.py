@@ -90,6 +90,11 @@ class End:
     stop_reason: StopReason | None = None
 
 
+@dataclass(frozen=True)
+class PublishOutcome:
+    """Store and deliver the outcome of an `End`, or that of the last generation."""
+
+
 Decision = (
     Continue
     | Wait
@@ -104,4 +109,5 @@ Decision = (
     | Refuse
     | Resign
     | End
+    | PublishOutcome
 )

@@ -44,6 +44,7 @@ class AgentView:
     is_leaving: bool = False
     leaving_seconds: float = 0.0
     needs_release: bool = True
+    is_disk_expendable: bool = False
     has_trained: bool = False
     # Whether its disk is that of a member of the latest commit.
     is_commit_member: bool = False
@@ -117,6 +118,16 @@ class HandOverView:
 
 
 @dataclass(frozen=True)
+class SilentAgent:
+    """One that could take the files of leaving hosts, or that `is_leaving` without a release."""
+
+    name: str
+    silent_seconds: float
+    is_port_open: bool | None = None  # See `AgentView`.
+    is_leaving: bool = False
+
+
+@dataclass(frozen=True)
 class ProbeResult:
     agent_ids: frozenset[str]
     # The agents that did not answer the coordinator.
@@ -166,6 +177,10 @@ class Observation:
     # If the previous coordinator was a member: the cost of replacing it, and `is_port_open`.
     predecessor: tuple[float, bool | None] | None = None
     hand_over: HandOverView | None = None
+    # Empty unless a host is leaving. They include agents that only a previous coordinator heard.
+    silent_agents: tuple[SilentAgent, ...] = ()
+    # Whether the job's outcome has been determined, and the agents have yet to receive it.
+    has_outcome: bool = False
     # The members of the interrupted generation, if they may still commit its finished steps.
     live_ids: tuple[str, ...] = ()
     retry_state: RetryState | None = None
@@ -176,6 +191,8 @@ class Observation:
     ready_seconds: float = 0.0
     # Since the election or the last step, whichever is later.
     idle_seconds: float = 0.0
+    # The part of it in which the longest generation restored, evaluated or exported.
+    work_seconds: float = 0.0
     # Since the election or the last step of a generation with all members of the latest commit.
     absence_seconds: float = 0.0
     # The predicted time for which one host loads or rewrites its committed rows.

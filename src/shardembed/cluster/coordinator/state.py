@@ -1,5 +1,6 @@
 """The state of a coordinator. Only its control loop accesses it; other threads send events."""
 
+import math
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -71,6 +72,7 @@ class CoordinatorState:
     election_time: float
     training_time: float
     ready_time: float | None = None
+    work_seconds: float = 0.0
     history: FailureHistory = field(default_factory=FailureHistory)
     snapshot: StoreSnapshot | None = None
     # The running generation, and the latest one, running or not.
@@ -96,6 +98,11 @@ class CoordinatorState:
     # By agent ID, why a host at another location of `commit.url` is left out.
     location_errors: dict[str, str] = field(default_factory=dict)
     pause_reason: str = "the coordinator was replaced"
+    # It becomes `outcome`, which the agents receive, once no leaving host has to hand over files.
+    pending_outcome: Outcome | None = None
+    # Whether it is stored, or the attempts to store it have reached their deadline.
+    is_outcome_settled: bool = False
+    outcome_deadline: float = math.inf
     outcome: Outcome | None = None
     unacknowledged_ids: set[str] = field(default_factory=set)
 
@@ -123,8 +130,9 @@ class CoordinatorState:
                 if isinstance(error := task.exception(), Exception):
                     monitor.error = error
                 else:
-                    self.monitor, self.training_time = None, now
-                    self.outcome = self.outcome or task.result()
+                    self.monitor = None
+                    self._restart_wait(now)
+                    self.pending_outcome = self.pending_outcome or task.result()
             case OutcomeDelivered(agent_id):
                 self.unacknowledged_ids.discard(agent_id)
         return True
@@ -138,13 +146,18 @@ class CoordinatorState:
         agents = exclude_other_locations(agents)
         self._record_progress(agents, now)
         previous = snapshot.state.generation
+        generation = self.monitor.build_view() if self.monitor else None
+        # The longest attempt and not the sum, or attempts that all fail would never end the job.
+        if generation and not self.history.is_storage_blocked:
+            seconds = min(generation.age_seconds, now - self.training_time)
+            self.work_seconds = max(self.work_seconds, seconds - generation.stalled_seconds)
         return Observation(
             coordinator_id=coordinator_id,
             agents=agents,
             unconnected_agent_count=len(
                 snapshot.registered_ids - {agent.agent_id for agent in agents}
             ),
-            generation=self.monitor.build_view() if self.monitor else None,
+            generation=generation,
             has_head=snapshot.state.head is not None or self.registry.has_any_head(),
             previous_host_count=previous.host_count if previous else 0,
             committed_host_count=snapshot.state.head.host_count if snapshot.state.head else 0,
@@ -152,16 +165,21 @@ class CoordinatorState:
             live_ids=self._list_live_ids(),
             probe=self.probe_result,
             hand_over=self.hand_over.build_view() if self.hand_over else None,
+            has_outcome=self.pending_outcome is not None,
             retry_state=self.history.get_retry_state(now),
             is_stop_requested=snapshot.state.is_stop_requested,
             term_seconds=now - self.election_time,
             ready_seconds=now - (now if self.ready_time is None else self.ready_time),
             idle_seconds=now - self.training_time,
+            work_seconds=self.work_seconds,
             absence_seconds=now - max(self.complete_time, self.election_time),
             transfer_seconds=self.transfer_seconds,
             stall_count=self.history.stall_count,
             repeated_fault_count=self.history.repeated_fault_count,
         )
+
+    def _restart_wait(self, now: float) -> None:
+        self.training_time, self.work_seconds = now, 0.0
 
     def _observe_predecessor(self, now: float) -> tuple[float, bool | None] | None:
         if self.predecessor is None or self.last_monitor:
@@ -195,11 +213,12 @@ class CoordinatorState:
             if {beat.member.disk_id for beat in members}.issuperset(self.committed_disk_ids):
                 self.complete_time = now
             if not self.history.is_storage_blocked:
-                self.training_time, self.logged_wait_reason = now, ""
+                self._restart_wait(now)
+                self.logged_wait_reason = ""
         # A listing may take longer than the wait timeout, as long as it advances.
         for agent in select_starting(agents):
             counter = self.registry.get_heartbeat(agent.agent_id).activity_counter
             # A first value is no progress, or restarting agents would extend any wait.
             if counter > self.listing_counters.get(agent.agent_id, 0) > 0:
-                self.training_time = now
+                self._restart_wait(now)
             self.listing_counters[agent.agent_id] = counter

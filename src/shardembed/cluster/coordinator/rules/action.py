@@ -2,9 +2,12 @@
 
 from dataclasses import replace
 
+from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import (
     Decision,
     End,
+    Pause,
+    PublishOutcome,
     Wait,
 )
 from shardembed.cluster.coordinator.observation import (
@@ -16,7 +19,7 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.rules.idle import (
     decide_between_generations,
 )
-from shardembed.cluster.coordinator.rules.leaving import decide_hand_over
+from shardembed.cluster.coordinator.rules.leaving import decide_hand_over, find_exit_delay
 from shardembed.cluster.coordinator.rules.members import select_members
 from shardembed.cluster.coordinator.rules.running import decide_during_generation
 from shardembed.errors import RESUMABLE_EXIT_STATUS
@@ -42,10 +45,25 @@ def select_early_probe_ids(observation: Observation, policy: Policy) -> tuple[st
 
 
 def decide_action(observation: Observation, policy: Policy) -> Decision:
+    """Whatever ends the job, its agents exit only after `find_exit_delay` has allowed it."""
+    if observation.has_outcome:
+        delay = find_exit_delay(observation, policy)
+        if delay and observation.generation:
+            return Pause(Failure(kind="peer", message="the job ends, and hosts are leaving"))
+        return delay or PublishOutcome()
     if observation.generation:
         return decide_during_generation(observation, observation.generation, policy)
+    decision = decide_while_idle(observation, policy)
+    # The cause of this end may pass during the delay, such as when a silent host returns.
+    if isinstance(decision, End):
+        return find_exit_delay(observation, policy) or decision
+    return decision
+
+
+def decide_while_idle(observation: Observation, policy: Policy) -> Decision:
     decision = decide_between_generations(observation, policy)
-    if isinstance(decision, Wait) and observation.idle_seconds > policy.timeouts.wait_seconds:
+    waiting_seconds = observation.idle_seconds - observation.work_seconds
+    if isinstance(decision, Wait) and waiting_seconds > policy.timeouts.wait_seconds:
         return End(
             RESUMABLE_EXIT_STATUS,
             f"Gave up after {policy.timeouts.wait_seconds:g} s of waiting: {decision.reason}",

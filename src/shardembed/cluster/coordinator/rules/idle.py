@@ -18,7 +18,7 @@ from shardembed.cluster.coordinator.observation import (
     select_ready,
     select_starting,
 )
-from shardembed.cluster.coordinator.rules.leaving import decide_hand_over, is_member_expected
+from shardembed.cluster.coordinator.rules.leaving import decide_hand_over
 from shardembed.cluster.coordinator.rules.live_state import resume_live_members
 from shardembed.cluster.coordinator.rules.members import (
     find_refusal,
@@ -90,10 +90,6 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     ]
     leaving_flags = {agent.is_leaving for agent in alive if agent.worker_count}
     if leaving_flags == {True} and not observation.unconnected_agent_count:
-        if hand_over := decide_hand_over(observation, policy, is_blocked=True):
-            return hand_over
-        if is_member_expected(observation, policy):
-            return Wait("an absent member, which could take the files of the leaving hosts")
         return End(RESUMABLE_EXIT_STATUS, "All hosts received a signal.", "signal")
     registered_count = observation.unconnected_agent_count + sum(
         a.is_registered for a in observation.agents

@@ -3,7 +3,7 @@
 Their disks may be deleted when they exit. See journal/hand-over.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import (
@@ -21,6 +21,7 @@ from shardembed.cluster.coordinator.observation import (
     HandOverView,
     Observation,
     Policy,
+    SilentAgent,
     format_names,
     select_connected,
 )
@@ -37,6 +38,16 @@ HAND_OVER_RETRY_SECONDS = 1.0
 def select_leaving(connected: Sequence[AgentView]) -> list[AgentView]:
     """Return the agents that wait for their release. One without commit files exits at once."""
     return [agent for agent in connected if agent.is_leaving and agent.needs_release]
+
+
+def select_holders(agents: Iterable[AgentView]) -> list[AgentView]:
+    """Return the leaving agents whose disks may have the only copies of commit files."""
+    return [agent for agent in select_leaving(list(agents)) if not agent.is_disk_expendable]
+
+
+def get_silence_timeout(policy: Policy) -> float:
+    """Return how long a paused or cut-off agent may take to return. Most notices are shorter."""
+    return max(policy.timeouts.progress_seconds, MAX_OPTIONAL_STAY_SECONDS)
 
 
 def find_current_hand_over(
@@ -89,6 +100,8 @@ def decide_hand_over(
     if not leaving or not remaining_ids:
         return None
     hand_over = find_current_hand_over(observation, connected)
+    if hand_over is None and is_first_stage_advancing(observation, connected):
+        hand_over = observation.hand_over
     if hand_over is None or (
         is_blocked and hand_over.error_message and hand_over.ended_seconds > HAND_OVER_RETRY_SECONDS
     ):
@@ -101,17 +114,63 @@ def decide_hand_over(
     return None
 
 
-def is_member_expected(observation: Observation, policy: Policy) -> bool:
-    """Return whether all running hosts are leaving, but a restarting one may still take files."""
-    if policy.fixed_agent_count or policy.has_shared_storage or not observation.has_head:
+def is_first_stage_advancing(observation: Observation, connected: Sequence[AgentView]) -> bool:
+    """A new attempt cancels the running copies, so one per signal might never finish a piece."""
+    hand_over = observation.hand_over
+    if hand_over is None or not hand_over.is_first_stage:
         return False
+    receivers = [agent for agent in connected if agent.agent_id in hand_over.remaining_ids]
+    is_connected = len(receivers) == len(hand_over.remaining_ids)
+    return is_connected and not all(agent.is_leaving for agent in receivers)
+
+
+def find_exit_delay(observation: Observation, policy: Policy) -> HandOverFiles | Wait | None:
+    """Return None if the job may end: no leaving host has a last copy that an agent can take."""
+    connected = select_connected(observation, policy)
+    holders = select_holders(connected)
+    if not all(agent.is_leaving for agent in connected):
+        for agent in observation.silent_agents:
+            if agent.is_leaving and is_return_expected(agent, agent.silent_seconds, policy):
+                return Wait(f"the silent host {agent.name}, which has to hand over its files")
+        hand_over = find_current_hand_over(observation, connected)
+        if holders and not (hand_over and hand_over.has_copied_all):
+            return decide_hand_over(observation, policy, is_blocked=True)
+    if not holders or not observation.has_head:
+        return None
+    if receiver := describe_expected_receiver(observation, policy):
+        return Wait(f"{receiver}, which could take the files of the leaving hosts")
+    return None
+
+
+def is_return_expected(agent: SilentAgent, signal_seconds: float, policy: Policy) -> bool:
+    """`signal_seconds` is the time for which the leaving hosts have waited for `agent`."""
+    timeout = get_silence_timeout(policy)
+    if agent.is_port_open:
+        return signal_seconds < timeout
+    if agent.is_leaving:  # Its notice has probably ended.
+        return agent.is_port_open is None and signal_seconds < MAX_OPTIONAL_STAY_SECONDS
+    was_recently_heard = agent.silent_seconds - signal_seconds < timeout
+    # A refused connection shows that the agent has exited. It may restart.
+    wait_seconds = timeout if agent.is_port_open is None else MAX_OPTIONAL_STAY_SECONDS
+    return was_recently_heard and signal_seconds < wait_seconds
+
+
+def describe_expected_receiver(observation: Observation, policy: Policy) -> str | None:
+    """Return an agent that is not connected now, but may be before the notice ends."""
     leaving = [agent for agent in observation.agents if agent.is_leaving]
     seconds = min(agent.leaving_seconds + agent.heartbeat_age_seconds for agent in leaving)
     is_member_absent = len(leaving) < observation.committed_host_count or any(
         agent.is_commit_member and not (agent.is_leaving or agent.is_replaced)
         for agent in observation.agents
     )
-    return is_member_absent and seconds < MAX_OPTIONAL_STAY_SECONDS
+    if is_member_absent and seconds < MAX_OPTIONAL_STAY_SECONDS:
+        return "an absent member"
+    for agent in observation.silent_agents:
+        if not agent.is_leaving and is_return_expected(agent, seconds, policy):
+            return f"the silent host {agent.name}"
+    if observation.unconnected_agent_count and seconds < get_silence_timeout(policy):
+        return "a host that has not connected to the coordinator"
+    return None
 
 
 def select_released_ids(
@@ -121,6 +180,8 @@ def select_released_ids(
     connected, generation = select_connected(observation, policy), observation.generation
     leaving = [a for a in select_leaving(connected) if a.agent_id != observation.coordinator_id]
     remaining_ids = {agent.agent_id for agent in connected if not agent.is_leaving}
+    if observation.has_outcome:  # They exit with it.
+        return frozenset()
     if generation and not remaining_ids.issuperset(generation.agent_ids):
         return frozenset()
     if not (generation and generation.is_redundant):
