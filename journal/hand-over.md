@@ -44,6 +44,24 @@ the stored head and the proposed one are copied, since either may win.
 - An agent that had not trained, or had no coordinator for 8 s, exited unasked. Leaving agents now stand
   for election too, after the others.
 
+## One check for every exit
+
+In 0.4.0 the release rested on the proof, but `stop`, three timeouts, an outcome and each error of the agent
+ended it without one. Each was a separate rule, so each was a separate way to lose the model.
+
+| Side | Check | What passes it |
+|---|---|---|
+| Coordinator | `find_exit_delay` | Every end of the job: a rule's decision, a fatal error, a finished generation |
+| Agent | `Departure` | Every outcome that ends only this agent |
+
+A decision to end is made again after the delay, so a job whose silent spare returns continues. An outcome
+stays pending. If the commit is incomplete even with the leaving hosts, all their pieces are copied, and only
+then may the job end.
+
+A signal to another host used to replace the running attempt, which canceled up to 8 unfinished pieces per
+receiver. In a slow wave of signals no large piece might be completed. An attempt now finishes its first stage,
+and treats a receiver that leaves as a source. This was shown on the decision rule, not on a cluster.
+
 ## Wrong guesses
 
 - "All hosts received a signal" first meant all running ones. With two of five restarting, the other three
