@@ -13,5 +13,7 @@ beside short bags, beside long bags and alone, whatever the job says.
 
 **Test.** The first two tests in `tests/export/test_serving_purity.py`.
 
-**Notes.** Mixing that these synthetic samples do not reach stays undetected, as for the check of
+**Notes.** Two models of `test_trained_function.py` took such a mean, and are now refused. They are served with
+`max_length` instead, and `predict` is still compared without it.
+Mixing that these synthetic samples do not reach stays undetected, as for the check of
 training.

@@ -51,8 +51,8 @@ def train_model(directory, pooling, setup="pass", max_length=None):
     return job
 
 
-def compute_training_scores(directory, histories):
-    model, length = load_model(directory / "model"), max(map(len, histories))
+def compute_training_scores(directory, histories, max_length=None):
+    model, length = load_model(directory / "model"), max_length or max(map(len, histories))
     mask = torch.arange(length) < torch.tensor(list(map(len, histories)))[:, None]
     vectors = torch.zeros(len(histories), length, 8)
     vectors[mask] = torch.tensor(model.read_rows("history", np.concatenate(histories)))
@@ -62,12 +62,11 @@ def compute_training_scores(directory, histories):
 @pytest.mark.parametrize(
     ("setup", "pooling"),
     [
-        (ENCODER, "self.encoder(vectors, src_key_padding_mask=~mask).mean(1)"),
-        (ENCODER, "self.encoder.layers[0](vectors, src_key_padding_mask=mask * 2.0).mean(1)"),
+        (ENCODER, "self.encoder(vectors, src_key_padding_mask=~mask)[:, 0]"),
         ("self.p = nn.Parameter(torch.rand(50, 8))", "(vectors * self.p[: mask.shape[1]]).sum(1)"),
         ("pass", "vectors.sum(1) if mask.shape[0] > 5 else 2 * vectors.sum(1) - vectors.sum(1)"),
     ],
-    ids=["padding_mask", "float_mask", "positions", "sample_count_branch"],
+    ids=["padding_mask", "positions", "sample_count_branch"],
 )
 def test_scores_equal_those_of_training_mode(tmp_path, setup, pooling):
     train_model(tmp_path, pooling, setup)
@@ -75,6 +74,31 @@ def test_scores_equal_those_of_training_mode(tmp_path, setup, pooling):
     models = load_model(tmp_path / "model"), ServingModel(tmp_path / "serving")
     for histories in (HISTORIES, [[3]]):
         expected = compute_training_scores(tmp_path, histories)
+        for model in models:
+            np.testing.assert_allclose(model.predict({"history": histories}), expected, atol=1e-5)
+    assert torch.backends.mha.get_fastpath_enabled()
+
+
+@pytest.mark.parametrize("max_length", [None, 7])
+@pytest.mark.parametrize(
+    "pooling",
+    [
+        "self.encoder(vectors, src_key_padding_mask=~mask).mean(1)",
+        "self.encoder.layers[0](vectors, src_key_padding_mask=mask * 2.0).mean(1)",
+    ],
+    ids=["padding_mask", "float_mask"],
+)
+def test_padded_positions_have_the_values_of_training_mode(tmp_path, pooling, max_length):
+    train_model(tmp_path, pooling, ENCODER, max_length)
+    models = [load_model(tmp_path / "model")]
+    if max_length:
+        write_serving_export(tmp_path / "model", tmp_path / "serving")
+        models.append(ServingModel(tmp_path / "serving"))
+    else:  # The mean depends on the longest sequence of a request.
+        with pytest.raises(InvalidJobError, match="max_length"):
+            write_serving_export(tmp_path / "model", tmp_path / "serving")
+    for histories in (HISTORIES, [[3]]):
+        expected = compute_training_scores(tmp_path, histories, max_length)
         for model in models:
             np.testing.assert_allclose(model.predict({"history": histories}), expected, atol=1e-5)
     assert torch.backends.mha.get_fastpath_enabled()
