@@ -2,6 +2,7 @@
 
 import errno
 import http.server
+import socket
 import threading
 
 import pytest
@@ -98,6 +99,20 @@ def test_repeated_completion_succeeds_only_if_the_first_one_was_applied(server, 
     else:
         with pytest.raises(OSError, match="NoSuchUpload"):
             directory.write_file("a", b"123456")
+
+
+def test_body_is_sent_in_blocks_that_each_have_their_own_timeout(server, monkeypatch):
+    sizes, sendall = [], socket.socket.sendall
+
+    def record_size(connection, content):
+        sizes.append(len(content))
+        sendall(connection, content)
+
+    monkeypatch.setattr(s3_upload, "MIN_PART_BYTES", 2**22)
+    monkeypatch.setattr(socket.socket, "sendall", record_size)
+    server.build_reply = lambda request: None
+    ExportDirectory("s3://bucket/model").write_file("a", bytes(3 * 2**21))
+    assert sum(sizes) > 3 * 2**21 and max(sizes) <= 2**18
 
 
 def test_upload_is_aborted_without_retries_in_an_outage(server):

@@ -1,5 +1,6 @@
 """Which of two models of an output is the later one, and which job is the retry of which."""
 
+import errno
 import shutil
 import time
 
@@ -7,10 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
-from shardembed.errors import InvalidJobError, QualityGateError, RecoverableError
+from shardembed.errors import InvalidJobError, QualityGateError, RecoverableError, ShardembedError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.rollback import describe_history, restore_previous_export
 from shardembed.export.verdict import Candidate, judge_candidate
+from shardembed.outages import get_exit_status
 from shardembed.reference.trainer import ReferenceTrainer, run_reference
 from shardembed.telemetry.summary import Summary
 from tests.support.nights import Nights
@@ -89,6 +91,22 @@ def test_warm_start_must_be_readable_or_absent_at_the_end(nights, is_deleted):
             QualityGateError, match="unknown whether its warm start was rolled back"
         ):
             run_reference(*arguments)
+
+
+def test_outage_of_the_warm_start_delays_the_publication(nights, monkeypatch):
+    read_file, output = ExportDirectory.read_file, nights.directory / "other"
+
+    def fail_at_warm_start(directory, name):
+        if directory.url == str(nights.output_directory):
+            raise OSError(errno.EIO, "Input/output error")
+        return read_file(directory, name)
+
+    def begin_outage(trainer):
+        monkeypatch.setattr(ExportDirectory, "read_file", fail_at_warm_start)
+
+    with pytest.raises(ShardembedError, match=r"cannot read .*/model/model\.json") as raised:
+        run_reference(load_job(nights.write_job()), output, begin_outage)
+    assert get_exit_status(raised.value) == 75 and not (output / "model.json").exists()
 
 
 def test_eviction_of_the_warm_start_during_its_load_is_resumable(nights, monkeypatch):
@@ -209,6 +227,22 @@ def test_further_steps_before_the_same_deadline_do_not_publish_again(nights, is_
         nights.run_night(warm_start=None)
     verdict = judge_candidate(candidate, str(nights.output_directory))
     assert (verdict.is_publishable, verdict.exit_status) == (False, 0)
+
+
+def test_second_result_under_one_deadline_replaces_the_first(nights):
+    expected, output = nights.read_published_digest(), nights.output_directory
+    nights.run_night(training={"deadline": "2999-01-01T00:00:00", "stop_at_deadline": True})
+    index = read_index(output)
+    run_reference(load_job(nights.write_job()), nights.directory / "descendant")
+    descendant = build_candidate(read_index(nights.directory / "descendant"))
+    trainer = ReferenceTrainer(index.job)
+    trainer.dense_values[0, 0] += 0.5
+    summary = Summary(model_digest=trainer.get_digest(), stop_reason="deadline")
+    trainer.export_model(str(output), summary, index.provenance)
+    assert restore_previous_export(output)["model_digest"] == expected
+    assert not is_publishable(descendant, nights)
+    restore_previous_export(output, summary.model_digest)
+    assert is_publishable(descendant, nights)
 
 
 @pytest.mark.parametrize(("path", "exit_status"), [("model", 0), ("base", 3)])

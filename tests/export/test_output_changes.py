@@ -21,7 +21,12 @@ from shardembed.export.rollback import describe_history, restore_previous_export
 from shardembed.export.writer import check_output, publish_export, register_attempt
 from shardembed.outages import get_exit_status
 from shardembed.telemetry.summary import Summary
-from tests.support.exports import draw_model_values, write_host_parts, write_sharded_export
+from tests.support.exports import (
+    draw_model_values,
+    publish_parts,
+    write_host_parts,
+    write_sharded_export,
+)
 from tests.support.jobs import create_job
 
 
@@ -83,6 +88,23 @@ def test_only_abandoned_attempts_are_deleted(job, output, case, is_kept):
         with register_attempt(str(output), "second", create_owner("job", 2)):
             write_sharded_export(output, job)
         assert {path.exists() for path in paths} == {is_kept}
+
+
+def test_attempt_whose_deletion_has_begun_cannot_publish(job, output, fault_handlers):
+    (expected,) = write_exports(output, job, 1)
+    values = draw_model_values(job, rng := np.random.default_rng(2))
+    parts = write_host_parts(output, values, rng)
+
+    def publish_before_the_first_deletion(name, **context):
+        if name == "export.delete":
+            fault_handlers.clear()
+            with pytest.raises(ExportError, match="superseded"):
+                publish_parts(output, values, parts)
+
+    fault_handlers.append(publish_before_the_first_deletion)
+    with register_attempt(str(output), "next"):
+        assert not fault_handlers
+    assert verify_export(output)["model_digest"] == expected
 
 
 def test_rollback_does_not_replace_a_model_that_it_has_not_seen(job, output, monkeypatch):

@@ -73,7 +73,8 @@ def split_path(path: str) -> dict[str, str]:
 def describe_body(content: bytes | bytearray) -> dict[str, Any]:
     """Content-MD5 is the checksum that all S3-compatible stores accept."""
     digest = hashlib.md5(content, usedforsecurity=False).digest()
-    return {"Body": content, "ContentMD5": base64.b64encode(digest).decode()}
+    # A bytearray would be sent by one `sendall`, whose timeout limits the duration of all of it.
+    return {"Body": io.BytesIO(content), "ContentMD5": base64.b64encode(digest).decode()}
 
 
 @contextlib.contextmanager

@@ -26,7 +26,6 @@ from shardembed.export.history import (
     OutputState,
     describe_result,
     describe_stored_export,
-    get_identity,
     read_output_state,
 )
 from shardembed.export.index import (
@@ -160,7 +159,14 @@ def add_export(directory: ExportDirectory, state: OutputState, index: ExportInde
         keep_count = max(keep_count, current.keep_count)
     kept = [export for export, export_state in state.list_exports() if export_state != "withdrawn"]
     # A repeated export of one model, as after a failover, must not evict an earlier model.
-    if kept and get_identity(kept[0]) == identity:
+    # Under a deadline, the job may have trained a few more steps since its first export.
+    published = describe_result(state.published) if state.published else None
+    is_same_result = published and result.result_key and result.result_key == published.result_key
+    if (
+        kept
+        and kept[0].definition_hash == identity.definition_hash
+        and (is_same_result or kept[0].model_digest == identity.digest)
+    ):
         del kept[0]
     if kept:
         kept[0] = link_previous_export(directory, state, index.export_id, kept[0])

@@ -27,6 +27,7 @@ from shardembed.export.index import (
     StoredExport,
 )
 from shardembed.export.inspection import verify_files
+from shardembed.export.model_identity import get_marker_name
 from shardembed.export.publication import (
     create_change_id,
     swap_index,
@@ -109,6 +110,13 @@ def select_export(
     raise InvalidExportError(f"{url} has {problem}. --to accepts {stored}.")
 
 
+def list_result_digests(publication: Publication, export: StoredExport) -> set[str]:
+    """Return the digest of `export`, and those that its job published under the same deadline."""
+    results, digest = publication.results, export.model_digest
+    keys = {each.result_key for each in results if each.model_digest == digest} - {None}
+    return {digest, *(each.model_digest for each in results if each.result_key in keys)}
+
+
 def withdraw_exports(
     directory: ExportDirectory, state: OutputState, selected: StoredExport
 ) -> Publication:
@@ -118,16 +126,16 @@ def withdraw_exports(
     remaining_digests = {export.model_digest for export in exports[later_count:]}
     for position, export in enumerate(exports):
         if position < later_count:
-            weights_marker, definition_marker = get_identity(export).get_marker_names()
-            marker_names.add(definition_marker)
-            if export.model_digest not in remaining_digests:
-                marker_names.add(weights_marker)
+            digests = list_result_digests(state.publication, export) - remaining_digests
+            marker_names.update(map(get_marker_name, digests))
+            marker_names.add(get_identity(export).get_marker_names()[1])
         if state.content and state.published and state.published.export_id == export.export_id:
             name = get_file_name(export.export_id, WITHDRAWN_SUFFIX)
             if export != selected and (position < later_count or export.index_name is None):
                 write_index_copy(directory, name, state.content)
                 exports[position] = replace(export, index_name=name)
     marker_names -= set(get_identity(selected).get_marker_names())
+    marker_names -= set(map(get_marker_name, list_result_digests(state.publication, selected)))
     return replace(
         state.publication, exports=tuple(exports), marker_names=tuple(sorted(marker_names))
     )
