@@ -11,7 +11,8 @@ having listed it.
 **Fix.** A generation's first view then names the listed files that the manifest does not name, and the
 host deletes those.
 
-**Test.** `test_returning_host_deletes_its_obsolete_files_although_pieces_are_missing` in
+**Test.** `test_returning_host_deletes_its_obsolete_files_before_a_commit` in
 `tests/checkpoint/test_late_corruption.py`.
 
 **Notes.** Sending every host the names to keep was rejected: the message would grow with the cluster.
+The first fix missed a host that had just taken part in a hand-over, which also stops all deletion.

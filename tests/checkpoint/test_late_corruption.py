@@ -8,9 +8,10 @@ import pytest
 from shardembed.checkpoint.errors import CommitWriteError
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
-from tests.checkpoint.test_redundancy import CORRUPTIONS, check_two_host_tolerance
+from tests.checkpoint.test_hand_over import hand_over_files
+from tests.checkpoint.test_redundancy import CORRUPTIONS, check_two_host_tolerance, fail_disk
 from tests.checkpoint.test_repair import SURVIVORS, check_repaired
-from tests.support.checkpoints import CheckpointCluster, build_job, inject_faults
+from tests.support.checkpoints import CheckpointCluster, Host, build_job, inject_faults
 
 
 @pytest.mark.parametrize("corruption", CORRUPTIONS)
@@ -32,6 +33,21 @@ def test_first_commit_after_a_running_host_lost_its_pieces_is_redundant(
             assert verify_commit(commit)["model_digest"] == cluster.model.get_digest()
     cluster.train(fraction=0.02)
     assert not cluster.needs_commit
+
+
+def test_lost_pieces_are_copied_although_an_earlier_repair_failed(cluster):
+    cluster.begin_generation(range(3))
+    cluster.train(fraction=1.0)
+    for path in cluster.list_files("*-h0-*", 1):
+        path.unlink()
+    with fail_disk(1, "commit.write", errno.ENOSPC, "*-h0-*.tmp"):
+        cluster.commit()
+    assert cluster.needs_commit
+    cluster.commit()
+    for path in cluster.list_files("*-h0-*", 2):
+        path.unlink()
+    cluster.commit()
+    check_two_host_tolerance(cluster, range(3))
 
 
 @pytest.mark.parametrize("corruption", CORRUPTIONS)
@@ -60,14 +76,19 @@ def test_repair_ends_if_a_stripe_is_found_corrupt_while_it_runs(tmp_path, corrup
         check_repaired(cluster, SURVIVORS)
 
 
-def test_returning_host_deletes_its_obsolete_files_although_pieces_are_missing(cluster):
+@pytest.mark.parametrize("follows_hand_over", [False, True])
+def test_returning_host_deletes_its_obsolete_files_before_a_commit(cluster, follows_hand_over):
     cluster.begin_generation(range(3))
     cluster.train(fraction=1.0)
     obsolete_paths = cluster.list_files(host=2)
     cluster.stop_hosts(2)
     cluster.begin_generation([0, 1, 3])
     cluster.train(fraction=1.0)
-    cluster.destroy_hosts(3)
+    if follows_hand_over:  # It makes the remaining hosts retain their files.
+        cluster.hosts[2] = Host(cluster.job, cluster.layouts, cluster.directory / "host-2")
+        assert hand_over_files(cluster, [3], range(3)).error_message is None
+    else:
+        cluster.destroy_hosts(3)
     kept_paths = cluster.list_files(host="[01]")
     cluster.begin_generation(range(3))
     assert set(cluster.list_files()).isdisjoint(obsolete_paths)

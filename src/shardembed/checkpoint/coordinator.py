@@ -347,7 +347,7 @@ class CommitCoordinator:
                 allows_deletion=allows_deletion,
                 logs_head=self._is_head_logged(),
                 obsolete_files=frozenset(self._inventories[address].files.keys() - piece_names)
-                if is_first and not allows_deletion
+                if is_first
                 else frozenset(),
                 segments=segments,
                 degraded_segments=frozenset(rewritten.intersection(item.name for item in segments)),

@@ -635,7 +635,8 @@ class HostCheckpointer:
         self.maintainer.set_referenced_files(view.referenced_files, previous is not None)
         if view.head:
             self.local_snapshots.delete_obsolete_snapshots(view.head)
-            candidates = None if view.allows_deletion else view.obsolete_files
+            is_unrestricted = view.allows_deletion and not self.maintainer.is_retaining(view.head)
+            candidates = None if is_unrestricted else view.obsolete_files
             self.maintainer.schedule_deletion(
                 self._directory, view.head, view.referenced_files, candidates
             )

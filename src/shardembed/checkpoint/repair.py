@@ -39,8 +39,9 @@ class FileRepair:
         self._corrupt_names = corrupt_names
         self._cancellation = cancellation
         self._is_shared = checkpointer.locations.shared_store is not None
+        self._has_peers = not self._is_shared and len(member_addresses) > 1
         # Each commit would otherwise repeat copies that have failed.
-        self._can_copy = not self._is_shared and len(member_addresses) > 1
+        self._can_copy = self._has_peers
 
     def is_degraded(self, file: StoredFile) -> bool:
         if self._is_shared:  # The full copy is only a cache.
@@ -66,7 +67,13 @@ class FileRepair:
 
     def repair_segments(self, segments: Sequence[Segment], head: CommitHead) -> list[Segment]:
         """Copy pieces of the degraded `segments`, which `head` has. Return all of them, located."""
-        files = [s.file for s in segments if self._can_copy and self.is_degraded(s.file)]
+        files = [
+            segment.file
+            for segment in segments
+            # The next commit rewrites a file with a corrupt piece, so its copies are tried once.
+            if self._can_copy or (self._has_peers and self._has_corrupt_piece(segment.file))
+            if self.is_degraded(segment.file)
+        ]
         if not files:
             return list(segments)
         transfer = PieceTransfer(

@@ -173,7 +173,7 @@ class HostView(Struct, frozen=True, kw_only=True):
     # False while a referenced piece has not been found: a host may have it without listing it.
     allows_deletion: bool
     logs_head: bool = True  # Whether the agent logs `head` as a commit, unless it has done so.
-    # In a generation's first view without `allows_deletion`: the files that `head` does not name.
+    # In a generation's first view: the files that `head` does not name. They are always deleted.
     obsolete_files: frozenset[str] = frozenset()
     # The other fields are empty for an agent that is not a member.
     segments: tuple[Segment, ...] = ()  # Those with rows of this host, oldest first.

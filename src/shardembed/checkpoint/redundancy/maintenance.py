@@ -105,17 +105,24 @@ class FileMaintainer:
         referenced_files: Collection[str],
         candidates: Collection[str] | None = None,
     ) -> None:
-        """A deletion that fails is repeated after the next commit."""
+        """A deletion that fails is repeated after the next commit.
+
+        `candidates` are no pieces of `head`, so they are deleted despite `retain_files`.
+        """
         with self._lock:
-            if not self._is_closed.is_set() and head.sequence > self._retained_sequence:
+            is_allowed = not self.is_retaining(head) if candidates is None else bool(candidates)
+            if is_allowed and not self._is_closed.is_set():
                 if previous := self._deletions.get(store.location):
                     previous.cancel()
                 self._deletions[store.location] = self._deleter.submit(
                     self._delete_files, store, head, referenced_files, candidates
                 )
 
+    def is_retaining(self, head: CommitHead) -> bool:
+        return head.sequence <= self._retained_sequence
+
     def retain_files(self, sequence: int) -> None:
-        """Delete nothing from now on, until a commit later than `sequence` is confirmed."""
+        """Delete no piece from now on, until a commit later than `sequence` is confirmed."""
         with self._lock:
             self._retained_sequence = max(self._retained_sequence, sequence)
         self.wait_for_deletions()
