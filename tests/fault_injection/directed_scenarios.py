@@ -8,8 +8,8 @@ import signal
 
 from shardembed.checkpoint.inspection import iterate_restored_shards, open_stored_commit
 from shardembed.errors import ShardembedError
+from tests.fault_injection.preemption_scenarios import PreemptionScenarios
 from tests.fault_injection.record import Violation
-from tests.fault_injection.scenarios import Scenarios
 from tests.fault_injection.testbed import ViolationError, is_stopped, send_signal
 
 JOINING_HOST_POINTS = ("cluster.preload", "cluster.command:Restore")
@@ -23,7 +23,7 @@ MEMBER_POINTS = (
 WORKER_KILL_COUNT = 6
 
 
-class DirectedScenarios(Scenarios):
+class DirectedScenarios(PreemptionScenarios):
     def kill_workers_rapidly(self):
         """Kill workers at arbitrary instructions, also while an earlier kill is being handled."""
         testbed = self.testbed
