@@ -7,8 +7,10 @@ import signal
 
 import pytest
 
+from shardembed.checkpoint.format.names import get_job_tag
 from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
+from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID
 from tests.cluster.test_preemption import OPTIONS, send_notice, start_job
 from tests.support.clusters import HOST_TIMEOUT_SECONDS, JOB_ID, wait_until
 
@@ -91,3 +93,21 @@ def test_finished_job_hands_over_its_last_commit(harness, etcd, operation):
     harness.wait_for_fault("heard")
     harness.faults.release("end")
     assert check_receiver_has_commit(harness, leaving, 0) == 8
+
+
+@pytest.mark.parametrize("method", ["stop", "SIGTERM"])
+def test_last_commit_before_an_exit_avoids_a_full_disk(harness, method):
+    harness.write_job(300, commit={"interval_seconds": 600})
+    harness.faults.add_rule("step 3", "cluster.step", "delay", step=3, host_index=0)
+    harness.add_step_delay()
+    path = f"host-3/commits/{get_job_tag(LOCAL_JOB_ID)}-c000001-"
+    harness.faults.add_rule("full", "commit.write", "fill_disk", path=path, is_repeated=True)
+    command = harness.start_train(4)
+    harness.wait_for_fault("step 3")
+    if method == "stop":
+        harness.start_command("stop", "--state-dir", harness.state_directory).wait_for_exit()
+    else:
+        command.process.terminate()
+    assert command.get_summary(75)["committed_step"] >= 3
+    assert harness.faults.has_fired("full")
+    harness.check_history()

@@ -6,8 +6,6 @@ import itertools
 import shutil
 import signal
 
-from shardembed.checkpoint.inspection import iterate_restored_shards, open_stored_commit
-from shardembed.errors import ShardembedError
 from tests.fault_injection.preemption_scenarios import PreemptionScenarios
 from tests.fault_injection.record import Violation
 from tests.fault_injection.testbed import ViolationError, is_stopped, send_signal
@@ -63,20 +61,8 @@ class DirectedScenarios(PreemptionScenarios):
         self.kill_hosts("power_loss_after_repair", hosts)
         for host in hosts:
             host.disk.lose_power()
-        testbed.record.read_new_events()
-        reported_step = testbed.record.get_committed_step()
         for remaining in itertools.combinations(hosts, len(hosts) - 2):
-            locations = [str(host.disk.state_directory) for host in remaining]
-            try:
-                with open_stored_commit(locations, None) as commit:
-                    step = commit.head.step
-                    for _ in iterate_restored_shards(commit):  # It also compares the digest.
-                        pass
-            except ShardembedError as error:
-                raise ViolationError(Violation("P1", f"with {locations}: {error}")) from error
-            if step < reported_step:
-                message = f"{locations} have step {step}, but {reported_step} was reported"
-                raise ViolationError(Violation("P1", message))
+            self.require_reported_commit(remaining)
         testbed.start_agents(hosts)
 
     def fail_during_repair(self):

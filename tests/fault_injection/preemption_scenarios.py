@@ -95,17 +95,21 @@ class PreemptionScenarios(Scenarios):
         """After a power loss, the disk of `host` alone restores the latest reported step."""
         self.testbed.kill_nodes([host])
         host.disk.lose_power()
+        self.require_reported_commit([host])
+
+    def require_reported_commit(self, hosts):
         self.testbed.record.read_new_events()
         reported_step = self.testbed.record.get_committed_step()
+        locations = [str(host.disk.state_directory) for host in hosts]
         try:
-            with open_stored_commit([str(host.disk.state_directory)], None) as commit:
+            with open_stored_commit(locations, None) as commit:
                 step = commit.head.step
                 for _ in iterate_restored_shards(commit):  # It also compares the digest.
                     pass
         except ShardembedError as error:
-            raise ViolationError(Violation("P1", f"on {host.name}: {error}")) from error
+            raise ViolationError(Violation("P1", f"with {locations}: {error}")) from error
         if step < reported_step:
-            message = f"{host.name} has step {step}, but {reported_step} was reported"
+            message = f"{locations} have step {step}, but {reported_step} was reported"
             raise ViolationError(Violation("P1", message))
 
     def restart_from_one_disk(self, host):

@@ -15,11 +15,14 @@ MAX_WAIT_SECONDS = 1.0
 
 def resume_live_members(observation: Observation, policy: Policy) -> Start | Probe | Exclude | None:
     """After a fault, only the same members can commit its finished steps, leaving ones included."""
+    connected = select_connected(observation, policy)
+    # A rollback lets a spare replace a failed disk. But `stop` and a signal must commit every step.
+    is_ending = observation.is_stop_requested or any(agent.is_leaving for agent in connected)
     usable_ids = {
         agent.agent_id
-        for agent in select_connected(observation, policy)
-        if agent.fingerprint is not None and not (agent.is_backing_off or agent.has_failed_disk)
-        if not agent.delays_commits
+        for agent in connected
+        if agent.fingerprint is not None and not (agent.is_backing_off or agent.delays_commits)
+        if is_ending or not agent.has_failed_disk
     }
     if observation.hand_over:  # These hosts may have been released.
         usable_ids -= observation.hand_over.leaving_ids
