@@ -1,14 +1,19 @@
 """Moves a built-in model's weights to the new indices of their inputs, for a warm start."""
 
+import difflib
 import itertools
 import re
-from typing import NamedTuple
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shardembed.config.job import Job
 from shardembed.config.tables import DENSE_TABLE_NAME
+from shardembed.export.input_order import build_order_error
+
+Key = TypeVar("Key")
 
 
 class InputMapping(NamedTuple):
@@ -27,14 +32,44 @@ class InputMapping(NamedTuple):
         return values
 
 
-def list_features(job: Job) -> list[tuple[str, str]]:
-    return [(job.tables[feature.table_index].name, feature.name) for feature in job.features]
+class InputColumns(NamedTuple):
+    dense: list[str]
+    features: list[tuple[str, str]]  # The names of the table and of the feature.
 
 
-def list_inputs(job: Job, tensor_name: str) -> list[tuple]:
+def list_columns(job: Job) -> InputColumns:
+    features = [(job.tables[feature.table_index].name, feature.name) for feature in job.features]
+    return InputColumns(list(job.data.dense_features), features)
+
+
+def iterate_replacements(
+    stored: Sequence[Key], current: Sequence[Key]
+) -> Iterator[tuple[Key, Key]]:
+    """Yield each removed key with the added key that has taken its position in the order."""
+    matcher = difflib.SequenceMatcher(None, stored, current, autojunk=False)
+    for _, stored_start, stored_stop, start, stop in matcher.get_opcodes():
+        removed = [key for key in stored[stored_start:stored_stop] if key not in current]
+        added = [key for key in current[start:stop] if key not in stored]
+        yield from zip(removed, added, strict=False)
+
+
+def rename_columns(stored: InputColumns, current: InputColumns) -> InputColumns:
+    """Give each replaced column of `stored` its name in `current`. A feature keeps its table."""
+    dense_names = dict(iterate_replacements(stored.dense, current.dense))
+    feature_keys: dict[tuple[str, str], tuple[str, str]] = {}
+    for table in {table for table, _ in set(stored.features) - set(current.features)}:
+        keys = ([key for key in each.features if key[0] == table] for each in (stored, current))
+        feature_keys |= dict(iterate_replacements(*keys))
+    return InputColumns(
+        [dense_names.get(name, name) for name in stored.dense],
+        [feature_keys.get(key, key) for key in stored.features],
+    )
+
+
+def list_inputs(job: Job, input_columns: InputColumns, tensor_name: str) -> list[tuple]:
     """Return a key for each input of the layer, in the order of `models/builtin.py`."""
-    dense: list[tuple] = [("dense", name) for name in job.data.dense_features]
-    features, columns = list_features(job), range(job.features[0].embedding_dim)
+    dense: list[tuple] = [("dense", name) for name in input_columns.dense]
+    features, columns = input_columns.features, range(job.features[0].embedding_dim)
     if tensor_name.startswith("bottom."):
         return dense
     if job.model.name == "dlrm":
@@ -54,16 +89,27 @@ def list_inputs(job: Job, tensor_name: str) -> list[tuple]:
 
 def has_same_groups(job: Job, stored_job: Job) -> bool:
     groups, stored = (
-        {key: index % each.model.group_count for index, key in enumerate(list_features(each))}
+        {key: i % each.model.group_count for i, key in enumerate(list_columns(each).features)}
         for each in (job, stored_job)
     )
     return all(stored.get(key, group) == group for key, group in groups.items())
 
 
+def describe_replacement(stored: InputColumns, renamed: InputColumns) -> str:
+    old_names, new_names = (
+        [*each.dense, *(name for _, name in each.features)] for each in (stored, renamed)
+    )
+    old, new = next(pair for pair in zip(old_names, new_names, strict=True) if pair[0] != pair[1])
+    return f"feature {new!r} replaces {old!r} of the export"
+
+
 def find_input_mapping(
     job: Job, stored_job: Job, name: str, shape: tuple[int, ...], stored_shape: tuple[int, ...]
 ) -> InputMapping | None:
-    """Return None unless the two shapes of tensor `name` differ only because its inputs do."""
+    """Return None unless the two shapes of tensor `name` differ only because its inputs do.
+
+    Unless `warm_start.dense_tensors` is "load", refuse inputs that their names do not identify.
+    """
     model, stored_model = (each.model.name or "deepfm" for each in (job, stored_job))
     match = re.fullmatch(r"(?:mlp|bottom)\.0\.weight|cross_layers\.\d+\.([01])\.\w+", name)
     if job.model.factory or stored_job.model.factory or model != stored_model or not match:
@@ -71,10 +117,19 @@ def find_input_mapping(
     axis = 0 if match[1] == "1" else 1
     if np.delete(shape, axis).tolist() != np.delete(stored_shape, axis).tolist():
         return None
-    if model == "deepfm" and not has_same_groups(job, stored_job):
+    is_regrouped = model == "deepfm" and not has_same_groups(job, stored_job)
+    if is_regrouped and job.model.group_count != stored_job.model.group_count:
         return None
-    stored = {key: index for index, key in enumerate(list_inputs(stored_job, name))}
-    inputs = list_inputs(job, name)
+    columns, stored_columns = list_columns(job), list_columns(stored_job)
+    renamed_columns = rename_columns(stored_columns, columns)
+    inputs = list_inputs(job, columns, name)
+    stored_inputs = list_inputs(stored_job, renamed_columns, name)
+    if job.warm_start and job.warm_start.dense_tensors == "auto":
+        if is_regrouped:
+            raise build_order_error("a sparse feature has moved to another group of the model")
+        if stored_inputs != list_inputs(stored_job, stored_columns, name):
+            raise build_order_error(describe_replacement(stored_columns, renamed_columns))
+    stored = {key: index for index, key in enumerate(stored_inputs)}
     indices = np.array([stored.get(key, -1) for key in inputs])
     zero_tables = {table.name for table in job.tables if not table.initializer_scale}
     zero_tables -= {table.name for table in stored_job.tables}

@@ -60,9 +60,13 @@ def check_input_order(job: Job, stored_job: Job, loaded_tensor_names: Collection
     if is_shifted and SPARSE_FEATURES in settings:
         reasons.append(f"{abs(shift)} input columns moved between sparse and dense features")
     if reason := next(filter(None, reasons), None):
-        raise InvalidJobError(
-            f"warm_start: {reason}, so the dense weights would be applied to other columns. "
-            "Restore the order of the export and append new entries, or set warm_start."
-            'dense_tensors to "initialize" (load only the tables) or "load" (if a column was only '
-            "renamed, or the model selects its columns by name)."
-        )
+        raise build_order_error(reason)
+
+
+def build_order_error(reason: str) -> InvalidJobError:
+    return InvalidJobError(
+        f"warm_start: {reason}, so the dense weights would be applied to other columns. "
+        "Restore the order of the export and append new entries, or set warm_start."
+        'dense_tensors to "initialize" (load only the tables) or "load" (if a column was only '
+        "renamed, or the model selects its columns by name)."
+    )

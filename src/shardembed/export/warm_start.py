@@ -108,6 +108,17 @@ def compare_dense_tensor(tensor: DenseTensor, stored: DenseTensor | None) -> War
     return WarmStartEntry("dense tensor", tensor.name, "initialized", detail)
 
 
+def match_tensor_names(layout: DenseLayout, stored: DenseLayout) -> dict[str, DenseTensor]:
+    """Return the stored tensor for each name in `layout`. A tied tensor matches by any name."""
+    by_name = {name: each for each in stored.tensors for name in (each.name, *each.aliases)}
+    return {
+        tensor.name: by_name[name]
+        for tensor in layout.tensors
+        for name in reversed((tensor.name, *tensor.aliases))  # The first name takes precedence.
+        if name in by_name
+    }
+
+
 def read_warm_start_index(job: Job) -> ExportIndex:
     assert job.warm_start is not None
     directory = ExportDirectory(job.warm_start.path)
@@ -138,7 +149,7 @@ class WarmStart:
         self._index = index or read_warm_start_index(job)
         readers = create_table_readers(self._directory, self._index.tables, self._index.parts)
         self._readers = {reader.layout.name: reader for reader in readers}
-        self._stored_tensors = {tensor.name: tensor for tensor in self._index.dense_layout.tensors}
+        self._stored_tensors = match_tensor_names(dense_layout, self._index.dense_layout)
         self._loaded_tensors: list[DenseTensor] = []
         self._resized_tensors: dict[DenseTensor, InputMapping] = {}
         self._has_state = [False] * len(layouts)
@@ -228,10 +239,9 @@ class WarmStart:
             yield WarmStartEntry("optimizer state", "sparse", "initialized", detail)
 
     def _match_dense_tensors(self, job: Job) -> Iterator[WarmStartEntry]:
-        unused_tensors = dict(self._stored_tensors)
         new_parameters = []
         for tensor in self._dense_layout.tensors:
-            stored = unused_tensors.pop(tensor.name, None)
+            stored = self._stored_tensors.get(tensor.name)
             entry = compare_dense_tensor(tensor, stored)
             if self._dense_mode == "initialize":
                 detail = 'warm_start.dense_tensors is "initialize"'
@@ -252,8 +262,12 @@ class WarmStart:
             ):
                 new_parameters.append(tensor.name)
             yield entry
-        for name in unused_tensors:
-            yield WarmStartEntry("dense tensor", name, "unused", "not in the model")
+        used_names = {stored.name for stored in self._stored_tensors.values()}
+        ties = {alias: each.name for each in self._dense_layout.tensors for alias in each.aliases}
+        for name in self._index.dense_layout.tensor_names:
+            if name not in used_names:
+                detail = f"tied to {ties[name]!r}" if name in ties else "not in the model"
+                yield WarmStartEntry("dense tensor", name, "unused", detail)
         name, stored_name = self._layouts[-1].optimizer.name, self._index.tables[-1].optimizer.name
         if name != stored_name:
             detail = f"the optimizer is {name} but {stored_name} in the export"
