@@ -27,6 +27,7 @@ from shardembed.data.extents import InputReader
 from shardembed.data.interleaving import PREDICTION_STEP, compute_interleaved_order
 from shardembed.data.invalid_rows import SkippedSample, SkippedSampleQueue, read_valid_batches
 from shardembed.data.listing import Listing, Split
+from shardembed.data.row_limits import limit_row_counts
 from shardembed.data.sample_messages import Buffer, SampleCodec
 from shardembed.data.schedule import Run, StepSchedule, draw_permutation
 from shardembed.errors import AbortedError
@@ -109,7 +110,9 @@ class SampleLoader:
         skipped_samples: SkippedSampleQueue | None = None,
         thread_count: int = 1,
         host_weights: Sequence[int] = (),
+        row_counts: dict[str, int] | None = None,
     ) -> None:
+        """`row_counts` limits the decoded IDs, not the tables for which messages are encoded."""
         self.job = job
         self.skipped_samples = skipped_samples or SkippedSampleQueue(job)
         self.is_training = split == "train"
@@ -127,8 +130,9 @@ class SampleLoader:
         self.next_step = start_step
         self.is_closed = False
         self.states = []
+        decoding_job = limit_row_counts(job, row_counts) if row_counts else job
         for _ in range(thread_count):
-            reader = InputReader.create_for_listing(job, listing)
+            reader = InputReader.create_for_listing(decoding_job, listing)
             reader.uses_threads, reader.on_progress = thread_count > 1, self.record_activity
             self.states.append(
                 DecoderState(reader, start_step, defaultdict(list), defaultdict(list))

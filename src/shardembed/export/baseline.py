@@ -10,23 +10,19 @@ from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import FORMAT_KEYS, Job
 from shardembed.errors import InvalidJobError
 from shardembed.export.index import ExportIndex
+from shardembed.export.loss_statistics import has_constant_labels
+from shardembed.export.model_identity import TRAINING_ONLY_SETTINGS
 from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
-from shardembed.models.layout import DenseLayout
+from shardembed.models.layout import DenseLayout, ModelConstants
+from shardembed.models.sources import find_sources
 
 # Every other setting may change the scores of given weights, so a new one is on the safe side.
+# The export is judged on the job's samples by the job's loss, so their settings are free too.
 NON_SCORING_SETTINGS = (
+    *TRAINING_ONLY_SETTINGS,
     "seed",
-    "optimizer.",
     "model.loss",
-    "data.eval_fraction",
-    "data.sample_weight",
-    "data.shuffle",
     "training.batch_size",
-    "training.epochs",
-    "training.lr_schedule",
-    "training.max_",
-    "training.portable_arithmetic",
-    "training.warmup_steps",
     *(f"data.{key}" for key in FORMAT_KEYS),
 )
 
@@ -40,7 +36,7 @@ class RecordedEvaluation(Struct, frozen=True):
 
 
 class Baseline(Struct, frozen=True):
-    result: EvaluationResult  # Of step 0.
+    result: EvaluationResult  # Of step 0, with the new rows of grown tables as null.
     listing_fingerprint: str
     recorded: RecordedEvaluation | None = None
     # If step 0 scores differently from the export, the export's result or why there is none.
@@ -48,6 +44,10 @@ class Baseline(Struct, frozen=True):
     scoring_error: str = ""
     # Whether `served_result` has the job's objective.
     has_same_objective: bool = True
+    # Whether the export may have been trained with another loss, so the job's one is unproven.
+    has_changed_loss: bool = False
+    # Whether `model.loss` reads the labels, and the export is not known to have had constant ones.
+    requires_varied_labels: bool = False
 
     @property
     def served_result(self) -> EvaluationResult:
@@ -64,6 +64,13 @@ class Baseline(Struct, frozen=True):
             )
 
 
+def read_stored_metrics(index: ExportIndex) -> dict[str, LabelMetrics]:
+    metrics = (
+        index.summary.get("eval_metrics", {}) if index.summary.get("eval_sample_count") else {}
+    )
+    return msgspec.convert(metrics, dict[str, LabelMetrics])
+
+
 def read_recorded_evaluation(job: Job, index: ExportIndex) -> RecordedEvaluation | None:
     """Return the metrics of the labels that `job` has too, by their names in `job`."""
     data, provenance = index.job.data, index.provenance
@@ -71,7 +78,7 @@ def read_recorded_evaluation(job: Job, index: ExportIndex) -> RecordedEvaluation
     sample_count = index.summary.get("eval_sample_count")
     if is_in_sample or not sample_count:
         return None
-    stored = msgspec.convert(index.summary.get("eval_metrics", {}), dict[str, LabelMetrics])
+    stored = read_stored_metrics(index)
     if job.warm_start and job.warm_start.dense_tensors == "load":  # Columns may have new names.
         renamed = zip(job.data.label_names, data.label_names, strict=False)
         stored = {new: stored[old] for new, old in renamed if old in stored} | stored
@@ -80,8 +87,12 @@ def read_recorded_evaluation(job: Job, index: ExportIndex) -> RecordedEvaluation
     return RecordedEvaluation(sample_count, labels, evaluation_hash) if labels else None
 
 
+def get_row_counts(index: ExportIndex) -> dict[str, int]:
+    return {table.name: table.num_embeddings for table in index.job.tables}
+
+
 def describe_scoring(job: Job) -> dict[str, str]:
-    # New rows of a grown table have small seeded values, where the export has none.
+    # The evaluation of step 0 does not read the new rows of a grown table.
     tables = [replace(table, lr=None, frozen=False, num_embeddings=1) for table in job.tables]
     settings = describe_arithmetic(replace(job, tables=tuple(tables)))
     return {key: text for key, text in settings.items() if not key.startswith(NON_SCORING_SETTINGS)}
@@ -94,34 +105,81 @@ def has_same_code(layout: DenseLayout, stored: DenseLayout) -> bool:
     )
 
 
-def has_same_objective(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
-    settings, stored = ((each.model.loss, each.data.label_names) for each in (job, index.job))
-    has_same_loss = job.model.loss is None or has_same_code(layout, index.dense_layout)
-    return settings == stored and has_same_loss
+def has_same_constants(layout: DenseLayout, stored: DenseLayout) -> bool:
+    """A constant that only one of the records has is not known to be the same."""
+
+    def get_paths(record: ModelConstants) -> set[str]:
+        return {*record.numbers, *record.arrays, *record.nested}
+
+    constants, stored_constants = (each.code and each.code.constants for each in (layout, stored))
+    if not (constants and stored_constants) or get_paths(constants) != get_paths(stored_constants):
+        return False
+    return stored_constants.find_difference(constants) is None
+
+
+def has_same_loss(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
+    """Only the modules of the loss count, not the other ones of the model."""
+    if job.model.loss is None or job.model.loss != index.job.model.loss:
+        return job.model.loss == index.job.model.loss
+    code, stored = layout.code, index.dense_layout.code
+    if code is None or stored is None:
+        return False
+    # The files are read only for their imports. They may have been edited since the job started.
+    sources = find_sources([job.model.loss.partition(":")[0]], job.base_directory)
+    is_current = all(code.sources.get(name) == each.fingerprint for name, each in sources.items())
+    names = sources if sources and is_current else code.sources
+    return all(
+        name in stored.sources and code.sources[name].is_equivalent(stored.sources[name])
+        for name in names
+    )
 
 
 def starts_as_export(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
-    """Return whether step 0 of `job` computes the scores of its warm start, `index`."""
+    """Return whether step 0 of `job` computes the scores of its warm start, `index`.
+
+    An ID that selects a new row of a grown table is an exception: see `limit_row_counts`.
+    """
     assert job.warm_start
     stored = index.dense_layout
     return (
         job.warm_start.dense_tensors != "initialize"
         and describe_scoring(job) == describe_scoring(index.job)
         and (layout.tensors, layout.raw_labels) == (stored.tensors, stored.raw_labels)
-        and (job.model.factory is None or has_same_code(layout, stored))
+        and (
+            job.model.factory is None
+            or (has_same_code(layout, stored) and has_same_constants(layout, stored))
+        )
     )
+
+
+def has_same_outputs(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
+    """Return whether the loss of `job` can be applied to the outputs of the export."""
+    stored = (index.job.data.label_names, index.dense_layout.raw_labels)
+    return (job.data.label_names, layout.raw_labels) == stored
 
 
 def build_baseline(
     job: Job,
     layout: DenseLayout,
+    loss_reads_labels: bool,
     index: ExportIndex,
     initial_result: EvaluationResult,
     listing_fingerprint: str,
     score_export: Callable[[], EvaluationResult | str],
 ) -> Baseline:
-    """`score_export` returns the result of the export `index` itself, or why there is none."""
-    baseline = Baseline(initial_result, listing_fingerprint, read_recorded_evaluation(job, index))
+    """`initial_result` is that of step 0, with the row counts of the export `index`.
+
+    `score_export` returns the result of the export itself by the job's loss, or why there is none.
+    """
+    stored_metrics = read_stored_metrics(index)
+    had_constant_labels = bool(stored_metrics) and has_constant_labels(stored_metrics)
+    baseline = Baseline(
+        initial_result,
+        listing_fingerprint,
+        read_recorded_evaluation(job, index),
+        has_changed_loss=not has_same_loss(job, layout, index),
+        requires_varied_labels=loss_reads_labels and not had_constant_labels,
+    )
     if starts_as_export(job, layout, index):
         return baseline
     result: EvaluationResult | str = "it has none of the labels of the job"
@@ -131,5 +189,5 @@ def build_baseline(
         result = score_export()
     if isinstance(result, str):
         return replace(baseline, scoring_error=result)
-    is_same = has_same_objective(job, layout, index)
+    is_same = has_same_outputs(job, layout, index)
     return replace(baseline, export_result=result, has_same_objective=is_same)

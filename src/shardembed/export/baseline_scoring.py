@@ -1,9 +1,12 @@
 """Scores a job's evaluation data with its warm start, under that export's own settings and code.
 
-A child process does it, because the job's model code may have the same module names.
+The samples, their micro-batches and the loss are those of the job. A child process does it,
+because the job's model code may have the same module names.
 """
 
 import contextlib
+import errno
+import logging
 import os
 import shutil
 import signal
@@ -23,14 +26,15 @@ from shardembed.data.files import InputUnavailableError
 from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
-from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
+from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError, WorkerError
 from shardembed.export.directory import ExportDirectory
-from shardembed.export.index import ExportIndex
+from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.model import ExportedModel, open_export
+from shardembed.faults import reach_fault_point
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.models.sources import verify_sources
-from shardembed.outages import is_outage
+from shardembed.outages import RESOURCE_ERROR_NUMBERS, is_outage, iterate_causes
 from shardembed.system.linux import exit_with_parent
 
 # The keys of [data] that select and weight the samples. The others are part of the model.
@@ -39,6 +43,11 @@ SAMPLE_KEYS = ("train", "eval", "eval_fraction", "sample_weight", "max_invalid_r
 MAX_DOWNLOAD_BYTES = 32 << 30
 POLL_SECONDS = 0.25
 MAX_ERROR_LENGTH = 300
+MAX_ATTEMPT_COUNT = 3
+# These describe the state of the host, not the export.
+HOST_ERROR_NUMBERS = (*RESOURCE_ERROR_NUMBERS, errno.ENOMEM, errno.EMFILE)
+
+logger = logging.getLogger(__name__)
 
 
 class ScoringShare(Struct, frozen=True):
@@ -75,13 +84,40 @@ def check_download_size(index: ExportIndex) -> None:
         raise InvalidJobError(f"its {byte_count:,} bytes exceed the download limit of {limit:,}")
 
 
+def read_same_index(source: ExportDirectory, export_id: str) -> ExportIndex:
+    if (index := source.read_index()).export_id != export_id:
+        raise RecoverableError(f"{source.url} was replaced while the job started")
+    return index
+
+
+def load_with_objective(directory: ExportDirectory, index: ExportIndex, job: Job) -> ExportedModel:
+    """Return the export with the loss of `job`, whose value may depend on the micro-batch."""
+    from shardembed.models.user_code import import_function
+
+    # This import comes first, because the modules of the export replace those of equal names.
+    loss = job.model.loss
+    loss_function = import_function("model.loss", loss, job.base_directory) if loss else None
+    model = ExportedModel(directory, index)
+    model.dense_runner.loss_function = loss_function
+    training = job.training if loss else index.job.training
+    model.job = replace(index.job, model=replace(index.job.model, loss=loss), training=training)
+    return model
+
+
 def score_share(share: ScoringShare) -> bytes:
+    assert share.job.warm_start
+    source = ExportDirectory(share.job.warm_start.path)
+    try:
+        return score_export(share, source, read_same_index(source, share.export_id))
+    except (InvalidJobError, InvalidExportError, OSError):
+        read_same_index(source, share.export_id)  # A publication may have deleted its files.
+        raise
+
+
+def score_export(share: ScoringShare, source: ExportDirectory, index: ExportIndex) -> bytes:
     job, listing = share.job, share.listing
-    assert job.warm_start
-    source = ExportDirectory(job.warm_start.path)
-    index = source.read_index()
     host_count = share.host_count if source.is_local else 1
-    batch_size = index.job.training.batch_size
+    batch_size = job.training.batch_size
     share_size = -(-listing.sample_count // (batch_size * host_count)) * batch_size
     if (position := share.host_index * share_size) >= listing.sample_count:
         return b""
@@ -90,7 +126,11 @@ def score_share(share: ScoringShare) -> bytes:
     os.environ.update(get_worker_environment(index.job))  # PyTorch reads these variables on import.
     data = replace(index.job.data, **{key: getattr(job.data, key) for key in SAMPLE_KEYS})
     reading_job = replace(
-        index.job, data=data, evaluation=job.evaluation, base_directory=job.base_directory
+        index.job,
+        data=data,
+        training=job.training,
+        evaluation=job.evaluation,
+        base_directory=job.base_directory,
     )
     listing = replace(
         listing,
@@ -101,9 +141,8 @@ def score_share(share: ScoringShare) -> bytes:
     )
     # The warm start has verified the checksums of the tables that it loaded.
     with open_export(source.url, select_code_directory(job, index), False) as (directory, index):
-        if index.export_id != share.export_id:
-            raise RecoverableError(f"{source.url} was replaced while the job started")
-        model, skipped = ExportedModel(directory, index), SkippedSampleQueue(reading_job)
+        read_same_index(source, share.export_id)
+        model, skipped = load_with_objective(directory, index, job), SkippedSampleQueue(reading_job)
         metrics = MetricAccumulator(model.label_names, model.raw_labels)
         for batch in iterate_batches(reading_job, listing, "eval", skipped_samples=skipped):
             positions = position + metrics.sample_count + np.arange(batch.sample_count)
@@ -113,7 +152,28 @@ def score_share(share: ScoringShare) -> bytes:
 
 
 def run_share(share: ScoringShare, on_poll: Callable[[bool], None] = lambda _: None) -> ShareResult:
-    """`on_poll` receives whether the child process has been active. It may raise to cancel."""
+    """`on_poll` receives whether the child process has been active. It may raise to cancel.
+
+    A process that ends without a result says nothing about the export, so it is never recorded.
+    """
+    for _ in range(MAX_ATTEMPT_COUNT):
+        exit_status, output = run_process(share, on_poll)
+        if exit_status in (-signal.SIGINT, -signal.SIGTERM):
+            raise RecoverableError("a signal ended the scoring of the warm start")
+        if exit_status == 0 and output:
+            result = msgspec.msgpack.decode(output, type=ShareResult)
+            if result.is_transient:
+                raise InputUnavailableError(result.error)
+            return result
+        logger.warning("The process that scores the warm start exited with status %d.", exit_status)
+    raise (WorkerError if exit_status < 0 else ShardembedError)(
+        f"The process that scores warm_start.path for the quality gate failed {MAX_ATTEMPT_COUNT} "
+        f"times, last with status {exit_status}. Check this host's memory and log, or set "
+        'export.max_log_loss_increase = "off".'
+    )
+
+
+def run_process(share: ScoringShare, on_poll: Callable[[bool], None]) -> tuple[int, bytes]:
     command = [sys.executable, "-P", "-m", __name__, str(os.getpid())]
     with tempfile.TemporaryFile() as request:
         request.write(msgspec.msgpack.encode(share))
@@ -124,14 +184,7 @@ def run_share(share: ScoringShare, on_poll: Callable[[bool], None] = lambda _: N
             output = read_output(process, on_poll)
         finally:
             process.kill()
-    if process.returncode in (-signal.SIGINT, -signal.SIGTERM):
-        raise RecoverableError("a signal ended the scoring of the warm start")
-    if process.returncode:
-        return ShareResult(error=f"the scoring process exited with status {process.returncode}")
-    result = msgspec.msgpack.decode(output, type=ShareResult)
-    if result.is_transient:
-        raise InputUnavailableError(result.error)
-    return result
+    return process.returncode, output
 
 
 def read_output(process: subprocess.Popen[bytes], on_poll: Callable[[bool], None]) -> bytes:
@@ -161,8 +214,12 @@ def main() -> None:
         os.dup2(2, 1)  # Model code may print.
         share = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=ScoringShare)
         try:
+            reach_fault_point("baseline.scoring", host_index=share.host_index)
             result = ShareResult(score_share(share))
         except (ShardembedError, OSError) as error:
+            causes = iterate_causes(error)
+            if any(getattr(cause, "errno", None) in HOST_ERROR_NUMBERS for cause in causes):
+                raise
             is_transient = isinstance(error, RecoverableError) or is_outage(error)
             message = str(error)[:MAX_ERROR_LENGTH].rstrip(".")
             result = ShareResult(error=message, is_transient=is_transient)

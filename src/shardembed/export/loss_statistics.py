@@ -70,6 +70,11 @@ def get_normalized_loss(metrics: LabelMetrics) -> float | None:
     return metrics.normalized_entropy if metrics.r_squared is None else 1 - metrics.r_squared
 
 
+def has_constant_labels(labels: dict[str, LabelMetrics]) -> bool:
+    """Return whether each label has one class, or for a regression one value."""
+    return all(metrics.auc is None and metrics.r_squared is None for metrics in labels.values())
+
+
 def get_effective_fraction(result: EvaluationResult, name: str) -> float:
     """Return the number of independent, equally weighted samples that one sample is worth."""
     losses, loss = result.losses, get_label_loss(result, name)

@@ -17,6 +17,7 @@ from shardembed.export.loss_statistics import (
     get_loss_value,
     get_normalized_loss,
     get_objective,
+    has_constant_labels,
 )
 from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
 
@@ -84,37 +85,80 @@ def is_comparable(job: Job, metrics: LabelMetrics, baseline: LabelMetrics) -> bo
     return is_trained and (metrics.rmse is None) == (baseline.rmse is None)
 
 
-def find_label_regression(
-    job: Job, result: EvaluationResult, baseline: EvaluationResult, has_objective: bool
+def find_loss_increase(
+    job: Job, result: EvaluationResult, baseline: EvaluationResult, name: str
 ) -> str | None:
-    """With `has_objective`, a label whose AUC has not fallen may trade loss with the others."""
+    loss, old_loss = get_label_loss(result, name), get_label_loss(baseline, name)
+    is_raw = result.labels[name].rmse is not None
+    subject = f"the {'RMSE' if is_raw else 'log loss'} of label {name!r}"
+    return find_increase(job, subject, loss, old_loss, is_raw) if loss and old_loss else None
+
+
+def find_auc_decrease(
+    job: Job, result: EvaluationResult, old: LabelMetrics, name: str, min_decrease: float
+) -> str | None:
+    """The limit applies to the fraction of pairs in the wrong order."""
+    metrics, limit = result.labels[name], job.export.max_log_loss_increase
+    assert limit != "off" and metrics.auc is not None and old.auc is not None
+    if old.auc <= 0.5:  # The export has no order to lose, or its output is a distance.
+        return None
+    sample_count = get_effective_fraction(result, name) * result.sample_count
+    error = math.hypot(*(compute_auc_error(each, sample_count) for each in (metrics, old)))
+    max_decrease = max(limit * (1 - old.auc), min_decrease) + get_critical_value(job) * error
+    if old.auc - metrics.auc <= max_decrease:
+        return None
+    return (
+        f"the AUC of label {name!r} fell from {old.auc:.4f} at the warm start to "
+        f"{metrics.auc:.4f}, by more than export.max_log_loss_increase = {limit:g} and the "
+        "sampling error allow"
+    )
+
+
+def find_label_regression(
+    job: Job, result: EvaluationResult, baseline: Baseline, has_objective: bool
+) -> str | None:
+    """Judge each label by its loss, or else by its AUC.
+
+    `has_objective` says that the job's objective compares the model with the export too.
+    """
+    served, findings = baseline.served_result, []
+    allows_tradeoff = has_objective and not baseline.has_changed_loss and len(result.labels) > 1
     for name, metrics in result.labels.items():
-        old = baseline.labels.get(name)
-        if old is None or not is_comparable(job, metrics, old):
+        if (old := served.labels.get(name)) is None:
             continue
-        if has_objective and metrics.auc and old.auc and metrics.auc >= old.auc:
+        if allows_tradeoff and metrics.auc and old.auc and metrics.auc >= old.auc:
             continue
-        loss, old_loss = get_label_loss(result, name), get_label_loss(baseline, name)
-        is_raw = metrics.rmse is not None
-        subject = f"the {'RMSE' if is_raw else 'log loss'} of label {name!r}"
-        if loss and old_loss and (reason := find_increase(job, subject, loss, old_loss, is_raw)):
-            return reason
-    return None
+        if has_objective and job.model.loss and has_constant_labels({name: metrics}):
+            continue  # The negatives come from the other samples.
+        if is_comparable(job, metrics, old):
+            findings.append(find_loss_increase(job, result, served, name))
+        elif metrics.auc is not None and old.auc is not None:
+            # The AUC of a masked task varies from night to night, so the objective has priority.
+            min_decrease = MIN_AUC_SHIFT if has_objective else 0
+            findings.append(find_auc_decrease(job, result, old, name, min_decrease))
+    if not (findings or has_objective):
+        return "the quality gate cannot judge it, because the warm start has no comparable metric"
+    return next(filter(None, findings), None)
 
 
 def find_regression(job: Job, result: EvaluationResult, baseline: Baseline) -> str | None:
-    has_custom_loss, served = job.model.loss is not None, baseline.served_result
-    reference = served if baseline.has_same_objective else baseline.result
-    objective, old_objective = (
-        get_objective(each, has_custom_loss) for each in (result, reference)
+    has_custom_loss = job.model.loss is not None
+    objective, initial_objective, served_objective = (
+        get_objective(each, has_custom_loss)
+        for each in (result, baseline.result, baseline.served_result)
     )
+    if not baseline.has_same_objective:
+        served_objective = None
+    old_objective = served_objective or initial_objective
     if old_objective and not objective:
         return "model.loss is NaN or infinite on the evaluation data, unlike at the warm start"
-    has_objective = bool(objective and old_objective and baseline.has_same_objective)
-    if not (has_custom_loss and has_objective):
-        allows_tradeoff = has_objective and len(result.labels) > 1
-        if reason := find_label_regression(job, result, served, allows_tradeoff):
-            return reason
+    has_objective = bool(objective and served_objective)
+    # A new loss may have a bug, which its own value does not show.
+    is_sufficient = has_custom_loss and has_objective and not baseline.has_changed_loss
+    if not is_sufficient and (
+        reason := find_label_regression(job, result, baseline, has_objective)
+    ):
+        return reason
     subject = "the mean of model.loss" if has_custom_loss else "the sum of the labels' log losses"
     if objective and old_objective:
         return find_increase(job, subject, objective, old_objective)
@@ -170,11 +214,15 @@ def find_data_shift(job: Job, baseline: Baseline) -> str | None:
     limit, result, recorded = job.export.max_data_shift, baseline.served_result, baseline.recorded
     if limit == "off":
         return None
+    # A masked task can have a low AUC, but not every task. A raw output can be a distance.
+    shows_inversion = job.model.loss is None or all(
+        each.rmse is None and (each.auc or 0) < INVERTED_AUC for each in result.labels.values()
+    )
     for name, metrics in result.labels.items():
         finding = None
         if recorded and name in recorded.labels:
             finding = find_label_shift(job, result, name, recorded, limit)
-        elif recorded is None and job.model.loss is None and metrics.auc is not None:
+        elif recorded is None and shows_inversion and metrics.auc is not None:
             sample_count = get_effective_fraction(result, name) * result.sample_count
             error = compute_auc_error(metrics, sample_count)
             if metrics.auc + get_critical_value(job) * error < INVERTED_AUC:
@@ -247,10 +295,13 @@ def find_gate_failure(
     if reason := find_regression(job, result, baseline):
         return reason
     if not baseline.scoring_error:
-        return find_data_shift(job, baseline)
-    if problem := find_unscored_shortfall(job, result, baseline, evaluation_hash):
+        if reason := find_data_shift(job, baseline):
+            return reason
+    elif problem := find_unscored_shortfall(job, result, baseline, evaluation_hash):
         return (
             f"the quality gate cannot judge it. The job changes the warm start's scores, the "
             f"export itself cannot be scored ({baseline.scoring_error}), and {problem}"
         )
+    if baseline.requires_varied_labels and has_constant_labels(result.labels):
+        return "the quality gate cannot judge it, because each label has only one value"
     return None

@@ -2,6 +2,7 @@
 
 from shardembed.models.code_description import describe_code
 from shardembed.models.determinism import check_determinism
+from shardembed.models.label_usage import detect_label_usage
 from shardembed.models.layout import ModelDescription
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.runner import DenseRunner
@@ -26,6 +27,7 @@ def run_checks(runner: DenseRunner) -> ModelDescription:
     order = runner.job.training.micro_batch_order
     mixes_samples = order != "auto" or detect_sample_mixing(runner)
     layout, constant_hashes = describe_code(runner)
+    loss_reads_labels = runner.job.warm_start is not None and detect_label_usage(runner)
     return ModelDescription(
         layout,
         fingerprint,
@@ -34,6 +36,7 @@ def run_checks(runner: DenseRunner) -> ModelDescription:
         constant_hashes,
         runner.spec.length_pattern,
         mixes_samples,
+        loss_reads_labels,
     )
 
 

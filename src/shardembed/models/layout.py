@@ -153,6 +153,8 @@ class ModelDescription(Struct, frozen=True):
     length_pattern: LengthPattern = "independent"
     # Whether the other samples of a micro-batch may affect a sample's gradient.
     mixes_samples: bool = False
+    # Only the quality gate needs it, so it is false without a warm start.
+    loss_reads_labels: bool = False
 
 
 def has_same_logits(expected: NDArray, actual: NDArray) -> bool:

@@ -30,10 +30,11 @@ from shardembed.data.invalid_rows import SkippedRows, SkippedSampleQueue
 from shardembed.data.listing import list_dataset, list_empty_files
 from shardembed.data.overlap import check_held_out
 from shardembed.data.reader import iterate_batches, iterate_loader
+from shardembed.data.row_limits import limit_row_counts
 from shardembed.data.sample_loader import SampleLoader
 from shardembed.data.schedule import StepSchedule
 from shardembed.errors import QualityGateError
-from shardembed.export.baseline import build_baseline
+from shardembed.export.baseline import build_baseline, get_row_counts
 from shardembed.export.baseline_scoring import ScoringShare, merge_shares, run_share
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.lineage import (
@@ -112,6 +113,7 @@ class ReferenceTrainer:
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self._interleaves_predictions = description.interleaves_predictions
         self.dense_layout = dense_layout
+        self.loss_reads_labels = description.loss_reads_labels
         self.layouts = build_table_layouts(job, dense_layout.row_count)
         self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
         self.dense_values = self.runner.get_initial_values()
@@ -384,11 +386,13 @@ def run_reference(
             return add_wall_seconds(earlier.summary, launch_time)
         provenance = add_predecessors(provenance, index, output)
         if index and eval_listing.sample_count:
+            limited_job = limit_row_counts(job, get_row_counts(index))
             baseline = build_baseline(
                 job,
                 layout,
+                trainer.loss_reads_labels,
                 index,
-                trainer.evaluate(iterate_batches(job, eval_listing, "eval"), groups),
+                trainer.evaluate(iterate_batches(limited_job, eval_listing, "eval"), groups),
                 eval_listing.fingerprint,
                 lambda: merge_shares(
                     index, [run_share(ScoringShare(job, eval_listing, index.export_id))]

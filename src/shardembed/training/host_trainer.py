@@ -188,9 +188,15 @@ class HostTrainer:
         self._replicas.verify_replicas(self._engine, self._gather, step)
 
     def evaluate(
-        self, listing: Listing, skipped_samples: SkippedSampleQueue | None = None
+        self,
+        listing: Listing,
+        skipped_samples: SkippedSampleQueue | None = None,
+        row_counts: dict[str, int] | None = None,
     ) -> EvaluationResult:
-        """Score the evaluation data. All hosts return the same result."""
+        """Score the evaluation data. All hosts return the same result.
+
+        An ID beyond its table's entry in `row_counts` is scored as null.
+        """
         engine, host = self._engine, (self._mesh.host_index, self._mesh.host_count)
         assert engine
         self._waiting_for = "evaluation"
@@ -205,6 +211,7 @@ class HostTrainer:
             skipped_samples,
             thread_count=count_decoding_threads(self._pool.worker_count),
             host_weights=self._routing.plan.micro_batch_counts,
+            row_counts=row_counts,
         )
         with contextlib.closing(loader):
             steps = range(loader.schedule.step_count)

@@ -172,8 +172,8 @@ class CommandHandler:
                 prepared = self.prepared.sort_files(command.progress.file_order)
                 self._host.prepared = self.prepared = prepared
                 return self._train_steps(command)
-            case Evaluate(progress):
-                return self._evaluate_model(progress)
+            case Evaluate(progress, row_counts):
+                return self._evaluate_model(progress, row_counts)
             case ScoreWarmStart(export_id):
                 return self._score_warm_start(export_id)
             case ReturnRows(segments):
@@ -404,12 +404,14 @@ class CommandHandler:
                 host.recorder.totals.message_count += counters.sent_message_count
         return TrainResult(progress, self.hooks.commit_count)
 
-    def _evaluate_model(self, progress: TrainingProgress) -> EvaluationPart:
+    def _evaluate_model(
+        self, progress: TrainingProgress, row_counts: dict[str, int] | None = None
+    ) -> EvaluationPart:
         self.has_unfinished_work = True
         assert self.trainer
         self.trainer.start_engine(progress)
         skipped, start_time = SkippedSampleQueue(self._host.job), time.monotonic()
-        result = self.trainer.evaluate(self.prepared.eval_listing, skipped)
+        result = self.trainer.evaluate(self.prepared.eval_listing, skipped, row_counts)
         self._host.recorder.record_evaluation(
             EvaluatedEvent(
                 progress.step,

@@ -76,6 +76,7 @@ class PreparedJob:
     fingerprint: str
     # Also covers `warm_start.path`, which may differ between hosts.
     completed_fingerprint: str
+    loss_reads_labels: bool = False
 
     def sort_files(self, order: FileOrder) -> "PreparedJob":
         return replace(
@@ -177,6 +178,7 @@ class Host:
             identity=identity,
             fingerprint=identity.get_fingerprint(),
             completed_fingerprint=hash_value((identity.get_fingerprint(), job.warm_start)),
+            loss_reads_labels=model.loss_reads_labels,
         )
 
     def retry_storage(

@@ -198,6 +198,8 @@ class TrainResult(Struct, frozen=True):
 
 class Evaluate(Struct, frozen=True, tag=True):
     progress: TrainingProgress
+    # By table name, those of the warm start. An ID beyond them is scored as null.
+    row_counts: dict[str, int] = {}
 
 
 class EvaluationPart(Struct, frozen=True):

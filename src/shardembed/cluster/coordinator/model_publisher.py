@@ -28,7 +28,7 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.data.overlap import check_held_out
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.attempts import create_owner
-from shardembed.export.baseline import Baseline, build_baseline
+from shardembed.export.baseline import Baseline, build_baseline, get_row_counts
 from shardembed.export.baseline_scoring import ShareResult, merge_shares
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import OutputState, read_output_state
@@ -158,8 +158,9 @@ class ModelPublisher:
         return build_baseline(
             self._host.job,
             prepared.dense_layout,
+            prepared.loss_reads_labels,
             index,
-            self._run_command(Evaluate(progress), EvaluationPart)[0].result,
+            self._run_command(Evaluate(progress, get_row_counts(index)), EvaluationPart)[0].result,
             prepared.eval_listing.fingerprint,
             lambda: merge_shares(
                 index, self._run_command(ScoreWarmStart(index.export_id), ShareResult)
