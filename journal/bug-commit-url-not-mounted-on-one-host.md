@@ -20,9 +20,13 @@ listing would fail healthy commits on NFS, whose clients cache directories, so a
 **Cost.** One read of the marker per agent and second, at most 100 a second in all. A file that disappears from
 the URL now costs a generation, without a replay, where it cost one more commit.
 
-**Not detected.** If no running host has the mount, the empty directory looks like a new URL. A copy of the
-directory has the same marker: its host fails each commit, by name, and is not left out.
+**If no running host has the mount,** there is nothing to compare with, and the first version of this fix moved the
+commit to the empty mount point. Refusing every empty URL would stop a job whose directory was deleted. So a head
+records the directory's mount point, and the job waits if the directory has no head and is on another mount.
+
+**Not detected.** A mount that no host ever had. A copy of the directory has the same marker: its host fails each commit, by name, and is not left out.
 
 **Tests.** `test_commit_fails_if_a_host_writes_to_another_directory`,
+`test_emptied_directory_is_filled_again_unless_it_is_on_another_mount`,
 `test_host_without_the_mount_is_named_and_joins_once_it_has_it`. `test_deleted_object_is_rewritten` expected a head
 with a missing file, and now expects that commit to fail.

@@ -3,7 +3,9 @@
 import errno
 import os
 import shutil
+import types
 
+import psutil
 import pytest
 
 from shardembed.checkpoint.branching import copy_commit
@@ -59,6 +61,33 @@ def test_commit_fails_if_a_host_writes_to_another_directory(
     with pytest.raises(CommitWriteError, match=cluster.members[host_index].server.address):
         cluster.train()
     assert cluster.head == read_latest_head(url) == reported_head
+    cluster.destroy_hosts(0, 1, 2)
+    cluster.begin_generation([3])
+
+
+def test_emptied_directory_is_filled_again_unless_it_is_on_another_mount(
+    shared_cluster, tmp_path, url, monkeypatch
+):
+    cluster = shared_cluster
+    with monkeypatch.context() as patch:
+        mounts = [types.SimpleNamespace(mountpoint=os.path.realpath(url))]
+        patch.setattr(psutil, "disk_partitions", lambda all: mounts)
+        cluster.train()
+    cluster.list_files()  # Waits for deletions.
+    url.rename(tmp_path / "unmounted")
+    with pytest.raises(CommitUnavailableError, match="Mount that file system"):
+        cluster.train(fraction=1.0)
+    with pytest.raises(CommitUnavailableError, match="Mount that file system") as error:
+        cluster.begin_generation(range(3))
+    assert is_outage(error.value) and read_latest_head(url) is None
+    shutil.rmtree(url)
+    (tmp_path / "unmounted").rename(url)
+    cluster.begin_generation(range(3))
+    cluster.train()
+    cluster.list_files()
+    shutil.rmtree(url)
+    cluster.begin_generation(range(3))
+    cluster.commit()
     cluster.destroy_hosts(0, 1, 2)
     cluster.begin_generation([3])
 

@@ -45,7 +45,7 @@ from shardembed.checkpoint.redundancy.retention import (
     write_head,
 )
 from shardembed.checkpoint.repair import FileRepair
-from shardembed.checkpoint.shared_location import list_absent_files
+from shardembed.checkpoint.shared_location import check_mount, find_mount, list_absent_files
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_job
 from shardembed.errors import PeerError
@@ -102,7 +102,7 @@ class CommitCoordinator:
         self._shared_store = checkpointer.locations.shared_store
         self._inventories = {inventory.address: inventory for inventory in inventories}
         listings = {inventory.address: inventory.files for inventory in inventories}
-        listings[SHARED_ADDRESS] = checkpointer.list_shared_files()
+        listings[SHARED_ADDRESS] = self._shared_names = checkpointer.list_shared_files()
         self._check_head_is_latest(listings)
         if head is None and (
             errors := [item.read_error for item in inventories if item.read_error]
@@ -127,6 +127,7 @@ class CommitCoordinator:
         self, generation: int, plan: Plan, member_addresses: Sequence[str]
     ) -> None:
         """Fence earlier generations, confirm the head, and send each member its segments."""
+        check_mount(self._shared_store, self._shared_names, self.head)
         self._set_members(generation, plan, member_addresses)
         if self.manifest:
             self.manifest = self._repair.drop_surplus_copies(self.manifest)
@@ -223,6 +224,7 @@ class CommitCoordinator:
             manifest=self._write_manifest_file(sequence, encode_record(manifest)),
             host_count=len(self._members),
             history_id=self.head.history_id if self.head else secrets.token_hex(8),
+            shared_mount=find_mount(self._shared_store),
         )
         self._proposal = head, manifest, assignments
         return head
@@ -275,6 +277,7 @@ class CommitCoordinator:
             return
         sizes = self._checkpointer.list_shared_files()
         self._check_head_is_latest({SHARED_ADDRESS: sizes})  # Another run may use the URL.
+        check_mount(store, sizes, self.head)
         files = [segment.file for segment in segments]
         lost = [*filter(self._repair.is_degraded, files), *list_absent_files(store, sizes, files)]
         if lost:

@@ -1,19 +1,21 @@
 """Checks of what `commit.url` has, and of where it is. The setting alone proves neither."""
 
 import contextlib
+import errno
 import os
 import re
 import secrets
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
+import psutil
 from msgspec import Struct
 
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
 from shardembed.checkpoint.files import ManagedFileStore
-from shardembed.checkpoint.format.names import HEAD_LABEL
-from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
+from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, StoredFile
 from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
 from shardembed.errors import InvalidJobError
@@ -36,8 +38,36 @@ def read_location(store: ManagedFileStore, job_tag: str) -> LocationView:
         names = store.list_files()
     return LocationView(
         frozenset(filter(MARKER_PATTERN.fullmatch, names)),
-        any(name.label == HEAD_LABEL for name in select_job_files(names, job_tag).values()),
+        has_head(names, job_tag),
     )
+
+
+def has_head(names: Iterable[str], job_tag: str) -> bool:
+    return any(name.label == HEAD_LABEL for name in select_job_files(names, job_tag).values())
+
+
+def find_mount(store: ManagedFileStore | None) -> tuple[str, str] | None:
+    """Return the path of a directory and its mount point. See `CommitHead.shared_mount`."""
+    if not isinstance(store, CommitDirectory):
+        return None
+    path = Path(os.path.realpath(store.path))
+    mount_points = (each.mountpoint for each in psutil.disk_partitions(all=True))
+    return store.location, max(filter(path.is_relative_to, mount_points), key=len, default="/")
+
+
+def check_mount(
+    store: ManagedFileStore | None, names: Iterable[str], head: CommitHead | None
+) -> None:
+    """Tell a directory whose mount is missing from one that was emptied and can be filled again."""
+    if not (head and head.shared_mount) or has_head(names, get_job_tag(head.job_id)):
+        return
+    expected, actual = head.shared_mount, find_mount(store)
+    if actual and actual[0] == expected[0] and actual != expected:
+        raise CommitUnavailableError(
+            f"commit.url {actual[0]} has no commit of this job and is on the mount {actual[1]}, "
+            f"but step {head.step} was committed to it on the mount {expected[1]}. Mount that "
+            "file system, or use another commit.url"
+        ) from OSError(errno.ENOTCONN, "the file system is not mounted")
 
 
 def has_file(store: ManagedFileStore, name: str, size: int) -> bool:

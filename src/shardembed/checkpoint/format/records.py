@@ -127,6 +127,8 @@ class CommitHead(Struct, frozen=True, kw_only=True):
     host_count: Count = 0  # The members that made the commit. 0 before release 0.4.0.
     # Random for a job's first commit, and inherited. Empty if that was made before release 0.4.1.
     history_id: str = ""
+    # If `commit.url` is a directory: its path, and the mount point that it had on the coordinator.
+    shared_mount: tuple[str, str] | None = None
 
 
 class Inventory(Struct, frozen=True, kw_only=True):
