@@ -27,6 +27,9 @@ inject_faults() {
     run_stage tests pytest -q tests/fault_injection
     inject_faults shared-storage --first-seed 14 --job-count 2 --fault-count 15 \
         --agent-argument='--set=commit.url={directory}/commits'
+    inject_faults locations --first-seed 1 --job-count 2 --worker-count 1 \
+        --scenario={empty,restore}_etcd_without_members --scenario={change,unmount,add}_commit_url \
+        --scenario=empty_etcd_without_members
     inject_faults directed --first-seed 6 --job-count 3 --no-export \
         --scenario=flip_replica_bit{,,,,,,,} --scenario=lose_three_hosts --scenario=partition_pair{,,,}
     inject_faults snapshots --first-seed 904 --job-count 2 --host-count 4 --no-export \
@@ -49,4 +52,4 @@ inject_faults killed-workers --first-seed 49 --job-count 7 --host-count 4 --no-e
     --scenario=kill_workers_rapidly{,,}
 wait
 cat "$directory/results.txt"
-[[ $(grep -c ': passed' "$directory/results.txt") == 11 ]]
+[[ $(grep -c ': passed' "$directory/results.txt") == 12 ]]
