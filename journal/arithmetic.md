@@ -95,6 +95,31 @@ counter advances by one per step. Constants that finite float32 values cannot ho
 of `-inf` or a 64-bit seed, are stored as 16-bit words, so the dense table is always finite and
 needs no special case in the codec, the digest or the commit.
 
+## Elements of different scales
+
+One quantization step per tensor fails if its elements differ by more than about 2^20. The aim was to
+change no bit of a job that had been precise.
+
+| Option | Outcome |
+|---|---|
+| Sums in two limbs | Rejected: the exchange and the update would need a second row on the same owner |
+| An adaptive exponent per buffer element | Rejected: every summary and commit would grow with the buffers |
+| Classes by the stored value's exponent | Rejected: all variances begin at 1, so step 0 would be lost |
+| The stored value, and sparse reports where it is no guide (chosen for buffers) | Stateless. Most steps send nothing more, and need no redo |
+| Maxima per row and column of a weight | Rejected: a product of two inputs, as in `dcn_v2`, has the square of their range |
+| A byte per element, measured in an extra attempt (chosen for parameters) | It needs no change of the compiled kernels, and costs only steps with raw inputs |
+
+The statistics of a dead unit decay to zero, so finer steps would have changed the digests of many right
+jobs. Those of batch normalization therefore need only the precision of a value of `eps`. Raw inputs are
+recognized by the input and the gradient together. The gradient alone would triple the time of every
+regression on large labels, whose elements are all alike. A range that arises inside a model from
+inputs below 8,192 is not recognized. The measured scales are used only if an estimate of the error exceeds
+2^-14 (2^-17 with Adagrad). The first limit, 2^-18, changed the digests of jobs whose error was 1e-6. With one
+input of 10^9, `mlp` now has an error of 9.5e-7 after 10 steps, as plain float32 has; it was 0.26.
+
+A step's loss is exact below 2^33. Above that it is rounded to float32, so that the order of its
+addends shows in about one step of 2^25 instead of most. That was not tested on a cluster.
+
 ## Portable arithmetic
 
 `training.portable_arithmetic` pins PyTorch's, oneDNN's and MKL's code paths. It is off by default, because

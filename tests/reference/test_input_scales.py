@@ -13,12 +13,16 @@ from msgspec.structs import replace
 from shardembed.data.listing import list_dataset
 from shardembed.data.reader import iterate_batches
 from shardembed.reference.trainer import ReferenceTrainer
+from tests.reference.test_float64_agreement import TABLES, measure_errors
 from tests.support.hosts import ThreadCluster, draw_plan, train_reference
-from tests.support.jobs import create_job
+from tests.support.jobs import create_job, draw_samples
 
 TOLERANCE = 1e-5
 FEATURE_COUNT, ROW_COUNT, STEP_COUNT = 12, 50, 10
 SPARSE_RATE, DENSE_RATE = 1.0, 0.5
+# Its second layer is large enough for `DeferredProducts`.
+DEFERRED_MODEL = {"name": "dcn_v2", "cross_layer_count": 1, "hidden_sizes": [512, 512]}
+STATEFUL_MODEL = {"factory": "tests.support.scaled_models:UnnormalizedModel"}
 
 
 def create_scaled_job(directory, seed):
@@ -118,6 +122,53 @@ def test_scaled_buffers_have_the_same_bits_under_every_plan(tmp_path, monkeypatc
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     job, rng = create_scaled_job(tmp_path, seed)[0], np.random.default_rng(seed)
     assert job.training.batch_size > 2 * job.training.micro_batch_size
+    with ThreadCluster(job, [2, 1, 1, 1]) as cluster:
+        expected = train_reference(job)
+        for host_count in (1, 2, 3, 4, 4):
+            plan = draw_plan(rng, cluster.layouts, host_count)
+            plan = replace(plan, control_route="grid") if host_count == 4 else plan
+            assert cluster.train(plan) == expected, plan
+
+
+def create_raw_input_samples(directory, seed, exponent):
+    """Two dense features, one of them of scale `10**exponent`, for the default tables."""
+    job, rng = create_job(directory / "schema", tables=TABLES), np.random.default_rng(seed)
+    columns = draw_samples(job, 1250, rng).to_pydict()
+    return [columns | {"dense_1": np.float32(10.0**exponent) * np.float32(columns["dense_1"])}]
+
+
+@pytest.mark.parametrize("exponent", [3, 4.5, 6, 9])
+@pytest.mark.parametrize(
+    ("name", "dense"), [("mlp", "adam"), ("deepfm", "adagrad"), ("dlrm", "adam")]
+)
+def test_weights_of_unnormalized_inputs_agree_with_pytorch(tmp_path, name, dense, exponent):
+    """The error is within the tolerance, or near that of plain float32 where that is higher."""
+    errors = [
+        measure_errors(
+            tmp_path / str(seed),
+            dense=dense,
+            model={"name": name},
+            seed=seed,
+            train_data=create_raw_input_samples(tmp_path, seed, exponent),
+        )
+        for seed in range(3)
+    ]
+    own_errors, float32_errors = np.median(errors, axis=0)
+    assert (own_errors < np.maximum(TOLERANCE, 4 * float32_errors)).all(), errors
+
+
+@pytest.mark.parametrize("model", [{"name": "deepfm"}, DEFERRED_MODEL, STATEFUL_MODEL], ids=str)
+def test_unnormalized_inputs_have_the_same_bits_under_every_plan(tmp_path, monkeypatch, model):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
+    rng = np.random.default_rng(0)
+    columns = draw_samples(create_job(tmp_path / "schema"), 300, rng).to_pydict()
+    # Steps with large inputs alternate with others, and only some micro-batches have one.
+    is_large = (np.arange(300) // 64 % 2 == 0) & (rng.random(300) < 0.1)
+    columns["dense_1"] = np.where(is_large, 1e6, 1) * columns["dense_1"]
+    job = create_job(tmp_path, train_data=[columns], model=model)
+    trainer = ReferenceTrainer(job)
+    run_steps(trainer)
+    assert trainer.redo_count >= 4
     with ThreadCluster(job, [2, 1, 1, 1]) as cluster:
         expected = train_reference(job)
         for host_count in (1, 2, 3, 4, 4):

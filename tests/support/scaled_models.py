@@ -32,3 +32,9 @@ class RawInputModel(nn.Module):
 
     def forward(self, dense, embeddings):
         return self.compute_logits(dense, embeddings.get_padded())
+
+
+class UnnormalizedModel(RawInputModel):
+    def compute_logits(self, dense, vectors):
+        self.tracker(dense)
+        return self.layers[2](self.layers[0](torch.cat([vectors, dense], dim=1)))[:, 0]

@@ -23,6 +23,7 @@ from shardembed.models.compiled import (
     add_rounded_gradient,
     compute_gradient_values,
 )
+from shardembed.models.element_scales import raise_scales, round_elements, select_scales
 from shardembed.models.embedding_batch import EmbeddingBatch
 from shardembed.models.factory import build_module
 from shardembed.models.linear_operands import Operands
@@ -204,36 +205,52 @@ class DenseRunner:
         reports: ScaleReports | None = None,
         worker_index: int = 0,
         add_gradient: Callable[[DenseGradient, int, NDArray], float] = add_rounded_gradient,
+        element_scales: NDArray[np.uint8] | None = None,
     ) -> None:
         """Add tensor i's gradient or buffer change to `sums`, rounded to `2**exponents[i]`.
 
         `magnitudes[i]` is raised to its largest magnitude before rounding, or infinity for NaN.
         Small elements of a buffer get finer quantization steps, which `reports` coordinates among
-        the micro-batches of a step. It may be None if there is only one.
+        the micro-batches of a step. It may be None if there is only one. `element_scales` does
+        the same for parameters.
         """
         layout, training = self.layout, self.job.training
         reports = reports or ScaleReports.create_zeros(layout.buffer_value_count)
+        micro_batch_count = -(-training.batch_size // training.micro_batch_size)
         for index, gradient in enumerate(result.dense_gradients):
             tensor, exponent = layout.tensors[index], int(exponents[index])
             rows = sums[tensor.row_start : tensor.row_stop].reshape(-1)
-            if (start := (tensor.row_start - layout.buffer_row_start) * DENSE_ROW_WIDTH) < 0:
-                magnitude = add_gradient(gradient, exponent, rows)
+            buffer_start = (tensor.row_start - layout.buffer_row_start) * DENSE_ROW_WIDTH
+            if buffer_start < 0 and element_scales is None:
+                magnitudes[index] = max(magnitudes[index], add_gradient(gradient, exponent, rows))
+                continue
+            values = compute_gradient_values(gradient)
+            magnitude = float(np.abs(values).max(initial=0))
+            magnitudes[index] = max(
+                magnitudes[index], math.inf if math.isnan(magnitude) else magnitude
+            )
+            if not 0 < magnitude < math.inf:
+                continue
+            if buffer_start < 0 and element_scales is not None:
+                scales = select_scales(element_scales, tensor, len(values))
+                rounded = round_elements(values, scales, exponent, micro_batch_count)
             else:
-                changes = compute_gradient_values(gradient)
-                magnitude = float(np.abs(changes).max(initial=0))
-                if not math.isfinite(magnitude):
-                    magnitude = math.inf
-                elif magnitude:
-                    rounded = round_buffer_changes(
-                        changes,
-                        tensor.get_stored_values(self.bound_values),
-                        self.state.get_min_magnitude(tensor.name),
-                        exponent,
-                        -(-training.batch_size // training.micro_batch_size),
-                        reports.select_values(worker_index, start),
-                    )
-                    add_gradient(rounded, LOSSLESS_EXPONENT, rows)
-            magnitudes[index] = max(magnitudes[index], magnitude)
+                rounded = round_buffer_changes(
+                    values,
+                    tensor.get_stored_values(self.bound_values),
+                    self.state.get_min_magnitude(tensor.name),
+                    exponent,
+                    micro_batch_count,
+                    reports.select_values(worker_index, buffer_start),
+                )
+            add_gradient(rounded, LOSSLESS_EXPONENT, rows)
+
+    def measure_element_scales(self, result: MicroBatchResult, scales: NDArray[np.uint8]) -> None:
+        """Raise `scales` to those of the parameters' gradients."""
+        for tensor, gradient in zip(self.layout.tensors, result.dense_gradients, strict=False):
+            if tensor.row_start < self.layout.buffer_row_start:
+                values = compute_gradient_values(gradient)
+                raise_scales(select_scales(scales, tensor, len(values)), values)
 
     def predict_logits(
         self, batch: SampleBatch, vectors: NDArray[np.float32]

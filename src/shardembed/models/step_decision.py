@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from shardembed.config.job import Job
 from shardembed.config.tables import DENSE_ROW_WIDTH
 from shardembed.data.batch import SampleBatch
+from shardembed.models.element_scales import needs_scales
 from shardembed.models.layout import DenseLayout
 from shardembed.numerics.buffer_exponents import ScaleReports, has_invalid_sums
 from shardembed.numerics.gradient_exponents import ExponentDecision, adapt_exponents
@@ -19,7 +20,15 @@ class AttemptBounds(NamedTuple):
 
     magnitudes: NDArray[np.float64]  # For each gradient exponent.
     max_mean_length: int  # Of the bags with mean pooling.
-    scale_entries: NDArray[np.int64]  # Of `ScaleReports`.
+    max_input: float  # The largest magnitude of a dense feature, or 0 unless `can_need_scales`.
+    # The entries of `ScaleReports`, or in an attempt that measures element scales, their words.
+    scale_entries: NDArray[np.int64]
+
+
+class AttemptDecision(NamedTuple):
+    must_redo: bool
+    exponents: tuple[int, ...]  # As in `ExponentDecision`.
+    needs_scales: bool  # Whether the step is redone as in `element_scales`.
 
 
 def list_mean_features(job: Job) -> NDArray[np.int64]:
@@ -38,6 +47,10 @@ def find_max_length(batch: SampleBatch, features: NDArray[np.int64]) -> int:
     return int(np.diff(batch.offsets).reshape(-1, batch.sample_count)[features].max())
 
 
+def find_max_input(batch: SampleBatch) -> float:
+    return float(max(batch.dense.max(initial=0), -batch.dense.min(initial=0)))
+
+
 def decide_attempt(
     layout: DenseLayout,
     exponents: Sequence[int],
@@ -47,12 +60,13 @@ def decide_attempt(
     sample_count: int,
     micro_batch_size: int,
     is_redo: bool,
-) -> ExponentDecision:
+) -> AttemptDecision:
     """Also prepare `reports` for the next attempt, of this step or of the next."""
+    micro_batch_count = -(-sample_count // micro_batch_size)
     decision = adapt_exponents(
         exponents,
         bounds.magnitudes,
-        -(-sample_count // micro_batch_size),
+        micro_batch_count,
         step,
         layout.tensor_names,
         sample_count,
@@ -66,5 +80,9 @@ def decide_attempt(
         ]
         if has_invalid_sums(entries, starts, exponents[1:]):
             decision = ExponentDecision(True, tuple(exponents))
+    mean_magnitudes = bounds.magnitudes[1:] * micro_batch_count / sample_count
+    is_raw = not is_redo and needs_scales(layout, bounds.max_input, mean_magnitudes)
+    if is_raw and not decision.must_redo:
+        decision = ExponentDecision(True, tuple(exponents))
     reports.set_merged(entries if decision.must_redo else entries[:0])
-    return decision
+    return AttemptDecision(*decision, is_raw)

@@ -54,9 +54,11 @@ class ScaleReports(NamedTuple):
         self.merged[entries // REPORT_LIMIT] = entries % REPORT_LIMIT
 
 
-def merge_entries(entries: NDArray[np.int64]) -> NDArray[np.int64]:
-    """Keep the largest report of each index among concatenated results of `take_pending`."""
-    entries = np.sort(entries)
+def merge_entries(parts: Sequence[NDArray[np.int64]]) -> NDArray[np.int64]:
+    """Keep the largest report of each index among results of `take_pending`."""
+    if not parts:
+        return np.empty(0, np.int64)
+    entries = np.sort(np.concatenate(parts))
     return entries[np.diff(entries // REPORT_LIMIT, append=-1) != 0]
 
 
@@ -101,9 +103,16 @@ def round_buffer_changes(
         )
         exponents = np.where(merged > 0, redo_exponents, exponents)
     rounded = np.zeros_like(changes)
-    with np.errstate(over="ignore"):  # The update refuses an infinite result.
-        rounded[indices] = np.ldexp(np.rint(np.ldexp(values.astype(float), -exponents)), exponents)
+    rounded[indices] = round_to_exponents(values, exponents)
     return rounded
+
+
+def round_to_exponents(
+    values: NDArray[np.float32], exponents: NDArray[np.integer]
+) -> NDArray[np.float32]:
+    units = np.rint(np.ldexp(values.astype(np.float64), -exponents))
+    with np.errstate(over="ignore"):  # The update refuses an infinite result.
+        return np.ldexp(units, exponents).astype(np.float32)
 
 
 def has_invalid_sums(

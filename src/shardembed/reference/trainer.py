@@ -49,12 +49,14 @@ from shardembed.export.rows import RowChunk, build_sparse_source, get_table_regi
 from shardembed.export.verdict import Candidate, publish_candidate
 from shardembed.export.warm_start import WarmStart, read_warm_start_index
 from shardembed.export.writer import check_output, write_export
+from shardembed.models.element_scales import can_need_scales, count_scales, drop_needless_scales
 from shardembed.models.environment import apply_arithmetic_environment
 from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
 from shardembed.models.step_decision import (
     AttemptBounds,
     decide_attempt,
+    find_max_input,
     find_max_length,
     list_mean_features,
 )
@@ -147,12 +149,14 @@ class ReferenceTrainer:
         lookups = self._find_rows(batch)
         exponents = self.progress.gradient_exponents or get_initial_exponents(len(layout.tensors))
         max_mean_length = find_max_length(batch, self._mean_features)
+        max_input, scales = find_max_input(batch) * can_need_scales(self.job), None
         for is_redo in itertools.chain([False], itertools.repeat(True)):
-            loss_sum, magnitudes = self._compute_gradients(batch, lookups, exponents)
-            must_redo, exponents = decide_attempt(
+            loss_sum, magnitudes = self._compute_gradients(batch, lookups, exponents, scales)
+            entries = self._scale_reports.take_pending()
+            must_redo, exponents, needs_scales = decide_attempt(
                 layout,
                 exponents,
-                AttemptBounds(magnitudes, max_mean_length, self._scale_reports.take_pending()),
+                AttemptBounds(magnitudes, max_mean_length, max_input, entries),
                 self._scale_reports,
                 step,
                 batch.sample_count,
@@ -162,6 +166,8 @@ class ReferenceTrainer:
             if not must_redo:
                 break
             self.redo_count += 1
+            if needs_scales:
+                scales = self._measure_element_scales(batch, lookups, exponents)
         progress = advance_progress(self.progress, batch.sample_count, loss_sum, exponents)
         self._update_tables(lookups, batch.sample_count)
         self._update_dense_rows(batch.sample_count, micro_batch_count)
@@ -271,8 +277,25 @@ class ReferenceTrainer:
 
         return self._executor.map(pool_part, parts, part_vectors)
 
-    def _compute_gradients(
+    def _measure_element_scales(
         self, batch: SampleBatch, lookups: Lookups, exponents: tuple[int, ...]
+    ) -> NDArray[np.uint8]:
+        scales = np.zeros(count_scales(self.dense_layout), np.uint8)
+        for index, (part, vectors) in enumerate(self._iterate_micro_batches(batch, lookups)):
+            result = self.runner.train_micro_batch(part, vectors, self.progress.step, index)
+            self.runner.measure_element_scales(result, scales)
+        optimizer = self.job.optimizer.dense
+        drop_needless_scales(
+            self.dense_layout, scales, exponents[1:], optimizer, batch.sample_count
+        )
+        return scales
+
+    def _compute_gradients(
+        self,
+        batch: SampleBatch,
+        lookups: Lookups,
+        exponents: tuple[int, ...],
+        element_scales: NDArray[np.uint8] | None,
     ) -> tuple[float, NDArray[np.float64]]:
         """Replace the vectors by their rounded gradients, and return the loss and magnitudes."""
         self._dense_sums.fill(0)
@@ -282,7 +305,12 @@ class ReferenceTrainer:
                 part, vectors, self.progress.step, index, gradient_output=vectors
             )
             self.runner.accumulate_dense_gradients(
-                result, exponents[1:], self._dense_sums, magnitudes[1:], self._scale_reports
+                result,
+                exponents[1:],
+                self._dense_sums,
+                magnitudes[1:],
+                self._scale_reports,
+                element_scales=element_scales,
             )
             magnitude = round_vector_gradients(
                 vectors,

@@ -11,13 +11,21 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from shardembed.config.job import OptimizerConfig
 from shardembed.data.batch import SampleBatch
 from shardembed.engine.graph import Node
 from shardembed.engine.task import Task
 from shardembed.errors import NumericError
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
+from shardembed.models.element_scales import drop_needless_scales, merge_scales
 from shardembed.models.layout import DenseLayout
-from shardembed.models.step_decision import AttemptBounds, decide_attempt, find_max_length
+from shardembed.models.step_decision import (
+    AttemptBounds,
+    decide_attempt,
+    find_max_input,
+    find_max_length,
+)
+from shardembed.numerics.buffer_exponents import merge_entries
 from shardembed.system.addresses import ArenaOffset
 from shardembed.training import priorities
 from shardembed.training.compiled_nodes import CompiledModelNodes
@@ -46,7 +54,11 @@ class GradientState(NamedTuple):
     compiled_model: CompiledModelNodes | None
     deferred_products: DeferredProducts | None
     balancer: LoadBalancer | None
+    # Empty unless `can_need_scales`. The merged result of an attempt that measures them.
+    element_scales: NDArray[np.uint8]
+    dense_optimizer: OptimizerConfig
     redo_flag: int
+    scale_flag: int  # Set instead of `redo_flag` if the step needs element scales.
     pause_flag: int
 
 
@@ -54,6 +66,7 @@ class StepOutcome(NamedTuple):
     loss_sum: float
     exponents: tuple[int, ...]
     must_redo: bool
+    needs_scales: bool
     is_snapshot_due: bool
     is_local_snapshot_due: bool
     commit_flags: CommitFlags
@@ -71,25 +84,30 @@ class AttemptNodes:
         for round_index, finished in enumerate(model_rounds):
             lists = ("gradients", index.gradients, round_index, priorities.GRADIENTS)
             self.rounds.append(graph.add_round(*lists, started, [finished], self.rounds))
+        is_measuring = state.sums.measured_scales is not None
         self.summaries = SummaryNodes(
             graph,
             [summed, state.marked],
             SCALAR_COUNT + len(state.exponents),
             self._take_summary,
-            self._decide_step,
+            self._store_scales if is_measuring else self._decide_step,
             state.balancer,
+            merge_scales if is_measuring else merge_entries,
         )
         summarized, self.decided = self.summaries.sent, self.summaries.decided
         dense = ("dense_gradients", index.gradients, len(inputs), 0, priorities.DENSE_GRADIENTS)
         self.dense = graph.add_all_to_all(*dense, started, [summarized], is_dense=True)
 
-    def add_clearing(self, graph: ExchangeGraph, dependencies: Dependencies) -> Node:
+    def add_clearing(
+        self, graph: ExchangeGraph, dependencies: Dependencies, is_required: bool = False
+    ) -> Node:
+        """Compiled tasks overwrite the sums. `is_required` clears them for other tasks."""
         return graph.add_node(
             "clear_dense_sums",
             dependencies,
             self._clear_dense_sums,
             priority=priorities.CLEAR_DENSE_SUMS,
-            task_count=0 if self._state.compiled_model else graph.worker_count,
+            task_count=0 if self._state.compiled_model and not is_required else graph.worker_count,
         )
 
     def _add_model(
@@ -143,24 +161,43 @@ class AttemptNodes:
 
     def _take_summary(self, task: Task) -> StepSummary:
         state, sums = self._state, self._state.sums
+        batch, entries = task.get_result(state.indexing.batch), sums.scale_reports.take_pending()
+        if sums.measured_scales is not None:
+            entries = sums.measured_scales.max(axis=0).view(np.int64)
+            sums.measured_scales.fill(0)
         summary = StepSummary(
             loss_sum=sums.loss_sums.sum(),
             commit_flags=task.get_result(self._state.marked),
             bounds=AttemptBounds(
                 sums.magnitudes.max(axis=0),
-                find_max_length(task.get_result(state.indexing.batch), state.mean_features),
-                sums.scale_reports.take_pending(),
+                find_max_length(batch, state.mean_features),
+                find_max_input(batch) if len(state.element_scales) else 0.0,
+                entries,
             ),
         )
         sums.magnitudes.fill(0)
         sums.loss_sums.fill(0)
         return summary
 
+    def _store_scales(self, task: Task) -> StepOutcome:
+        state, summary = self._state, self.summaries.get_summary(task)
+        state.element_scales[:] = summary.bounds.scale_entries.view(np.uint8)
+        exponents = tuple(state.exponents.tolist())
+        sample_count = task.get_result(state.indexing.input).sample_count
+        drop_needless_scales(
+            state.dense_layout,
+            state.element_scales,
+            exponents[1:],
+            state.dense_optimizer,
+            sample_count,
+        )
+        return StepOutcome(0.0, exponents, True, True, False, False, summary.commit_flags)
+
     def _decide_step(self, task: Task) -> StepOutcome:
         state = self._state
         step_input: StepInput = task.get_result(state.indexing.input)
         summary = self.summaries.get_summary(task)
-        must_redo, exponents = decide_attempt(
+        must_redo, exponents, needs_scales = decide_attempt(
             state.dense_layout,
             state.exponents.tolist(),
             summary.bounds,
@@ -181,9 +218,16 @@ class AttemptNodes:
         must_pause = not must_redo and (
             is_snapshot_due or is_local_due or step_input.is_evaluation_scheduled
         )
-        task.set_flag(state.redo_flag * must_redo | state.pause_flag * must_pause)
+        redo_flag = state.scale_flag if needs_scales else state.redo_flag
+        task.set_flag(redo_flag * must_redo | state.pause_flag * must_pause)
         return StepOutcome(
-            summary.loss_sum, exponents, must_redo, is_snapshot_due, is_local_due, flags
+            summary.loss_sum,
+            exponents,
+            must_redo,
+            needs_scales,
+            is_snapshot_due,
+            is_local_due,
+            flags,
         )
 
     def _decide_snapshot(self, step_input: StepInput, summary: StepSummary) -> bool:

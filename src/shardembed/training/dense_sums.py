@@ -18,6 +18,7 @@ from shardembed.models.kernels.weight_gradients import add_weight_gradients, cou
 LOCK_COUNT = 251  # A prime, since parts begin at regular distances.
 VALUES_PER_PART = 2**14
 PANEL_ROWS_PER_PART = 256
+NO_LOCKS = np.empty((0, LOCK_BYTES), np.uint8)
 
 
 @inline_kernel
@@ -67,10 +68,13 @@ def add_shared_gradient(
     return add_shared_values(gradient, exponent, sums, locks)
 
 
+def load_shared_value_kernel() -> None:
+    load_kernel(add_shared_values, np.empty(0, np.float32), 0, np.empty(0), NO_LOCKS)
+
+
 def load_shared_sum_kernels(job: Job) -> None:
-    rest = (0, np.empty(0), np.empty((0, LOCK_BYTES), np.uint8))
-    load_kernel(add_shared_values, np.empty(0, np.float32), *rest)
+    load_shared_value_kernel()
     if job.model.is_compiled:
-        load_kernel(add_shared_product, MicroBatch(0, 0, 0, 0, 0), 0, *rest)
+        load_kernel(add_shared_product, MicroBatch(0, 0, 0, 0, 0), 0, 0, np.empty(0), NO_LOCKS)
     elif job.model.factory is None:  # For `deferred_products`.
         load_kernel(add_weight_gradients, MicroBatch(0, 0, 0, 0, 0), *[0] * 6, False)

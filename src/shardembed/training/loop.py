@@ -75,8 +75,11 @@ class TrainingLoop:
     def _finish_step(self, request: Request) -> StepOutcome:
         engine, nodes = self._engine, self._nodes
         step_input = engine.get_result(nodes.index.input, request.iteration)
-        outcomes = (engine.get_result(node, request.iteration) for node in nodes.decisions)
-        outcome = next(each for each in outcomes if not each.must_redo)
+        outcome = engine.get_result(nodes.decisions[0], request.iteration)
+        if outcome.must_redo:
+            outcome = engine.get_result(
+                nodes.decisions[1 + outcome.needs_scales], request.iteration
+            )
         self._progress = advance_progress(
             self._progress, step_input.sample_count, outcome.loss_sum, outcome.exponents
         )

@@ -40,6 +40,9 @@ class GradientSums(NamedTuple):
     magnitudes: NDArray[np.float64]  # One row per worker, as in `loss_sums`.
     loss_sums: NDArray[np.float64]
     scale_reports: ScaleReports
+    # Each is set for one of the two attempts of `models.element_scales`.
+    measured_scales: NDArray[np.uint8] | None = None  # One row per worker.
+    element_scales: NDArray[np.uint8] | None = None
 
 
 def compute_gradients(
@@ -74,6 +77,9 @@ def add_gradients(
         vectors, batch.offsets, batch.sample_count, features, exponent, result.vector_magnitudes
     )
     magnitudes[0] = max(magnitudes[0], magnitude)
+    if sums.measured_scales is not None:
+        runner.measure_element_scales(result, sums.measured_scales[context.worker_index])
+        return
     add_gradient = functools.partial(add_shared_gradient, sums.locks)
     runner.accumulate_dense_gradients(
         result,
@@ -83,5 +89,6 @@ def add_gradients(
         sums.scale_reports,
         context.worker_index,
         add_gradient,
+        sums.element_scales,
     )
     sums.loss_sums[context.worker_index] += round_loss(result.loss_sum)

@@ -10,6 +10,7 @@ from shardembed.exchange.graph import Dependencies, ExchangeGraph
 from shardembed.exchange.relocation.location_table import RowLocationTable
 from shardembed.exchange.requester import RequestBuilder
 from shardembed.jit.atomics import LOCK_BYTES
+from shardembed.models.element_scales import can_need_scales, count_scales
 from shardembed.models.layout import DenseLayout
 from shardembed.models.network import has_compiled_tasks
 from shardembed.models.step_decision import list_mean_features
@@ -102,6 +103,11 @@ class StepGraph:
             deferred_products=products,
             sums=sums,
             balancer=balancer,
+            element_scales=scope.create_zeros(
+                np.uint8, count_scales(dense_layout) * can_need_scales(job)
+            ),
+            dense_optimizer=job.optimizer.dense,
+            scale_flag=graph.create_flag(),
             redo_flag=graph.create_flag(),
             pause_flag=graph.create_flag(),
         )
@@ -114,11 +120,17 @@ class StepGraph:
             )
             index.assembled.add_dependencies(balanced.get_earlier(balancer.lead_step_count))
         self.model_finished.add_dependencies(first.model_finished)
-        second, redone = self._add_redo(state, first)
-        self.decisions = [first.decided, second.decided]
-        accepted = graph.add_join(
-            "gradients_accepted", first.decided.get_branch(state.redo_flag, False), redone
+        second, redone = self._add_redo(
+            state, first, first.decided.get_branch(state.redo_flag, True)
         )
+        # The decisions of the first attempt, of an ordinary redo, and of one with element scales.
+        self.decisions, ends = [first.decided, second.decided], [redone]
+        if len(state.element_scales):
+            last, refined = self._add_scaled_redo(state, first)
+            self.decisions.append(last.decided)
+            ends.append(refined)
+        unchanged = first.decided.get_branch(state.redo_flag | state.scale_flag, False)
+        accepted = graph.add_join("gradients_accepted", unchanged, *ends)
         updates = UpdateNodes(graph, job, dense_layout, progress, index, first, accepted)
         cleared = first.add_clearing(graph, [updates.dense_updated, first.dense.sent])
         self._model_reusable.add_dependencies(
@@ -160,11 +172,28 @@ class StepGraph:
             dependencies.append(transfer.received)
         return [*inputs], replies[-1].received
 
-    def _add_redo(self, state: GradientState, first: AttemptNodes) -> tuple[AttemptNodes, Node]:
-        """Add the attempt that runs only if the first one's sums were inexact or too coarse."""
+    def _add_scaled_redo(
+        self, state: GradientState, first: AttemptNodes
+    ) -> tuple[AttemptNodes, Node]:
+        """Add the two attempts of `models.element_scales`. Only Python tasks can round so."""
+        graph, sums = self.graph, state.sums
+        state = state._replace(compiled_model=None, deferred_products=None)
+        scales = graph.scope.create_zeros(np.uint8, graph.worker_count, len(state.element_scales))
+        measuring, measured = self._add_redo(
+            state._replace(sums=sums._replace(measured_scales=scales)),
+            first,
+            first.decided.get_branch(state.scale_flag, True),
+        )
+        state = state._replace(sums=sums._replace(element_scales=state.element_scales))
+        return self._add_redo(state, measuring, measured)
+
+    def _add_redo(
+        self, state: GradientState, first: AttemptNodes, rejected: Node | Dependency
+    ) -> tuple[AttemptNodes, Node]:
+        """Add an attempt that runs only if the sums of `first` were inexact or too coarse."""
         graph = self.graph
-        rejected = first.decided.get_branch(state.redo_flag, True)
-        cleared = first.add_clearing(graph, [rejected, *first.rounds[-1], *first.dense])
+        dependencies = [rejected, *first.rounds[-1], *first.dense]
+        cleared = first.add_clearing(graph, dependencies, state.compiled_model is None)
         second = AttemptNodes(graph, state, cleared, [[cleared]] * len(first.rounds))
         ends = [second.decided, *second.rounds[-1], *second.dense]
         return second, graph.add_node("step_redone", ends)

@@ -23,6 +23,8 @@ from shardembed.training.load_balancing import Delays, LoadBalancer
 from shardembed.training.summary import StepSummary, encode_summary, merge_summaries
 
 HopResult = TypeVar("HopResult")
+# Merges the non-empty `scale_entries` of several hosts.
+EntryMerger = Callable[[Sequence[NDArray[np.int64]]], NDArray[np.int64]]
 
 
 class SummaryHop:
@@ -59,15 +61,16 @@ class SummaryHop:
         check_messages(is_invalid, "summaries")
         return task.arena.read_words(offsets[self.sources], self._word_count).view(np.float64)
 
-    def merge_messages(self, task: Task, summary_word_count: int) -> StepSummary:
+    def merge_messages(
+        self, task: Task, summary_word_count: int, merge_entries: EntryMerger
+    ) -> StepSummary:
         words, (offsets, lengths) = self.get_words(task), task.get_messages(self.node)
         counts = lengths // 8 - self._word_count
         entries = [
             task.arena.get_array(offsets[host] + 8 * self._word_count, np.int64, counts[host])
             for host in self.sources[counts[self.sources] > 0]
         ]
-        all_entries = np.concatenate([np.empty(0, np.int64), *entries])
-        return merge_summaries(words[:, :summary_word_count], all_entries)
+        return merge_summaries(words[:, :summary_word_count], merge_entries(entries))
 
 
 class SummaryNodes(Generic[Result]):
@@ -81,7 +84,9 @@ class SummaryNodes(Generic[Result]):
         summarize: Callable[[Task], StepSummary],
         decide: Callable[[Task], Result],
         balancer: LoadBalancer | None,
+        merge_entries: EntryMerger,
     ) -> None:
+        self._merge_entries = merge_entries
         routing, priority = graph.routing, priorities.SUMMARY.frame
         self._summarize, self._balancer, self._word_count = summarize, balancer, word_count
         self._host_count, self._hops = routing.host_count, list[SummaryHop]()
@@ -108,7 +113,7 @@ class SummaryNodes(Generic[Result]):
         self.decided = add_hop("decide_step", decide, peers, covered_count)
 
     def get_summary(self, task: Task) -> StepSummary:
-        return self._hops[-1].merge_messages(task, self._word_count)
+        return self._hops[-1].merge_messages(task, self._word_count, self._merge_entries)
 
     def get_delays(self, task: Task) -> Delays:
         """Return the delay that each host saw from this one, or NaN, and that of each host."""
@@ -126,4 +131,6 @@ class SummaryNodes(Generic[Result]):
         first_hop, delays = self._hops[0], None
         if self._balancer:
             delays = self._balancer.get_delays()._replace(own=first_hop.get_words(task)[:, -1])
-        self._hops[1].send_words(task, first_hop.merge_messages(task, self._word_count), delays)
+        self._hops[1].send_words(
+            task, first_hop.merge_messages(task, self._word_count, self._merge_entries), delays
+        )
