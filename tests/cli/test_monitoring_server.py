@@ -9,7 +9,8 @@ from tests.support.clusters import wait_until
 
 def test_connection_that_is_reset_prints_nothing(capfd):
     def list_request_threads():
-        return [thread for thread in threading.enumerate() if "process_request" in thread.name]
+        started_threads = filter(threading.Thread.is_alive, threading.enumerate())
+        return [thread for thread in started_threads if "process_request" in thread.name]
 
     earlier_threads = set(list_request_threads())
     with contextlib.closing(MonitoringServer("127.0.0.1:0", None, None)) as server:
