@@ -12,6 +12,7 @@ import socket
 import time
 from pathlib import Path
 
+from shardembed.errors import ReplicaMismatchError
 from shardembed.metadata.store import MetadataUnavailableError
 
 DIRECTORY_VARIABLE = "SHARDEMBED_TEST_FAULT_DIRECTORY"
@@ -132,6 +133,14 @@ def run_action(action, released_path, context):
         from shardembed.cluster.coordinator.rules import returning
 
         returning.RESTART_WAIT_FRACTION = 1e6
+    elif action == "reach_deadline":
+        from shardembed.cluster.coordinator import deadline
+
+        deadline.FIXED_RESERVE_SECONDS = 1e6
+    elif action == "report_corruption":
+        raise ReplicaMismatchError("injected corruption")
+    elif action == "fail_io":
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
     elif action == "corrupt_gradients":
         context["gradients"][:] = float("nan")
     elif action == "corrupt_replicas":

@@ -10,17 +10,22 @@ from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.state_directory import describe_full_disk
 from shardembed.cluster.common.job_metadata import JobMetadata, JobState
 from shardembed.cluster.common.rpc import call_control_method
+from shardembed.cluster.coordinator.port_probes import is_port_open
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.launcher.local_cluster import METADATA_FILE_NAME, list_host_directories, read_job_id
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.store import MetadataStore
-from shardembed.telemetry.outcome import RESUME_ADVICE
+from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome
 from shardembed.telemetry.status import STATUS_FILE_NAME, JobStatus, Phase, read_latest_status
+from shardembed.transport.event_loop import start_coroutine
 from shardembed.transport.rpc import RpcClient
 
 STALE_STATUS_SECONDS = 15.0
 STATUS_TIMEOUT_SECONDS = 10.0
 POLL_SECONDS = 1.0
+# `stop` waits this long for agents that are not registered, if their machine does not answer.
+SILENT_AGENT_SECONDS = 30.0
+PORT_TIMEOUT_SECONDS = 2.0
 
 
 def open_local_store(state_directory: Path) -> tuple[MetadataStore, str]:
@@ -113,14 +118,43 @@ def stop_job(
     if not may_restart and not metadata.list_members():
         raise ShardembedError(f"The job {job_id!r} has no running agent.")
     metadata.request_stop()
-    deadline = time.monotonic() + timeout
+    start_time = contact_time = time.monotonic()
     while True:
-        revision, state = store.get_revision(), metadata.read_state()
-        if (state.outcome and state.outcome != previous_outcome) or not metadata.list_members():
+        # In this order, since agents store the outcome before they exit.
+        revision, members = store.get_revision(), metadata.list_members()
+        state = metadata.read_state()
+        if state.outcome and (state.outcome != previous_outcome or not members):
+            check_stopped(state.outcome, is_new=state.outcome != previous_outcome)
             return state.reported_head
-        if time.monotonic() >= deadline:
-            raise ShardembedError(f"The job {job_id!r} has not stopped after {timeout:g} s.")
+        is_running = True if members else is_generation_running(state)
+        if is_running is False:
+            return state.reported_head
+        now = time.monotonic()
+        contact_time = now if is_running else contact_time
+        if now - start_time >= timeout or now - contact_time >= SILENT_AGENT_SECONDS:
+            if members:
+                raise ShardembedError(f"The job {job_id!r} has not stopped after {timeout:g} s.")
+            raise RecoverableError(
+                f"The stop is stored, but no agent of the job {job_id!r} is registered to confirm "
+                "it. Agents that are cut off from etcd continue to train until they reach it."
+            )
         store.wait_for_change(metadata.state_prefix, revision, POLL_SECONDS)
+
+
+def is_generation_running(state: JobState) -> bool | None:
+    """Agents train without etcd, so expired leases prove nothing. Return None if it is unknown."""
+    if state.generation is None:
+        return False
+    if not (address := state.generation.member_address):
+        return None
+    return start_coroutine(is_port_open(address, PORT_TIMEOUT_SECONDS)).result()
+
+
+def check_stopped(outcome: Outcome, is_new: bool) -> None:
+    """Raise an error if the job has reached its own end, which may have published a model."""
+    if outcome.phase == "finished" or (is_new and outcome.phase == "failed"):
+        message = f"The job {outcome.phase} before the stop took effect. {outcome.message}"
+        raise ShardembedError(message.strip())
 
 
 def resume_job(store: MetadataStore, job_id: str) -> bool:

@@ -9,6 +9,7 @@ from msgspec.structs import force_setattr, replace
 from shardembed.config.redaction import redact_text
 from shardembed.errors import (
     RESUMABLE_EXIT_STATUS,
+    InvalidInputError,
     InvalidJobError,
     JobStoppedError,
     QualityGateError,
@@ -35,6 +36,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     is_job_ended: bool = True
     # For a completed job, a hash of the job and the output location.
     completed_fingerprint: str = ""
+    settings_hash: str = ""  # See `cluster.common.late_agents`.
+    is_input_error: bool = False  # Exit status 2 has two error types.
     nonce: str = field(default_factory=lambda: secrets.token_hex(8))
 
     def __post_init__(self) -> None:
@@ -68,7 +71,7 @@ class Outcome(Struct, frozen=True, kw_only=True):
         """Return the summary, or raise the error that ended the run."""
         if self.summary is None:
             error_types = {
-                2: InvalidJobError,
+                2: InvalidInputError if self.is_input_error else InvalidJobError,
                 4: JobStoppedError,
                 RESUMABLE_EXIT_STATUS: RecoverableError,
             }
@@ -83,7 +86,9 @@ def describe_error(error: BaseException) -> str:
 
 
 def build_error_outcome(error: BaseException, is_job_ended: bool = True) -> Outcome:
-    exit_status = get_exit_status(error)
     return Outcome(
-        exit_status=exit_status, message=describe_error(error), is_job_ended=is_job_ended
+        exit_status=get_exit_status(error),
+        message=describe_error(error),
+        is_job_ended=is_job_ended,
+        is_input_error=isinstance(error, InvalidInputError),
     )

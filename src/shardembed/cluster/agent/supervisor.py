@@ -2,11 +2,10 @@
 
 import contextlib
 import functools
-import math
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from typing import Any
 
 import msgspec
@@ -15,13 +14,21 @@ from shardembed.cluster.agent.commit_reports import load_reported_commit, report
 from shardembed.cluster.agent.departure import Departure
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
+from shardembed.cluster.agent.status_reporter import StatusReporter
+from shardembed.cluster.agent.superseded_records import load_nonces, store_nonces
 from shardembed.cluster.agent.watchdog import Watchdog
-from shardembed.cluster.common.host import Host, PreparedJob
+from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import (
     RETRY_SECONDS,
     JobMetadata,
     JobState,
     MemberRecord,
+)
+from shardembed.cluster.common.late_agents import (
+    find_final_outcome,
+    hash_settings,
+    is_same_job,
+    recall_failure,
 )
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import (
@@ -36,13 +43,11 @@ from shardembed.cluster.common.workers import Workers
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.errors import RESUMABLE_EXIT_STATUS, JobStoppedError, PeerError, RecoverableError
-from shardembed.export.inspection import has_model
-from shardembed.export.lineage import describe_replacement
 from shardembed.metadata.store import MetadataUnavailableError
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import ProgressEvent
 from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome, build_error_outcome
-from shardembed.telemetry.status import JobStatus, write_status
+from shardembed.telemetry.status import JobStatus
 
 PASS_SECONDS = 0.25
 PROGRESS_EVENT_SECONDS = 2.0
@@ -61,7 +66,10 @@ class Supervisor:
         self._workers = workers
         self._metadata = metadata
         self._leave_requested = leave_requested
-        self._on_status = on_status
+        self._reporter = StatusReporter(host, on_status)
+        # A coordinator's `host.job` later takes over settings from the commit.
+        self._settings_hash = hash_settings(host.job, host.settings.output)
+        self._previous_outcome: Outcome | None = None  # Until a later run trains.
         self._outcome: Outcome | None = None
         self._ended = threading.Event()
         self._planning = Planning(host)
@@ -82,7 +90,7 @@ class Supervisor:
         self._watchdog = (
             Watchdog(host, workers, self._heartbeat_client.is_peer_heard) if workers else None
         )
-        self._check: Future[None] | None = None
+        self._checks: dict[str, Future[None]] = {}
         commit = load_reported_commit(host)
         host.checkpointer.on_archived = functools.partial(report_archive, host.events)
         self._status = JobStatus(
@@ -105,6 +113,9 @@ class Supervisor:
         start_thread(
             "departure", self._departure.announce_signal, self._is_coordinating, self._ended
         ).add_done_callback(self._check_task)
+        arguments = (self._ended, self.get_status, self._log_progress)
+        reports = start_thread("status", self._reporter.report_until, *arguments)
+        reports.add_done_callback(self._check_task)
         try:
             while not self._ended.wait(PASS_SECONDS):
                 self._run_pass()
@@ -115,7 +126,8 @@ class Supervisor:
             self._heartbeat_client.close(self._host.timeouts.host_seconds)
             self._membership.close()
         assert self._outcome
-        self._publish_status(self._build_final_status(self._outcome))
+        wait([reports])
+        self._reporter.publish_status(self._build_final_status(self._outcome))
         return self._outcome
 
     def get_status(self) -> JobStatus:
@@ -138,7 +150,9 @@ class Supervisor:
         status = heartbeat_response.status if heartbeat_response else self._status
         error = failure.message if failure else self._store_error or self._membership.last_error
         waiting_for = f"the metadata store: {error}" if error else "a coordinator"
-        if self._membership.is_isolated and not error:
+        if self._reporter.is_disk_blocked and not error:
+            waiting_for += f": writes to the state directory {self._host.directory} block"
+        elif self._membership.is_isolated and not error:
             waiting_for += ": most hosts cannot connect to this one"
         # The old time lets a reader prefer the status of an agent that has a coordinator.
         return msgspec.structs.replace(status, phase="waiting", waiting_for=waiting_for)
@@ -165,7 +179,8 @@ class Supervisor:
         """A leaving agent needs a coordinator too, but stands for election after the others."""
         seconds = self._host.clock.get_time() - self._heartbeat_client.contact_time
         is_overdue = seconds > self._host.timeouts.host_seconds / 2
-        return self._workers is not None and (is_overdue or not self._leave_requested.is_set())
+        is_able = self._workers is not None and not self._reporter.is_disk_blocked
+        return is_able and (is_overdue or not self._leave_requested.is_set())
 
     def _is_coordinating(self) -> bool:
         return bool(self._coordinator and self._coordinator.status.host_count)
@@ -192,16 +207,20 @@ class Supervisor:
         )
         if preparation:
             preparation.add_done_callback(self._check_task)
+        self._metadata.superseded_nonces = load_nonces(host.directory)
         state = self._read_initial_state()
+        self._previous_outcome = state.outcome
         # The end of a stopped job waits for the files of leaving hosts, so these still join it.
         is_refusable = not (host.settings.local_agent_count or self._leave_requested.is_set())
         if state.is_stop_requested and is_refusable:
             raise JobStoppedError(f"The job {host.settings.job_id!r} is stopped. {RESUME_ADVICE}")
         self._membership.start(state.outcome)
+        store_nonces(host.directory, state.superseded_nonces)
         if preparation is None:
+            self._await_run(state)
             return
         prepared = preparation.result()
-        if outcome := host.retry_storage(lambda: self._find_final_outcome(state, prepared)):
+        if outcome := self._find_final_outcome(state, prepared.completed_fingerprint):
             self._set_outcome(outcome)
         else:
             # The hosts of `train` share their machine's mounts.
@@ -211,18 +230,23 @@ class Supervisor:
             host.prepared = prepared
             self._heartbeat_client.request_heartbeat()
 
-    def _find_final_outcome(self, state: JobState, prepared: PreparedJob) -> Outcome | None:
+    def _find_final_outcome(self, state: JobState, fingerprint: str | None) -> Outcome | None:
         """Return the stored outcome if the job is unchanged and has nothing left to publish."""
         outcome, output = state.outcome, self._host.settings.output
-        if not outcome or outcome.completed_fingerprint != prepared.completed_fingerprint:
+        if not (outcome and is_same_job(outcome, self._settings_hash, fingerprint)):
             return None
-        digest = outcome.summary.model_digest if outcome.summary else None
-        if outcome.exit_status or output is None:
-            return outcome
-        if has_model(output, digest):
-            return msgspec.structs.replace(outcome, message="")
-        refusal = describe_replacement(output, digest, state.head.time if state.head else math.inf)
-        return msgspec.structs.replace(outcome, message=refusal) if refusal else None
+        return self._host.retry_storage(lambda: find_final_outcome(outcome, state.head, output))
+
+    def _await_run(self, state: JobState) -> None:
+        """Without workers, an agent cannot compare the input. Agents that can get time to start."""
+        timeouts, client = self._host.timeouts, self._heartbeat_client
+        timeout = min(timeouts.restart_seconds, timeouts.wait_seconds / 2)
+        while self._previous_outcome and not self._ended.wait(PASS_SECONDS):
+            if self._host.clock.get_time() - client.contact_time > timeout:
+                is_current = self._read_initial_state().outcome == state.outcome
+                if is_current and (outcome := self._find_final_outcome(state, None)):
+                    self._set_outcome(outcome)
+                return
 
     def _set_outcome(self, outcome: Outcome) -> None:
         if not self._departure.defer_outcome(outcome):
@@ -252,6 +276,7 @@ class Supervisor:
                 self._membership,
                 self._planning,
                 self._set_outcome,
+                self._settings_hash,
                 self.get_status().stragglers,
                 response.coordinator_cost if response else None,
                 [AgedMember(each.member, each.age_seconds + seconds) for each in receivers],
@@ -273,10 +298,10 @@ class Supervisor:
     def _run_pass(self) -> None:
         now, timeouts = self._host.clock.get_time(), self._host.timeouts
         status = self.get_status()
-        self._publish_status(status)
+        if status.phase == "training":
+            self._previous_outcome = None
         if status.hosts and self.is_healthy():
             self._host.control_rpc.router.intermediaries = [each.address for each in status.hosts]
-        self._log_progress(now)
         if outcome := self._departure.find_outcome(now, self._build_signal_outcome):
             self._end_agent(outcome)
         failure = self._metadata.get_write_failure()
@@ -285,16 +310,18 @@ class Supervisor:
             message = (
                 f"Gave up after {timeouts.wait_seconds:g} s of waiting for {status.waiting_for}."
             )
-            self._set_outcome(
-                Outcome(exit_status=RESUMABLE_EXIT_STATUS, message=message, is_job_ended=False)
+            outcome = Outcome(
+                exit_status=RESUMABLE_EXIT_STATUS, message=message, is_job_ended=False
             )
-        if self._check is None or self._check.done():
-            self._check = start_thread("watchdog", self._check_progress, now)
-            self._check.add_done_callback(self._check_task)
+            self._set_outcome(recall_failure(outcome, self._previous_outcome, self._settings_hash))
+        # Each has its own thread, since an abort writes an event and so may block with the disk.
+        for name, check in (("watchdog", self._check_progress), ("term", self._check_term)):
+            if name not in self._checks or self._checks[name].done():
+                self._checks[name] = start_thread(name, check)
+                self._checks[name].add_done_callback(self._check_task)
 
-    def _check_progress(self, now: float) -> None:
-        executor, coordinator = self._heartbeat_client.executor, self._coordinator
-        timeouts = self._host.timeouts
+    def _check_progress(self) -> None:
+        executor, timeouts = self._heartbeat_client.executor, self._host.timeouts
         stuck_seconds = executor.get_stuck_seconds() if executor else 0.0
         message = f"An aborted generation has not ended on this host after {stuck_seconds:.0f} s."
         # New workers may have to import PyTorch, which is slow on a loaded machine.
@@ -307,12 +334,14 @@ class Supervisor:
             executor.abort(message, Failure(kind="peer", message=message))
         elif self._watchdog and executor and not executor.is_aborted:
             self._watchdog.check_executor(executor)
-        is_coordinator = coordinator and not coordinator.is_closed
-        if (
-            coordinator
-            and is_coordinator
-            and now - coordinator.tick_time > self._host.timeouts.progress_seconds
-        ):
+
+    def _check_term(self) -> None:
+        """A stuck coordinator still renews its lease and answers heartbeats, so it must resign."""
+        coordinator, host = self._coordinator, self._host
+        if coordinator is None or coordinator.is_closed:
+            return
+        is_stuck = host.clock.get_time() - coordinator.tick_time > host.timeouts.progress_seconds
+        if is_stuck or self._reporter.is_disk_blocked:
             with contextlib.suppress(RecoverableError):
                 coordinator.end_term()
 
@@ -324,11 +353,6 @@ class Supervisor:
             summary=build_summary(head, "signal", self.get_status().recovery_count),
             is_job_ended=False,
         )
-
-    def _publish_status(self, status: JobStatus) -> None:
-        self._on_status(status)
-        with contextlib.suppress(OSError):  # A full disk must not end the agent.
-            write_status(self._host.directory, status)
 
     def _build_final_status(self, outcome: Outcome) -> JobStatus:
         status = self._coordinator.status if self._coordinator else self.get_status()
@@ -357,7 +381,8 @@ class Supervisor:
             remaining_seconds=None,
         )
 
-    def _log_progress(self, now: float) -> None:
+    def _log_progress(self) -> None:
+        now = self._host.clock.get_time()
         executor, recorder = self._heartbeat_client.executor, self._host.recorder
         if executor is None or executor.command_name != "Train":
             return

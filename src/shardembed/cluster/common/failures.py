@@ -63,4 +63,9 @@ def classify_error(error: Exception, addresses: Sequence[str]) -> Failure:
                 disk_address=disk_address if disk_address in addresses else None,
             )
     outcome = build_error_outcome(error)
-    return Failure(kind="fatal", message=outcome.message, exit_status=outcome.exit_status)
+    return Failure(
+        kind="fatal",
+        message=outcome.message,
+        exit_status=outcome.exit_status,
+        is_input_error=outcome.is_input_error,
+    )

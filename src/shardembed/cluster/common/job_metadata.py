@@ -9,7 +9,7 @@ import secrets
 import threading
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, TypeVar
 
 import msgspec
@@ -26,6 +26,9 @@ from shardembed.telemetry.outcome import Outcome
 RETRY_SECONDS = 0.2
 # A failed write that is not repeated in this time no longer blocks anything.
 WRITE_FAILURE_EXPIRY_SECONDS = 10.0
+# The records that end a run. A restored backup must not end a later run with them.
+ENDING_RECORD_NAMES = ("outcome", "stop")
+MAX_SUPERSEDED_COUNT = 256
 
 Record = TypeVar("Record")
 
@@ -50,6 +53,8 @@ class GenerationRecord(Struct, frozen=True):
     recovery_count: int
     # Each coordinator that adopts the running generation increments it.
     term: int = 0
+    # Of one member. No step runs without it, which `stop` can check if no agent is registered.
+    member_address: str = ""
 
     @property
     def generation_id(self) -> str:
@@ -69,10 +74,10 @@ class JobState:
     # The latest head that hosts and `commit.url` have stored. Only this one is ever reported.
     reported_head: CommitHead | None = None
     run_token: RunToken | None = None  # Of agents at `commit.url`.
-
-    @property
-    def is_stop_requested(self) -> bool:
-        return self.revisions["stop"] > 0
+    is_stop_requested: bool = False
+    # By name, of the stored outcome and stop request, and of the latest ones that were replaced.
+    nonces: dict[str, str] = field(default_factory=dict)
+    superseded_nonces: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -97,6 +102,8 @@ class JobMetadata:
         self.state_prefix = f"{self.prefix}state/"
         self.member_prefix = f"{self.prefix}members/"
         self._write_failure: WriteFailure | None = None
+        # All that this process has learned of. `read_state` ignores the records that have one.
+        self.superseded_nonces: frozenset[str] = frozenset()
 
     def get_write_failure(self) -> WriteFailure | None:
         """Return the failure of a transaction that is still being retried."""
@@ -112,21 +119,39 @@ class JobMetadata:
             entry = entries.get(self.state_prefix + name)
             return msgspec.json.decode(entry.value, type=record_type) if entry else None
 
-        revisions = dict.fromkeys(("coordinator", "generation", "head", "outcome", "stop"), 0)
+        names = ("coordinator", "generation", "head", "superseded", *ENDING_RECORD_NAMES)
+        revisions = dict.fromkeys(names, 0)
         for key, entry in entries.items():
             revisions[key.removeprefix(self.state_prefix)] = entry.revision
         head = decode_record("head", CommitHead)
         # Releases up to 0.4.0 name no history, and report the head itself.
         earlier_head = head if head and not head.history_id else None
+        outcome = decode_record("outcome", Outcome)
+        nonces = {"outcome": outcome.nonce} if outcome else {}
+        if stop := entries.get(self.state_prefix + "stop"):
+            # Releases up to 0.4.0 store an empty request.
+            nonces["stop"] = stop.value.decode().strip('"') or f"revision-{stop.revision}"
+        superseded_nonces = decode_record("superseded", tuple[str, ...]) or ()
+        self.superseded_nonces = self.superseded_nonces.union(superseded_nonces)
+        current_names = {name for name in nonces if nonces[name] not in self.superseded_nonces}
         return JobState(
             decode_record("coordinator", MemberRecord),
             decode_record("generation", GenerationRecord),
             head,
-            decode_record("outcome", Outcome),
+            outcome if "outcome" in current_names else None,
             revisions,
             decode_record("reported_head", CommitHead) or earlier_head,
             decode_record("run_token", RunToken),
+            "stop" in current_names,
+            nonces,
+            superseded_nonces,
         )
+
+    def delete_superseded_records(self, state: JobState) -> None:
+        """Delete what a restored backup has brought back, for readers that cannot recognize it."""
+        names = tuple(name for name in state.nonces if state.nonces[name] in self.superseded_nonces)
+        if names:
+            self._transact("superseded", state, (), {}, names)
 
     def list_members(self) -> dict[MemberRecord, int]:
         """Return the agents whose lease is alive, with the revision of their registration."""
@@ -165,10 +190,12 @@ class JobMetadata:
         self._transact("resignation", state, ("coordinator",), {}, ("coordinator",))
 
     def request_stop(self) -> None:
-        self.store.transact({}, {self.state_prefix + "stop": b""})
+        while not self._transact("stop", self.read_state(), (), {"stop": secrets.token_hex(8)}):
+            pass
 
     def clear_stop_request(self) -> None:
-        self.store.transact({}, {}, [self.state_prefix + "stop"])
+        while not self._transact("resume", self.read_state(), (), {}, ("stop",)):
+            pass
 
     def clear_requests(self) -> None:
         """Delete the records that concern only a run whose agents have all exited."""
@@ -185,6 +212,7 @@ class JobMetadata:
         is_restart: bool,
         is_recovery: bool,
         aborted: threading.Event,
+        member_address: str = "",
     ) -> tuple[GenerationRecord, CommitHead | None]:
         """Fence all earlier generations, and return the new one with the head to restore.
 
@@ -204,6 +232,7 @@ class JobMetadata:
                 nonce,
                 host_count,
                 recovery_count + is_recovery,
+                member_address=member_address,
             )
             compared = ("coordinator", "generation", "head")
             puts = {"generation": generation}
@@ -328,6 +357,12 @@ class JobMetadata:
         lease: int | None = None,
     ) -> bool:
         reach_fault_point("metadata.before_write", operation=operation)
+        names = [name for name in ENDING_RECORD_NAMES if name in puts or name in deletes]
+        compared = (*compared, *names)
+        if nonces := [state.nonces[name] for name in names if name in state.nonces]:
+            compared = (*compared, "superseded")
+            superseded_nonces = (*state.superseded_nonces, *nonces)
+            puts = {**puts, "superseded": superseded_nonces[-MAX_SUPERSEDED_COUNT:]}
         try:
             is_applied = self.store.transact(
                 {self.state_prefix + name: state.revisions[name] for name in compared},

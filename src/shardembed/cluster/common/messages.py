@@ -30,6 +30,7 @@ class Failure(Struct, frozen=True, kw_only=True):
     message: str
     # Of the job, if the failure ends it.
     exit_status: int = 1
+    is_input_error: bool = False
     peer_address: str | None = None
     # The host on whose disk a commit failed.
     disk_address: str | None = None

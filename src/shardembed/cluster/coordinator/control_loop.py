@@ -14,6 +14,7 @@ import msgspec
 from shardembed.checkpoint.format.records import CommitHead, select_latest_head
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import RETRY_SECONDS, FencedError, JobMetadata
+from shardembed.cluster.common.late_agents import keeps_stored_outcome, recall_failure
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import (
     AgedHeartbeat,
@@ -102,6 +103,7 @@ class Coordinator:
         membership: Membership,
         planning: Planning,
         on_outcome: Callable[[Outcome], None],
+        settings_hash: str,
         stragglers: tuple[Straggler, ...] = (),
         predecessor_cost: tuple[str, float] | None = None,
         receivers: Sequence[AgedMember] = (),
@@ -111,6 +113,7 @@ class Coordinator:
         self._membership = membership
         self._planning = planning
         self._on_outcome = on_outcome
+        self._settings_hash = settings_hash
         self._events: queue.SimpleQueue[ControlEvent] = queue.SimpleQueue()
         self.is_closed = False
         self.tick_time = now = host.clock.get_time()
@@ -128,7 +131,6 @@ class Coordinator:
         )
         self._early_repair = EarlyRepair(host)
         self._watcher = StoreWatcher(metadata, self._events.put)
-        host.events.append(CoordinatorElectedEvent())
         shorten_switch_interval()
         threading.Thread(target=self._run_loop, name="coordinator", daemon=True).start()
 
@@ -161,6 +163,7 @@ class Coordinator:
     def _run_loop(self) -> None:
         state = self._state
         try:
+            self._host.events.append(CoordinatorElectedEvent())
             while not self.is_closed and state.outcome is None:
                 with contextlib.suppress(RecoverableError):  # The next pass tries again.
                     self._receive_events()
@@ -168,6 +171,10 @@ class Coordinator:
                     reach_fault_point("cluster.control_loop")
                     if state.snapshot and not self.is_closed and state.outcome is None:
                         self._run_pass()
+                    # Replies to heartbeats would keep the agents from their wait timeout.
+                    term_seconds = self.tick_time - state.election_time
+                    if not state.snapshot and term_seconds > self._host.timeouts.progress_seconds:
+                        self.close()
             if state.outcome:
                 self._deliver_outcome(state.outcome)
         except Exception as error:
@@ -289,10 +296,15 @@ class Coordinator:
             case decisions.Resign(reason):
                 self._host.events.append(CoordinatorResignedEvent(reason=reason))
                 self.end_term()
-            case decisions.End(exit_status, message, stop_reason):
-                summary = self._build_stop_summary(stop_reason) if stop_reason else None
-                state.pending_outcome = Outcome(
-                    exit_status=exit_status, message=message, summary=summary
+            case decisions.End(exit_status, message, stop_reason, is_input_error):
+                outcome = Outcome(
+                    exit_status=exit_status,
+                    message=message,
+                    summary=self._build_stop_summary(stop_reason) if stop_reason else None,
+                    is_input_error=is_input_error,
+                )
+                state.pending_outcome = recall_failure(
+                    outcome, state.previous_outcome, self._settings_hash
                 )
             case decisions.PublishOutcome():
                 self._publish_outcome()
@@ -441,8 +453,7 @@ class Coordinator:
         connected_ids = {beat.member.agent_id for beat in connected}
         if absent := state.registry.get_heartbeats(sorted(silent_ids - connected_ids)):
             waiting_for = f"the silent host {absent[0].member.name}"
-        if not waiting_for and state.history.is_storage_blocked:
-            waiting_for = state.history.describe_failure()
+        waiting_for = waiting_for or self._describe_obstacle()
         self.status = build_job_status(
             self._host,
             connected,
@@ -479,15 +490,28 @@ class Coordinator:
             shared, snapshot.registered_ids, released_ids, dict(state.refusals), relay_addresses
         )
 
+    def _describe_obstacle(self) -> str:
+        """Return why a generation runs, or may run, without bringing the job forward."""
+        state, monitor = self._state, self._state.monitor
+        reason = monitor.describe_storage_wait() if monitor else ""
+        if reason and reason != state.storage_wait_reason:
+            self._host.events.append(WaitingEvent(reason=reason))
+        state.storage_wait_reason = reason
+        if state.history.is_progress(monitor.get_step() if monitor else None):
+            return reason
+        return state.history.describe_failure()
+
     def _publish_outcome(self) -> None:
         """Make one attempt to store the outcome. A host may get a signal before the next pass."""
         state, timeouts, now = self._state, self._host.timeouts, self._host.clock.get_time()
-        outcome = state.pending_outcome
-        assert outcome
+        assert state.pending_outcome and state.snapshot
+        outcome = msgspec.structs.replace(state.pending_outcome, settings_hash=self._settings_hash)
         self.is_delivering_outcome = True
         if state.monitor:
             state.monitor.driver.abort()
-        if state.is_outcome_settled:
+        stored = None if state.last_monitor else state.snapshot.state.outcome
+        is_kept = keeps_stored_outcome(outcome, stored, self._settings_hash, bool(state.ready_time))
+        if state.is_outcome_settled or is_kept:
             state.outcome = outcome
             return
         seconds = timeouts.host_seconds if outcome.exit_status else timeouts.wait_seconds

@@ -88,6 +88,7 @@ class End:
     exit_status: int
     message: str
     stop_reason: StopReason | None = None
+    is_input_error: bool = False
 
 
 @dataclass(frozen=True)

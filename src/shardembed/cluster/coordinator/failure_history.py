@@ -8,6 +8,7 @@ from shardembed.errors import RecoverableError
 IMMEDIATE_RETRY_COUNT = 2
 MIN_RETRY_SECONDS = 0.5
 MAX_RETRY_SECONDS = 10.0
+MIN_REPEATED_FAILURE_COUNT = 3
 
 
 class FailureHistory:
@@ -22,6 +23,18 @@ class FailureHistory:
         self._storage_failure_count = 0
         self._agent_ids: frozenset[str] = frozenset()
         self._retry_time = 0.0
+        # Since the last commit of a new step.
+        self._uncommitted_failure_count = 0
+        self._max_failed_step = -1
+
+    @property
+    def is_failing_repeatedly(self) -> bool:
+        return self._uncommitted_failure_count >= MIN_REPEATED_FAILURE_COUNT
+
+    def is_progress(self, step: int | None) -> bool:
+        """A replay is none if the job keeps failing there, or an error would loop forever."""
+        is_replay = self.is_failing_repeatedly and (step or 0) <= self._max_failed_step
+        return not (self.is_storage_blocked or is_replay)
 
     @property
     def is_storage_blocked(self) -> bool:
@@ -36,6 +49,8 @@ class FailureHistory:
         is_same_cause = previous and previous.kind == failure.kind and agent_ids == self._agent_ids
         self._same_cause_count = self._same_cause_count + 1 if is_same_cause else 1
         self._failure_count += 1
+        self._uncommitted_failure_count += 1
+        self._max_failed_step = max(self._max_failed_step, step or 0)
         self._agent_ids = agent_ids
         self.last_failure = failure
         self.stall_count += failure.kind == "stall"
@@ -63,6 +78,7 @@ class FailureHistory:
     def record_commit(self) -> None:
         """A generation has committed a step that no earlier one had."""
         self.last_failure = self._fault_step = None
+        self._uncommitted_failure_count, self._max_failed_step = 0, -1
         self.stall_count = self.repeated_fault_count = self._storage_failure_count = 0
         self._failure_count = self._same_cause_count = 0
 

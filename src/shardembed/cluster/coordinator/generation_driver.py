@@ -1,8 +1,9 @@
 """Drives one generation from the coordinator: fence, plan, restore, train, evaluate, export."""
 
+import contextlib
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -48,7 +49,7 @@ from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorde
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_empty_files
-from shardembed.errors import PeerError
+from shardembed.errors import AbortedError, PeerError
 from shardembed.export.baseline import Baseline
 from shardembed.faults import reach_fault_point
 from shardembed.storage.plan import Plan
@@ -312,6 +313,13 @@ class GenerationDriver:
         self._state = msgspec.structs.replace(self._state, **changes)
         self._on_change(self._state)
 
+    @contextlib.contextmanager
+    def _track_call(self, field_name: str) -> Iterator[None]:
+        """Let the control loop name a call that blocks. An error ends the generation."""
+        self._update_state(**{field_name: time.monotonic()})
+        yield
+        self._update_state(**{field_name: None})
+
     def _get_generation(self) -> GenerationRecord:
         assert self._state.generation
         return self._state.generation
@@ -346,6 +354,7 @@ class GenerationDriver:
                 request.is_restart,
                 is_recovery,
                 self._cancellation.canceled,
+                self.addresses[0],
             )
             self._update_state(generation=generation, head=head, store_call_time=None)
             begin = Begin(generation, host.member.address, self.addresses, request.pause_reason)
@@ -396,7 +405,9 @@ class GenerationDriver:
         return state
 
     def _select_head(self, stored: JobState, inventories: Sequence[Inventory]) -> CommitHead | None:
-        shared_head, url = self._host.checkpointer.read_shared_head(), self._host.job.commit.url
+        with self._track_call("url_call_time"):
+            shared_head = self._host.checkpointer.read_shared_head()
+        url = self._host.job.commit.url
         return select_restored_head(
             stored.head, stored.reported_head, inventories, shared_head, url or ""
         )
@@ -408,7 +419,8 @@ class GenerationDriver:
             return
         token = RunToken(*settings.run_token) if settings.run_token else stored.run_token
         if not settings.run_token:
-            fences = read_fences(store, settings.job_id)
+            with self._track_call("url_call_time"):
+                fences = read_fences(store, settings.job_id)
             latest_token, latest_number = max(fences, default=(token, 0))
             # The hosts have been in the generations of a token that a restored store lacks.
             is_own_run = any(each.generation >= latest_number for each in inventories)
@@ -417,12 +429,14 @@ class GenerationDriver:
                 self._select_head(stored, inventories)  # A run that is refused fences no other.
                 token = create_run_token(fences)
                 # First in the store, so that a replaced coordinator cannot fence its successor.
-                self._metadata.publish_record(
-                    generation, "run_token", token, self._cancellation.canceled
-                )
+                with self._track_call("store_call_time"):
+                    self._metadata.publish_record(
+                        generation, "run_token", token, self._cancellation.canceled
+                    )
         assert token
         self._fence = RunFence(store, settings.job_id, token)
-        self._fence.register_generation(generation.number)
+        with self._track_call("url_call_time"):
+            self._fence.register_generation(generation.number)
 
     def _collect_inventories(self) -> list[Inventory]:
         start_calls, timeouts = self._host.control_rpc.start_calls, self._host.timeouts
@@ -525,7 +539,10 @@ class GenerationDriver:
         return outcome
 
     def _check_generation(self) -> None:
-        """Raise an error if another generation or run has replaced this one."""
-        self._metadata.check_generation(self._get_generation(), self._cancellation.canceled)
+        """Precedes a publication. Raise an error after a stop, or if this one was replaced."""
+        # The control loop gets this change before any stop request that the read misses.
+        self._update_state(is_publishing=True)
+        if self._read_records().is_stop_requested:
+            raise AbortedError("a stop was requested")
         if self._fence:
             self._fence.check_token()

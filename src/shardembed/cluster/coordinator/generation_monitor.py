@@ -18,6 +18,7 @@ from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.observation import GenerationView
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.preloading import Preloader
+from shardembed.config.redaction import redact_text
 from shardembed.planner.search import InfeasiblePlanError
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.outcome import Outcome
@@ -35,6 +36,7 @@ class GenerationMonitor:
         self._activity: object = None
         self._commit_activity: object = None
         self._activity_time = self._commit_activity_time = host.clock.get_time()
+        self._store_wait_time = -math.inf  # The latest time at which the store was unavailable.
         self._preloader: Preloader | None = None
         self._preloading_ids: tuple[str, ...] = ()
         self._preloaded_ids: tuple[str, ...] = ()
@@ -97,18 +99,22 @@ class GenerationMonitor:
         ]
         if self.error:
             failures.append((None, self._classify_driver_error(self.error)))
+        stalled_seconds = self._measure_stall(heartbeats)
+        deadline_seconds = self._estimate_deadline_seconds(heartbeats)
         return GenerationView(
             agent_ids=self.driver.agent_ids,
             phase=self.state.phase,
             is_adopting=self.state.is_adopting,
             failures=tuple(failures),
-            stalled_seconds=self._measure_stall(heartbeats),
+            stalled_seconds=stalled_seconds,
             planned_ids=self.planned_ids,
             is_stopping=self.is_stopping,
             has_live_state=self.state.has_live_state,
             is_evaluation_interruptible=self._is_evaluation_interruptible(heartbeats),
             is_redundant=self.state.is_redundant,
             store_seconds=self.state.store_seconds,
+            blocked_seconds=min(self.state.store_seconds, self.get_inactive_seconds()),
+            is_publishing=self.state.is_publishing,
             stopping_seconds=max(self._host.clock.get_time() - self._stop_time, 0.0),
             uncommitted_seconds=self._estimate_uncommitted_seconds() if self.is_stopping else 0.0,
             replay_seconds=self._count_uncommitted_steps() * get_step_seconds(heartbeats),
@@ -116,8 +122,25 @@ class GenerationMonitor:
             age_seconds=self._host.clock.get_time() - self._start_time,
             preloading_ids=self._preloading_ids,
             preloaded_ids=self._preloaded_ids,
-            is_deadline_due=self._is_deadline_due(heartbeats),
+            is_deadline_due=deadline_seconds <= 0,
+            deadline_seconds=deadline_seconds,
         )
+
+    def get_inactive_seconds(self) -> float:
+        return self._host.clock.get_time() - self._activity_time
+
+    def describe_storage_wait(self) -> str:
+        """Name `commit.url` while it blocks the driver or a commit, long before a timeout does."""
+        host, call_time = self._host, self.state.url_call_time
+        seconds = 0.0 if call_time is None else time.monotonic() - call_time
+        heartbeats = self.get_heartbeats()
+        if any(beat.is_commit_running for beat in heartbeats):
+            now = host.clock.get_time()
+            seconds = max(seconds, now - max(self._commit_activity_time, self._store_wait_time))
+        if not host.job.commit.url or seconds < 2 * host.timeouts.host_seconds:
+            return ""
+        subject = "a reply from" if call_time else "a commit that does not advance at"
+        return f"{subject} commit.url ({redact_text(host.job.commit.url)})"
 
     def _is_evaluation_interruptible(self, heartbeats: list[Heartbeat]) -> bool:
         is_evaluating = all(beat.waiting_for == "evaluation" for beat in heartbeats)
@@ -156,12 +179,16 @@ class GenerationMonitor:
             self._activity_time = now
         self._activity, self._commit_activity = activity, commit_activity
         interval_seconds = max((beat.commit_interval_seconds for beat in heartbeats), default=0.0)
-        return max(now - self._activity_time, now - self._commit_activity_time - interval_seconds)
+        if state.is_waiting_for_store:
+            self._store_wait_time = now
+        progress_time = min(self._activity_time, self._commit_activity_time + interval_seconds)
+        return now - max(progress_time, self._store_wait_time)
 
-    def _is_deadline_due(self, heartbeats: list[Heartbeat]) -> bool:
+    def _estimate_deadline_seconds(self, heartbeats: list[Heartbeat]) -> float:
+        """Return the time after which training must stop for `training.deadline`."""
         host, deadline = self._host, self.state.deadline
         if deadline is None or not host.job.training.stop_at_deadline:
-            return False
+            return math.inf
         prepared = host.get_prepared_job()
         model_bytes = sum(
             layout.row_count * layout.get_row_bytes(layout.width) for layout in prepared.layouts
@@ -171,7 +198,7 @@ class GenerationMonitor:
             prepared.eval_listing.sample_count,
             max((beat.samples_per_second for beat in heartbeats), default=0.0),
         )
-        return time.time() + finish_seconds >= deadline.time
+        return deadline.time - finish_seconds - time.time()
 
 
 def get_step_seconds(heartbeats: Sequence[Heartbeat]) -> float:

@@ -49,6 +49,9 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     commit_count: int = 0
     # The `time.monotonic()` at which the running call of the metadata store began.
     store_call_time: float | None = None
+    url_call_time: float | None = None  # The same for the driver's reads of `commit.url`.
+    # Whether the export has begun its last check for a stop request. A later one is too late.
+    is_publishing: bool = False
     skipped_rows: SkippedRows | None = None  # None until the manifest has been read.
     empty_file_count: int = 0
     baseline: Baseline | None = None

@@ -86,7 +86,9 @@ class ModelPublisher:
         )
         if result is None:
             return None
-        return Outcome(exit_status=0, message=result.message, summary=result.summary)
+        # Without an output, nothing shows a late agent whether the result still holds.
+        verdict = Verdict(False, result.message, is_final=host.settings.output is not None)
+        return self._build_outcome(verdict, result.summary)
 
     def _start_job(self) -> EarlierResult | None:
         host, prepared = self._host, self._host.get_prepared_job()
@@ -227,11 +229,10 @@ class ModelPublisher:
         return [part for parts in host_parts for part in parts]
 
     def _build_outcome(self, verdict: Verdict, summary: Summary) -> Outcome:
-        is_final = summary.stop_reason != "deadline" and verdict.is_final
         fingerprint = self._host.get_prepared_job().completed_fingerprint
         return Outcome(
             exit_status=verdict.exit_status,
             message=verdict.message,
             summary=summary,
-            completed_fingerprint=fingerprint if is_final else "",
+            completed_fingerprint=fingerprint if verdict.is_final else "",
         )

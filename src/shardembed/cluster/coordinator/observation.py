@@ -89,10 +89,15 @@ class GenerationView:
     uncommitted_seconds: float = 0.0
     replay_seconds: float = 0.0  # The same at the measured rate.
     is_deadline_due: bool = False
+    # Until then. It includes no time for a recovery.
+    deadline_seconds: float = math.inf
     # Whether the confirmed commit has its full redundancy on the members alone.
     is_redundant: bool = True
     # The duration of the running call of the metadata store.
     store_seconds: float = 0.0
+    # The part of it in which no host has advanced. It is no stall: a recovery needs the store too.
+    blocked_seconds: float = 0.0
+    is_publishing: bool = False
     # Whether a review of the running plan has found a better one.
     has_proposal: bool = False
     age_seconds: float = 0.0
@@ -201,6 +206,8 @@ class Observation:
     stall_count: int = 0
     # The number of consecutive host faults at the same step.
     repeated_fault_count: int = 0
+    # Whether several generations have failed since the last commit of a new step.
+    is_failing_repeatedly: bool = False
 
 
 def build_policy(job: Job, settings: AgentSettings, observation: Observation) -> Policy:

@@ -95,6 +95,7 @@ class CoordinatorState:
     listing_counters: dict[str, int] = field(default_factory=dict)
     waiting_for: str = ""
     logged_wait_reason: str = ""
+    storage_wait_reason: str = ""
     # By agent ID, why a host at another location of `commit.url` is left out.
     location_errors: dict[str, str] = field(default_factory=dict)
     pause_reason: str = "the coordinator was replaced"
@@ -102,6 +103,8 @@ class CoordinatorState:
     pending_outcome: Outcome | None = None
     # Whether it is stored, or the attempts to store it have reached their deadline.
     is_outcome_settled: bool = False
+    # The one that was stored at the election, until a generation of this term trains.
+    previous_outcome: Outcome | None = None
     outcome_deadline: float = math.inf
     outcome: Outcome | None = None
     unacknowledged_ids: set[str] = field(default_factory=set)
@@ -118,6 +121,8 @@ class CoordinatorState:
                     monitor.put_result(header, encoded_result)
                 return False
             case StoreSnapshot():
+                if self.snapshot is None:
+                    self.previous_outcome = event.state.outcome
                 self.snapshot = event
             case ProbeFinished(probe) if probe is self.probe:
                 self.probe = None
@@ -125,6 +130,8 @@ class CoordinatorState:
                 self.registry.record_broken_pairs(self.probe_result)
             case GenerationChanged(driver, state) if last_monitor and driver is last_monitor.driver:
                 last_monitor.state = state
+                if state.phase == "training":
+                    self.previous_outcome = None
                 self._record_commit(last_monitor)
             case GenerationEnded(driver, task) if monitor and driver is monitor.driver:
                 if isinstance(error := task.exception(), Exception):
@@ -150,7 +157,8 @@ class CoordinatorState:
         # The longest attempt and not the sum, or attempts that all fail would never end the job.
         if generation and not self.history.is_storage_blocked:
             seconds = min(generation.age_seconds, now - self.training_time)
-            self.work_seconds = max(self.work_seconds, seconds - generation.stalled_seconds)
+            seconds -= max(generation.stalled_seconds, generation.blocked_seconds)
+            self.work_seconds = max(self.work_seconds, seconds)
         return Observation(
             coordinator_id=coordinator_id,
             agents=agents,
@@ -176,6 +184,7 @@ class CoordinatorState:
             transfer_seconds=self.transfer_seconds,
             stall_count=self.history.stall_count,
             repeated_fault_count=self.history.repeated_fault_count,
+            is_failing_repeatedly=self.history.is_failing_repeatedly,
         )
 
     def _restart_wait(self, now: float) -> None:
@@ -212,7 +221,7 @@ class CoordinatorState:
             members = self.monitor.driver.request.members
             if {beat.member.disk_id for beat in members}.issuperset(self.committed_disk_ids):
                 self.complete_time = now
-            if not self.history.is_storage_blocked:
+            if self.history.is_progress(self.monitor.get_step()):
                 self._restart_wait(now)
                 self.logged_wait_reason = ""
         # A listing may take longer than the wait timeout, as long as it advances.

@@ -37,6 +37,7 @@ class StoreWatcher:
                 members, state = metadata.list_members(), metadata.read_state()
                 registered_ids = frozenset(member.agent_id for member in members)
                 self._on_change(StoreSnapshot(state, registered_ids))
+                metadata.delete_superseded_records(state)
                 time.sleep(PAUSE_SECONDS_PER_MEMBER * len(members))
                 metadata.store.wait_for_change(metadata.prefix, revision, WATCH_SECONDS)
             except ShardembedError:

@@ -8,6 +8,7 @@ from shardembed.cluster.coordinator.decisions import (
     End,
     Pause,
     PublishOutcome,
+    Start,
     Wait,
 )
 from shardembed.cluster.coordinator.observation import (
@@ -63,10 +64,14 @@ def decide_action(observation: Observation, policy: Policy) -> Decision:
 def decide_while_idle(observation: Observation, policy: Policy) -> Decision:
     decision = decide_between_generations(observation, policy)
     waiting_seconds = observation.idle_seconds - observation.work_seconds
-    if isinstance(decision, Wait) and waiting_seconds > policy.timeouts.wait_seconds:
+    reason = decision.reason if isinstance(decision, Wait) else None
+    # Attempts that all fail may follow each other without a wait.
+    if isinstance(decision, Start) and observation.is_failing_repeatedly:
+        reason = observation.retry_state.message if observation.retry_state else None
+    if reason is not None and waiting_seconds > policy.timeouts.wait_seconds:
         return End(
             RESUMABLE_EXIT_STATUS,
-            f"Gave up after {policy.timeouts.wait_seconds:g} s of waiting: {decision.reason}",
+            f"Gave up after {policy.timeouts.wait_seconds:g} s of waiting: {reason}",
         )
     if isinstance(decision, Wait) and observation.hand_over:
         return decide_hand_over(observation, policy, is_blocked=True) or decision

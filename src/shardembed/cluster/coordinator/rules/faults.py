@@ -14,6 +14,7 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.rules.returning import (
     select_lost_members,
 )
+from shardembed.errors import RESUMABLE_EXIT_STATUS
 
 
 def find_fault(
@@ -21,7 +22,7 @@ def find_fault(
 ) -> Pause | End | None:
     for _, failure in generation.failures:
         if failure.kind == "fatal":
-            return End(failure.exit_status, failure.message)
+            return End(failure.exit_status, failure.message, is_input_error=failure.is_input_error)
     if generation.failures:
         # The other hosts report a lost connection when one host has failed.
         agent_id, failure = min(generation.failures, key=lambda item: item[1].kind == "peer")
@@ -30,6 +31,9 @@ def find_fault(
         age_seconds = expired[0].heartbeat_age_seconds
         message = f"no heartbeat from {format_names(expired)} for {age_seconds:.1f} s"
         return Pause(Failure(kind="peer", message=message))
+    if generation.blocked_seconds > (timeout := policy.timeouts.wait_seconds):
+        message = f"Gave up after {timeout:g} s of waiting for the metadata store."
+        return End(RESUMABLE_EXIT_STATUS, message)
     if generation.stalled_seconds > policy.timeouts.progress_seconds * 2**observation.stall_count:
         message = f"no progress in {generation.phase} for {generation.stalled_seconds:.0f} s"
         if generation.phase == "exporting":  # The timeouts of its requests may not have ended yet.

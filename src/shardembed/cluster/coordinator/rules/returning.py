@@ -55,6 +55,11 @@ def get_wait_seconds(
     """Return how long a member may be silent. No host waits while the notice of another runs."""
     if is_port_open is False or any(a.is_leaving for a in select_connected(observation, policy)):
         return 0.0
+    # The recovery that follows a wait in vain must end before training stops for the deadline.
+    generation = observation.generation
+    recovery_seconds = policy.timeouts.host_seconds + observation.transfer_seconds
+    if generation and generation.deadline_seconds < recovery_seconds:
+        return 0.0
     seconds = min(replacement_seconds, MAX_WAIT_FRACTION * policy.timeouts.progress_seconds)
     return seconds * (1 if is_port_open else UNREACHABLE_WAIT_FRACTION)
 

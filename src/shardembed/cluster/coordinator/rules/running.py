@@ -1,8 +1,10 @@
 """The decision while a generation runs."""
 
+from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import (
     Continue,
     Decision,
+    Pause,
     Preload,
     Stop,
 )
@@ -53,6 +55,9 @@ def decide_during_generation(
         return change
     if observation.is_stop_requested and (interruption := interrupt_evaluation(generation)):
         return interruption
+    is_finishing = generation.phase in ("evaluating", "exporting") and not generation.is_publishing
+    if observation.is_stop_requested and is_finishing:  # Every step is committed.
+        return Pause(Failure(kind="peer", message="a stop was requested"))
     if generation.is_stopping or generation.phase not in ("planning", "restoring", "training"):
         return Continue()
     member_ids = set(generation.agent_ids)
