@@ -14,8 +14,8 @@ good nights of a masked task.
 | The metrics in the export | From other data. The fallback if the export's code or columns are gone |
 
 The settings that cannot change scores are listed, and not those that can, so a new setting causes
-scoring. A grown table counts as unchanged: vocabularies grow every night, and only the small seeded
-values of new rows differ.
+scoring. A grown table counts as unchanged: vocabularies grow every night, and step 0 is evaluated with the
+export's row counts. [Assuming that new rows are small](bug-gate-baseline-with-grown-table.md) was wrong.
 
 The fallback alone would publish inverted labels, on which the new model has the old metrics. So step 0
 must also show that the data is intact. A job that changes its code in place and initializes its dense

@@ -72,6 +72,14 @@ class ScoringInput(NamedTuple):
     patterns: Sequence[str]
 
 
+class ScoringSession(NamedTuple):
+    """An export in a local directory, and the input as its own job lists it."""
+
+    path: str
+    export_index: ExportIndex
+    listed: ScoringInput
+
+
 class ScoringTask(NamedTuple):
     file: InputFile
     start: int
@@ -182,8 +190,7 @@ def override_format(job: Job, overrides: Sequence[str]) -> Job:
     return job
 
 
-def list_input(request: ScoringRequest) -> ScoringInput:
-    index = ExportDirectory(request.export_url).read_index()
+def list_input(request: ScoringRequest, index: ExportIndex) -> ScoringInput:
     job = override_format(index.job, request.overrides)
     if request.group_column is not None:
         evaluation = EvaluationConfig(group_column=request.group_column or None)
@@ -213,47 +220,63 @@ def create_tasks(listing: Listing, worker_count: int) -> Iterator[ScoringTask]:
             yield ScoringTask(listing.files[file_index], task_start, task_stop)
 
 
-def score_files(
-    request: ScoringRequest, listed: ScoringInput | None = None
-) -> Iterator[ScoredRows]:
-    """Yield the results for all input rows in order. This sets the environment of the workers."""
-    job, listing, patterns = listed or list_input(request)
+@contextlib.contextmanager
+def open_session(request: ScoringRequest) -> Iterator[ScoringSession]:
+    """This sets the environment of the workers."""
+    listed_index = ExportDirectory(request.export_url).read_index()
+    listed = list_input(request, listed_index)
     # The server is `python -c`, which would import modules from the working directory.
-    os.environ.update(get_worker_environment(job), PYTHONSAFEPATH="1")
+    os.environ.update(get_worker_environment(listed.job), PYTHONSAFEPATH="1")
     # The server imports PyTorch once for all workers, while this process verifies the export.
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([__name__, "shardembed.models.runner"])
     multiprocessing.forkserver.ensure_running()
+    with open_export(request.export_url, request.code_directory) as (directory, index):
+        if index.export_id != listed_index.export_id:  # It was published during the listing.
+            listed = list_input(request, index)
+        index = msgspec.structs.replace(index, job=override_format(index.job, request.overrides))
+        yield ScoringSession(directory.path, index, listed)
+
+
+def score_files(request: ScoringRequest) -> Iterator[ScoredRows]:
+    """Yield the results for all input rows in order."""
+    with open_session(request) as session:
+        yield from score_input(request, session)
+
+
+def score_input(request: ScoringRequest, session: ScoringSession) -> Iterator[ScoredRows]:
+    listing, context = session.listed.listing, multiprocessing.get_context("forkserver")
     worker_count = min(
         request.worker_count or get_core_count(), -(-listing.sample_count // MIN_TASK_ROW_COUNT)
     )
-    with open_export(request.export_url, request.code_directory) as (directory, index):
-        index = msgspec.structs.replace(index, job=override_format(index.job, request.overrides))
-        arguments = (directory.path, index, patterns, request)
-        with ProcessPoolExecutor(worker_count, context, initialize_worker, arguments) as executor:
-            tasks = create_tasks(listing, worker_count)
-            results = map_bounded(executor, run_task, tasks, max_pending=3 * worker_count)
-            unseen_id_count = 0
-            try:
-                schema = find_kept_schema(executor, listing) if request.kept_columns else None
-                with contextlib.closing(results):
-                    for rows in itertools.chain.from_iterable(results):
-                        unseen_id_count += rows.unseen_id_count
-                        if schema is not None:
-                            rows = rows._replace(
-                                kept_columns=cast_columns(rows.kept_columns, schema)
-                            )
-                        yield rows
-                log_unseen_ids(unseen_id_count)
-            except BrokenProcessPool as error:
-                raise ShardembedError(f"a worker process exited: {error}") from error
+    arguments = (session.path, session.export_index, session.listed.patterns, request)
+    with ProcessPoolExecutor(worker_count, context, initialize_worker, arguments) as executor:
+        tasks = create_tasks(listing, worker_count)
+        results = map_bounded(executor, run_task, tasks, max_pending=3 * worker_count)
+        unseen_id_count = 0
+        try:
+            schema = find_kept_schema(executor, listing) if request.kept_columns else None
+            with contextlib.closing(results):
+                for rows in itertools.chain.from_iterable(results):
+                    unseen_id_count += rows.unseen_id_count
+                    if schema is not None:
+                        rows = rows._replace(kept_columns=cast_columns(rows.kept_columns, schema))
+                    yield rows
+            log_unseen_ids(unseen_id_count)
+        except BrokenProcessPool as error:
+            raise ShardembedError(f"a worker process exited: {error}") from error
 
 
 def evaluate_files(request: ScoringRequest) -> EvaluationResult:
-    listed, groups = list_input(request), None
+    with open_session(request) as session:
+        return evaluate_input(request, session)
+
+
+def evaluate_input(request: ScoringRequest, session: ScoringSession) -> EvaluationResult:
+    listed, groups = session.listed, None
     if listed.job.evaluation.group_column:
         groups = GroupedScores(GroupReader(*listed), len(listed.job.data.label_names))
-    results = score_files(request, listed)
+    results = score_input(request, session)
     first = next(results)
     metrics = MetricAccumulator(first.label_names, first.raw_labels)
     for rows in itertools.chain([first], results):
