@@ -71,10 +71,16 @@ def check_same_definition(stored: DenseLayout, current: DenseLayout) -> None:
         )
 
 
-def check_same_constants(stored: DenseLayout, current: DenseLayout) -> None:
+def check_same_constants(
+    stored: DenseLayout, current: DenseLayout, has_same_arithmetic: bool = True
+) -> None:
     """Compare with a tolerance, for a commit whose `constant_hashes` are absent or do not apply."""
     stored_constants, constants = (each.code and each.code.constants for each in (stored, current))
-    if stored_constants and constants and (path := stored_constants.find_difference(constants)):
+    if not (stored_constants and constants):
+        return
+    if not has_same_arithmetic:  # It changes the outputs.
+        constants = replace(constants, probe_logits=())
+    if path := stored_constants.find_difference(constants):
         raise build_constant_error(path)
 
 
@@ -92,7 +98,7 @@ def check_commit(
     check_resumable(stored, prepared.identity)
     if enables_portable:
         check_same_definition(manifest.dense_layout, prepared.dense_layout)
-    check_same_constants(manifest.dense_layout, prepared.dense_layout)
+    check_same_constants(manifest.dense_layout, prepared.dense_layout, not enables_portable)
     check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     check_step_count(manifest, job, prepared.step_count)
     baseline = cluster_state.baseline
