@@ -17,8 +17,8 @@ Only the last option was built; the others failed on paper.
 | Copy a neighbor with weight 0 | Better for BatchNorm, but which neighbor is decoded depends on the resume position |
 | A placeholder: weight 0, no IDs, zero dense features | A function of the row alone. The schedule and the step driver are unchanged, and the limit does not affect the digest |
 
-The placeholder counts in the step's divisor, and a model that mixes samples sees it. Neither effect
-was measured. Its labels are 1, because a custom loss with `log(label)` times weight 0 is NaN at 0.
+The placeholder counts in the step's divisor. A model that mixes samples saw it
+[until 0.4.1](bug-skipped-rows-distort-batch-norm.md). Its labels are 1, because a custom loss with `log(label)` times weight 0 is NaN at 0.
 With a limit above 0, sample weights travel between hosts: 4 bytes per sample.
 
 ## Counting exactly once
