@@ -10,13 +10,16 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from shardembed.config.loader import load_job
 from shardembed.errors import ShardembedError, WorkerError
 from shardembed.export import baseline_scoring
 from shardembed.export.baseline import Baseline
 from shardembed.export.model import load_model
 from shardembed.export.quality_gate import find_gate_failure
 from shardembed.faults import FAULT_HANDLER_VARIABLE
-from tests.export.test_quality_gate import FACTORY, check_withheld, invert, shuffle
+from shardembed.models.description import describe_model
+from shardembed.models.runner import DenseRunner
+from tests.export.test_quality_gate import FACTORY, MASKED, check_withheld, invert, shuffle
 from tests.support.jobs import create_job
 from tests.support.nights import CITY_TABLE, ITEM_COUNT, ITEM_TABLE, MODEL_SOURCE, Nights
 from tests.support.simulated_nights import evaluate_simulated_models
@@ -116,6 +119,26 @@ def test_edited_weighted_loss_is_judged_by_the_auc(tmp_path, forbid_scorer):
     check_withheld(nights, "AUC of label 'label' fell")
     (tmp_path / "nightly_losses.py").write_text(LOSS_SOURCE + "VERSION = 2")
     check_published(nights)
+
+
+def test_changed_constant_of_the_loss_is_a_changed_loss(tmp_path, monkeypatch, forbid_scorer):
+    nights = create_nights(tmp_path, model=WEIGHTED_LOSS)
+    source = LOSS_SOURCE.replace("SIGN *", "int(os.environ['LOSS_SIGN']) *")
+    (tmp_path / "nightly_losses.py").write_text(f"import os{source}")
+    monkeypatch.setenv("LOSS_SIGN", "1")
+    nights.run_night()
+    monkeypatch.setenv("LOSS_SIGN", "-1")
+    check_withheld(nights, "AUC of label 'label' fell")
+
+
+def test_values_of_the_loss_do_not_depend_on_the_model(tmp_path):
+    nights = create_nights(tmp_path, **MASKED)
+    changes = {"seed": 7, "tables": [CITY_TABLE], "training": {"micro_batch_size": 24}}
+    first, second = (
+        describe_model(DenseRunner(load_job(nights.write_job(**options)))).loss_probe
+        for options in ({}, changes)
+    )
+    assert first.values and second.values and not first.differs_from(second.values)
 
 
 def test_new_model_code_is_compared_with_the_export_by_the_loss(tmp_path):

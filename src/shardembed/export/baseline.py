@@ -13,7 +13,7 @@ from shardembed.export.index import ExportIndex
 from shardembed.export.loss_statistics import has_constant_labels
 from shardembed.export.model_identity import TRAINING_ONLY_SETTINGS
 from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
-from shardembed.models.layout import DenseLayout, ModelConstants
+from shardembed.models.layout import DenseLayout, LossProbe, ModelConstants
 from shardembed.models.sources import find_sources
 
 # Every other setting may change the scores of given weights, so a new one is on the safe side.
@@ -117,10 +117,12 @@ def has_same_constants(layout: DenseLayout, stored: DenseLayout) -> bool:
     return stored_constants.find_difference(constants) is None
 
 
-def has_same_loss(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
+def has_same_loss(job: Job, layout: DenseLayout, probe: LossProbe, index: ExportIndex) -> bool:
     """Only the modules of the loss count, not the other ones of the model."""
     if job.model.loss is None or job.model.loss != index.job.model.loss:
         return job.model.loss == index.job.model.loss
+    if index.provenance and probe.differs_from(index.provenance.loss_values):
+        return False  # It has read another constant from a file or the environment.
     code, stored = layout.code, index.dense_layout.code
     if code is None or stored is None:
         return False
@@ -161,7 +163,7 @@ def has_same_outputs(job: Job, layout: DenseLayout, index: ExportIndex) -> bool:
 def build_baseline(
     job: Job,
     layout: DenseLayout,
-    loss_reads_labels: bool,
+    loss_probe: LossProbe,
     index: ExportIndex,
     initial_result: EvaluationResult,
     listing_fingerprint: str,
@@ -177,8 +179,8 @@ def build_baseline(
         initial_result,
         listing_fingerprint,
         read_recorded_evaluation(job, index),
-        has_changed_loss=not has_same_loss(job, layout, index),
-        requires_varied_labels=loss_reads_labels and not had_constant_labels,
+        has_changed_loss=not has_same_loss(job, layout, loss_probe, index),
+        requires_varied_labels=loss_probe.reads_labels and not had_constant_labels,
     )
     if starts_as_export(job, layout, index):
         return baseline

@@ -38,6 +38,7 @@ class Provenance(Struct, frozen=True):
     # The parts of `training_hash`: all but the files, and FILE_HASH_BYTES for each training file.
     settings_hash: str | None = None
     file_hashes: bytes = b""
+    loss_values: bytes = b""  # See `LossProbe`. Empty before release 0.4.1.
 
     def get_order(self) -> tuple[float, float]:
         """Return a key that sorts jobs by their start. Clocks decide only if the jobs overlap."""
@@ -98,6 +99,7 @@ def build_provenance(
     dense_layout: DenseLayout,
     listings: tuple[Listing, Listing],
     start_time: float,
+    loss_values: bytes,
     arithmetic: dict[str, str] | None = None,
 ) -> Provenance:
     """`listings` are those of training and evaluation, with content checksums.
@@ -121,4 +123,5 @@ def build_provenance(
         start_time,
         settings_hash=hash_document(definition),
         file_hashes=hash_files(listings[0]),
+        loss_values=loss_values,
     )

@@ -2,8 +2,8 @@
 
 from shardembed.models.code_description import describe_code
 from shardembed.models.determinism import check_determinism
-from shardembed.models.label_usage import detect_label_usage
 from shardembed.models.layout import ModelDescription
+from shardembed.models.loss_probe import probe_loss
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
 from shardembed.models.runner import DenseRunner
 from shardembed.models.synthetic_lengths import call_with_accepted_lengths
@@ -27,7 +27,7 @@ def run_checks(runner: DenseRunner) -> ModelDescription:
     order = runner.job.training.micro_batch_order
     mixes_samples = order != "auto" or detect_sample_mixing(runner)
     layout, constant_hashes = describe_code(runner)
-    loss_reads_labels = runner.job.warm_start is not None and detect_label_usage(runner)
+    loss_probe = probe_loss(runner)
     return ModelDescription(
         layout,
         fingerprint,
@@ -36,7 +36,7 @@ def run_checks(runner: DenseRunner) -> ModelDescription:
         constant_hashes,
         runner.spec.length_pattern,
         mixes_samples,
-        loss_reads_labels,
+        loss_probe,
     )
 
 

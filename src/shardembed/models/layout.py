@@ -140,6 +140,16 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
         return [tensor.name for tensor in self.tensors]
 
 
+class LossProbe(Struct, frozen=True):
+    reads_labels: bool = True  # A loss with in-batch negatives may ignore them.
+    # The float32 values of `model.loss` on fixed arguments. Empty if it does not accept them.
+    values: bytes = b""
+
+    def differs_from(self, stored_values: bytes) -> bool:
+        values, stored = (np.frombuffer(each, np.float32) for each in (self.values, stored_values))
+        return bool(self.values and stored_values) and not has_same_logits(stored, values)
+
+
 class ModelDescription(Struct, frozen=True):
     layout: DenseLayout
     # Hosts with different fingerprints would compute different gradients.
@@ -153,8 +163,7 @@ class ModelDescription(Struct, frozen=True):
     length_pattern: LengthPattern = "independent"
     # Whether the other samples of a micro-batch may affect a sample's gradient.
     mixes_samples: bool = False
-    # Only the quality gate needs it, so it is false without a warm start.
-    loss_reads_labels: bool = False
+    loss_probe: LossProbe = LossProbe()
 
 
 def has_same_logits(expected: NDArray, actual: NDArray) -> bool:

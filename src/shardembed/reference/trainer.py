@@ -115,7 +115,7 @@ class ReferenceTrainer:
         dense_layout, self._is_interleaved = description.layout, description.is_interleaved
         self._interleaves_predictions = description.interleaves_predictions
         self.dense_layout = dense_layout
-        self.loss_reads_labels = description.loss_reads_labels
+        self.loss_probe = description.loss_probe
         self.layouts = build_table_layouts(job, dense_layout.row_count)
         self.tables = [SparseTable(index, item) for index, item in enumerate(self.layouts[:-1])]
         self.dense_values = self.runner.get_initial_values()
@@ -407,7 +407,9 @@ def run_reference(
         step_count = StepSchedule(job, train_listing, "train").step_count
         trainer = ReferenceTrainer(job, step_count)
         layout, index, baseline = trainer.dense_layout, trainer.warm_start_index, None
-        provenance = build_provenance(job, layout, (train_listing, eval_listing), time.time())
+        provenance = build_provenance(
+            job, layout, (train_listing, eval_listing), time.time(), trainer.loss_probe.values
+        )
         model = (job, layout, step_count, provenance)
         if index and (earlier := find_earlier_result(*model, index, output)):
             logger.warning(earlier.message)
@@ -418,7 +420,7 @@ def run_reference(
             baseline = build_baseline(
                 job,
                 layout,
-                trainer.loss_reads_labels,
+                trainer.loss_probe,
                 index,
                 trainer.evaluate(iterate_batches(limited_job, eval_listing, "eval"), groups),
                 eval_listing.fingerprint,

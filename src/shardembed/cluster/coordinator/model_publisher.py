@@ -76,7 +76,12 @@ class ModelPublisher:
         host, prepared = self._host, self._host.get_prepared_job()
         job, listings = host.job, (prepared.listing, prepared.eval_listing)
         self.provenance = build_provenance(
-            job, prepared.dense_layout, listings, time.time(), prepared.identity.arithmetic
+            job,
+            prepared.dense_layout,
+            listings,
+            time.time(),
+            prepared.loss_probe.values,
+            prepared.identity.arithmetic,
         )
         self.deadline = None
         if job.training.deadline and host.deadline_time:
@@ -160,7 +165,7 @@ class ModelPublisher:
         return build_baseline(
             self._host.job,
             prepared.dense_layout,
-            prepared.loss_reads_labels,
+            prepared.loss_probe,
             index,
             self._run_command(Evaluate(progress, get_row_counts(index)), EvaluationPart)[0].result,
             prepared.eval_listing.fingerprint,
