@@ -11,6 +11,8 @@ LINK_AVERAGE_SECONDS = 4.0
 # Healthy machines of one type differ by less than this. Such a host only gets less work.
 MIN_DEGRADED_SLOWDOWN = 2.0
 MIN_SPEED_FACTOR = 0.1
+# A disk with this slowdown has finished almost no write, as during one long fsync.
+MIN_STALLED_SLOWDOWN = 50.0
 
 
 class ResourceUsage(Struct, frozen=True, array_like=True):
@@ -55,6 +57,10 @@ class Straggler(Struct, frozen=True, kw_only=True):
     @property
     def delays_commits(self) -> bool:
         return self.resource in ("link", "disk")
+
+    @property
+    def may_have_stalled(self) -> bool:
+        return self.resource == "disk" and self.slowdown >= MIN_STALLED_SLOWDOWN
 
     @property
     def speed_factor(self) -> float:

@@ -11,6 +11,7 @@ import msgspec
 
 from shardembed.cluster.agent.generation_executor import GenerationExecutor
 from shardembed.cluster.agent.heartbeat_relay import HeartbeatRelay
+from shardembed.cluster.agent.host_checks import HostChecks
 from shardembed.cluster.agent.location_watcher import LocationWatcher
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import JobIdentity, check_same_identity
@@ -29,6 +30,7 @@ from shardembed.cluster.common.settings import Timeouts
 from shardembed.errors import InvalidJobError, PeerError, RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.telemetry.outcome import Outcome, build_error_outcome
+from shardembed.transport.handshake import RefusedError
 
 # One of this many heartbeats bypasses the relay, to fetch the current RecipientState.
 DIRECT_HEARTBEAT_PERIOD = 16
@@ -44,7 +46,8 @@ class HeartbeatClient:
         self._lock = threading.Lock()
         self._coordinator: MemberRecord | None = None
         self._heartbeat_due = threading.Event()
-        self._has_head = host.checkpointer.get_inventory().head is not None
+        self._has_head = membership.has_head = host.checkpointer.get_inventory().head is not None
+        self._checks: HostChecks | None = None
         watch_seconds = host.timeouts.get_watch_interval(host.settings.min_host_count)
         self.location_watcher = LocationWatcher(host.checkpointer.job_tag, watch_seconds)
         self._is_closed = False
@@ -70,6 +73,10 @@ class HeartbeatClient:
     @property
     def is_leaving(self) -> bool:
         return self.leave_time is not None
+
+    @property
+    def has_storage_error(self) -> bool:
+        return self._checks is not None and self._checks.has_storage_error
 
     def follow_coordinator(self, coordinator: MemberRecord | None) -> None:
         """Each coordinator gets its own thread, so a hung one does not delay its successor."""
@@ -126,6 +133,7 @@ class HeartbeatClient:
                 raise PeerError(f"{host.member.name} cannot begin generation {generation_id}")
             if executor:
                 executor.abort(command.pause_reason)
+            self._membership.has_trained = True
             self.executor = GenerationExecutor(
                 host, host.prepared, command, executor, self.request_heartbeat
             )
@@ -155,6 +163,13 @@ class HeartbeatClient:
             activity_counter=host.listing_provider.activity_counter,
             waiting_for="" if prepared else host.startup_wait_reason,
         )
+        if checks := self._checks:
+            heartbeat = msgspec.structs.replace(
+                heartbeat,
+                description=checks.description,
+                storage_checks=checks.storage_checks,
+                is_disk_fast=checks.is_disk_fast,
+            )
         if executor is None:
             return heartbeat
         trainer, is_stuck = (
@@ -209,8 +224,10 @@ class HeartbeatClient:
                     interval = min(interval, 2 * timeouts.heartbeat_interval_seconds)
                 if due is self._heartbeat_due:
                     self._apply_heartbeat_response(heartbeat_response)
-            except RecoverableError:
+            except RecoverableError as error:
                 if due is self._heartbeat_due:
+                    if isinstance(error.__cause__, RefusedError):
+                        self._membership.report_refusal(coordinator, str(error.__cause__))
                     self._membership.report_heartbeat(is_answered=False, has_lease=False)
                 interval = interval / 2 + 2 * jitter_seconds
             except Exception as error:
@@ -248,6 +265,12 @@ class HeartbeatClient:
         standby_ids, agent_id = heartbeat_response.standby_ids, self._host.member.agent_id
         self._membership.is_standby = agent_id in standby_ids
         self._membership.defers_to_standby = bool(standby_ids) and agent_id not in standby_ids
+        self._membership.defers_to_minority = heartbeat_response.defers_to_minority
+        self._membership.has_head |= checkpointer.confirmed_head is not None
+        if prepared := self._host.prepared:
+            self._checks = self._checks or HostChecks(self._host, prepared)
+            is_member = self.executor is not None and not self.executor.is_aborted
+            self._checks.advance(heartbeat_response, is_member)
         if recipient := heartbeat_response.recipient:
             self.recipient_state = recipient
             self._membership.needs_registration = not recipient.is_registered
@@ -262,13 +285,14 @@ class HeartbeatClient:
                 executor.handler.request_stop()
 
     def _raise_conflict(self, address: str) -> None:
+        """The coordinator waits for this agent to exit, so it does even without the details."""
         host = self._host
-        expected = host.control_rpc.call(
-            address, "identity", None, JobIdentity, host.timeouts.host_seconds
-        )
+        message = f"This host is refused, because its job differs from that at {address}"
         try:
+            expected = host.control_rpc.call(
+                address, "identity", None, JobIdentity, host.timeouts.host_seconds
+            )
             check_same_identity(expected, host.get_prepared_job().identity)
-        except InvalidJobError as error:
-            raise InvalidJobError(
-                f"This host is refused, because its job differs from that at {address}: {error}"
-            ) from error
+        except (InvalidJobError, PeerError) as error:
+            raise InvalidJobError(f"{message}: {error}") from None
+        raise InvalidJobError(f"{message}. Use the same job file, data and model code.")

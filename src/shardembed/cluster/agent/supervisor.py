@@ -1,6 +1,5 @@
 """The main loop of an agent. It connects the host, its membership and its coordinator."""
 
-import contextlib
 import functools
 import threading
 import time
@@ -42,7 +41,7 @@ from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.common.workers import Workers
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
-from shardembed.errors import RESUMABLE_EXIT_STATUS, JobStoppedError, PeerError, RecoverableError
+from shardembed.errors import RESUMABLE_EXIT_STATUS, JobStoppedError, PeerError
 from shardembed.metadata.store import MetadataUnavailableError
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import ProgressEvent
@@ -81,7 +80,7 @@ class Supervisor:
             host.timeouts.host_seconds,
             host.timeouts.get_watch_interval(host.settings.min_host_count),
             self._is_candidate,
-            lambda: host.prepared is not None,
+            lambda: host.prepared is not None and not self._heartbeat_client.has_storage_error,
             self._set_coordinator,
             self._set_outcome,
         )
@@ -154,6 +153,9 @@ class Supervisor:
             waiting_for += f": writes to the state directory {self._host.directory} block"
         elif self._membership.is_isolated and not error:
             waiting_for += ": most hosts cannot connect to this one"
+        if refusal := self._membership.refusal:
+            waiting_for = f"a coordinator: {refusal.coordinator.name} refuses this host: "
+            waiting_for += refusal.reason
         # The old time lets a reader prefer the status of an agent that has a coordinator.
         return msgspec.structs.replace(status, phase="waiting", waiting_for=waiting_for)
 
@@ -342,8 +344,7 @@ class Supervisor:
             return
         is_stuck = host.clock.get_time() - coordinator.tick_time > host.timeouts.progress_seconds
         if is_stuck or self._reporter.is_disk_blocked:
-            with contextlib.suppress(RecoverableError):
-                coordinator.end_term()
+            coordinator.end_term()
 
     def _build_signal_outcome(self) -> Outcome:
         head = self._host.checkpointer.confirmed_head

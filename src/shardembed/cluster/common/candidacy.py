@@ -12,14 +12,21 @@ MAX_VOTER_COUNT = 32
 
 
 def is_reached_by_most(
-    control_rpc: ControlRpcClient, own_address: str, addresses: Sequence[str], timeout: float
+    control_rpc: ControlRpcClient,
+    own_address: str,
+    addresses: Sequence[str],
+    timeout: float,
+    sufficient_count: int = MAX_VOTER_COUNT,
 ) -> bool:
-    """Return whether half of a sample of `addresses`, counting this agent, has a direct link."""
+    """Return whether half of a sample of `addresses`, counting this agent, has a direct link.
+
+    It also passes with links to `sufficient_count` others.
+    """
     others = sorted(set(addresses) - {own_address})
     voters = random.sample(others, min(len(others), MAX_VOTER_COUNT - 1))
 
     async def count_votes() -> bool:
-        missing_count = len(voters) // 2
+        missing_count = min(len(voters) // 2, sufficient_count)
         votes = {
             asyncio.create_task(control_rpc.is_reached_by(voter, own_address, timeout))
             for voter in voters

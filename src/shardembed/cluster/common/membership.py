@@ -7,8 +7,11 @@ import random
 import threading
 import time
 from collections.abc import Callable
+from typing import NamedTuple
 
-from shardembed.cluster.common.candidacy import is_reached_by_most
+from shardembed.checkpoint.format.records import CommitHead
+from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
+from shardembed.cluster.common.candidacy import MAX_VOTER_COUNT, is_reached_by_most
 from shardembed.cluster.common.job_metadata import (
     RETRY_SECONDS,
     JobMetadata,
@@ -23,8 +26,21 @@ RENEWALS_PER_LEASE = 4
 LEADERLESS_POLLS_PER_WATCH = 5
 # A record that outlives this many leases is being renewed by a live agent.
 DUPLICATE_LEASE_COUNT = 3
+# Another program may have taken the port of a coordinator whose lease has yet to expire.
+REFUSAL_LEASE_COUNT = 2
+# Without a coordinator for this many leases, a minority that has commit files may elect one.
+MINORITY_LEASE_COUNT = 1.5
+YIELD_LEASE_COUNT = 3
 
 logger = logging.getLogger(__name__)
+
+
+class Refusal(NamedTuple):
+    """Consecutive handshakes with `coordinator` that have failed for a permanent `reason`."""
+
+    coordinator: MemberRecord
+    reason: str
+    first_time: float
 
 
 class Membership:
@@ -75,6 +91,16 @@ class Membership:
         # Set by the agent while others can replace the coordinator without moving shards.
         self.defers_to_standby = False
         self.is_standby = False
+        # Set by the agent while hosts that cannot reach the coordinator may have the commit.
+        self.defers_to_minority = False
+        # Set by the agent: whether it has a head on its disk, and has been in a generation.
+        self.has_head = self.has_trained = False
+        self.refusal: Refusal | None = None
+        # Each new term restarts the wait timeout, so these happen once for each head: a
+        # resignation in favor of a minority, and an election by one.
+        self.yielded_head: CommitHead | None = None
+        self._minority_head: CommitHead | None = None
+        self._is_lease_abandoned = False
 
     @property
     def has_lease(self) -> bool:
@@ -93,11 +119,19 @@ class Membership:
     def report_heartbeat(self, is_answered: bool, has_lease: bool) -> None:
         self._is_coordinator_alive = is_answered
         if is_answered:
-            self._answer_time, self.is_isolated = time.monotonic(), False
+            self._answer_time, self.is_isolated, self.refusal = time.monotonic(), False, None
         if has_lease:
             self._needs_coordinator.clear()
         else:
             self._needs_coordinator.set()
+
+    def report_refusal(self, coordinator: MemberRecord, reason: str) -> None:
+        if self.refusal is None or self.refusal.coordinator != coordinator:
+            self.refusal = Refusal(coordinator, reason, time.monotonic())
+
+    def abandon_lease(self) -> None:
+        """Register with a new lease. A coordinator's record then expires with the old one."""
+        self._is_lease_abandoned = True
 
     def request_election(self) -> None:
         self._needs_coordinator.set()
@@ -119,7 +153,7 @@ class Membership:
             try:
                 iteration()
             except RecoverableError as error:
-                self.last_error = str(error)
+                self.last_error, self.refusal = str(error), None
                 self._closed.wait(RETRY_SECONDS)
             except Exception as error:
                 if not self._closed.is_set():
@@ -128,8 +162,8 @@ class Membership:
 
     def _maintain_lease(self) -> None:
         store, request_time = self._metadata.store, time.monotonic()
-        if self._lease is None or not store.renew_lease(self._lease):
-            self._lease = None
+        if self._lease is None or self._is_lease_abandoned or not store.renew_lease(self._lease):
+            self._lease, self._is_lease_abandoned = None, False
             self._lease = self._register_member(store.grant_lease(self._lease_seconds))
             self._needs_coordinator.set()
         elif self.needs_registration:
@@ -162,6 +196,7 @@ class Membership:
         revision = self._metadata.store.get_revision()
         state = self._metadata.read_state()
         coordinator = state.coordinator
+        self._check_refusal(state)
         if state.outcome and state.outcome != self._previous_outcome:
             self._on_outcome(state.outcome)
             self._closed.wait()
@@ -188,18 +223,44 @@ class Membership:
             timeout = min(timeout, delay_seconds) if delay_seconds > 0 else timeout
             self._metadata.store.wait_for_change(self._metadata.state_prefix, revision, timeout)
 
+    def _check_refusal(self, state: JobState) -> None:
+        """The hosts that train define the token and the release. Until then, most hosts do."""
+        refusal = self.refusal
+        if refusal is None or refusal.coordinator != state.coordinator:
+            self.refusal = None
+            return
+        is_running = state.revisions["generation"] > state.revisions["coordinator"]
+        seconds = time.monotonic() - refusal.first_time
+        is_permanent = seconds > REFUSAL_LEASE_COUNT * self._lease_seconds
+        if is_running and is_permanent and not self.has_trained:
+            raise InvalidJobError(
+                f"This host is refused by {refusal.coordinator.name}, the coordinator of the "
+                f"running job {self._metadata.job_id!r}: {refusal.reason}. Use the same token and "
+                "release of shardembed on all hosts, or another --job-id for another run."
+            )
+
     def _list_addresses(self) -> list[str]:
         return [member.address for member in self._metadata.list_members()]
 
     def _stand_for_election(self, state: JobState, lease: int) -> None:
         addresses, timeout = self._list_addresses(), self._lease_seconds / 4
+        sufficient_count = self._count_sufficient_voters(state.head)
         self.is_isolated = not is_reached_by_most(
-            self._control_rpc, self._member.address, addresses, timeout
+            self._control_rpc, self._member.address, addresses, timeout, sufficient_count
         )
         if self.is_isolated:
             self._closed.wait(timeout + self._jitter_seconds)
-        else:
-            self._metadata.elect_coordinator(state, self._member, lease)
+        elif self._metadata.elect_coordinator(state, self._member, lease):
+            is_by_minority = sufficient_count < MAX_VOTER_COUNT
+            self._minority_head = state.head if is_by_minority else self._minority_head
+
+    def _count_sufficient_voters(self, head: CommitHead | None) -> int:
+        """The hosts with the commit may be a minority, beside spares that are cut off."""
+        seconds = time.monotonic() - (self._leaderless_start_time or math.inf)
+        is_overdue = seconds > MINORITY_LEASE_COUNT * self._lease_seconds + self._jitter_seconds
+        if head and head != self._minority_head and is_overdue and self.has_head:
+            return min(REDUNDANT_HOST_COUNT, head.host_count) - 1
+        return MAX_VOTER_COUNT
 
     def _get_election_delay(self, state: JobState) -> float:
         """Return the seconds until this agent may stand for election."""
@@ -218,6 +279,8 @@ class Membership:
                 delay_seconds += self._lease_seconds / 2
             if not self.is_standby:
                 delay_seconds += self._jitter_seconds
+        if self.defers_to_minority:
+            delay_seconds += YIELD_LEASE_COUNT * self._lease_seconds
         if state.generation and not self._is_ready():
             delay_seconds = max(delay_seconds, 2 * RETRY_SECONDS)
         return self._leaderless_start_time + delay_seconds - time.monotonic()

@@ -36,6 +36,11 @@ class Failure(Struct, frozen=True, kw_only=True):
     disk_address: str | None = None
 
 
+class StorageCheck(NamedTuple):
+    error: str  # Empty if the storage works.
+    seconds: float  # Since it began to work or to fail.
+
+
 class Heartbeat(Struct, frozen=True, kw_only=True):
     member: MemberRecord
     worker_count: int
@@ -47,6 +52,10 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     # None while the host cannot train: its workers are starting, or its last generation is stuck.
     fingerprint: str | None = None
     description: HostDescription | None = None
+    # By the name of a setting. Empty unless the coordinator requests them, or one has failed.
+    storage_checks: dict[str, StorageCheck] = {}
+    # Whether a disk that is penalized for a stall has passed its latest probe.
+    is_disk_fast: bool = False
     is_leaving: bool = False
     leaving_seconds: float = 0.0  # Since the signal.
     # False for a leaving agent that exits at once, because the job has nothing on its host.
@@ -120,6 +129,9 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     receivers: tuple[AgedMember, ...] = ()
     # These agents stand for the next election first.
     standby_ids: tuple[str, ...] = ()
+    # Agents that cannot reach the coordinator may have the commit, so they stand first.
+    defers_to_minority: bool = False
+    requests_storage_checks: bool = False
     # With relays, more frequent heartbeats do not overload the coordinator.
     has_relays: bool = False
     # None in the reply of a relay.

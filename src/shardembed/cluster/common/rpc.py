@@ -24,6 +24,8 @@ MAX_CONCURRENT_CALLS = 128
 # More pings would wait for each other, and time out although their links work.
 MAX_CONCURRENT_PINGS = 32
 METHOD_PREFIX = "cluster."
+# A ping and its reply exceed an Ethernet frame, since a wrong MTU drops only large packets.
+PING_PAYLOAD = bytes(2048)
 
 
 def call_control_method(
@@ -42,7 +44,7 @@ class ControlRpcClient:
         self._server = server
         self._client = client
         self.router = Router(server.methods, client, DETOUR_DELAY_SECONDS)
-        self.register_method("ping", type(None), self._handle_ping)
+        self.register_method("ping", bytes | None, self._handle_ping)
         self.register_method("probe", dict[str, float], self._handle_probe)
 
     def register_method(self, name: str, request_type: Any, handler: Callable[[Any], Any]) -> None:
@@ -109,7 +111,7 @@ class ControlRpcClient:
 
     async def is_reachable(self, address: str, timeout: float) -> bool:
         """Return whether a new, direct connection to `address` works."""
-        method, content = METHOD_PREFIX + "ping", msgspec.msgpack.encode(None)
+        method, content = METHOD_PREFIX + "ping", msgspec.msgpack.encode(PING_PAYLOAD)
         try:
             await self._client.call_async(address, method, b"", content, timeout, is_pooled=False)
         except PeerError:
@@ -125,8 +127,8 @@ class ControlRpcClient:
             return False
         return not msgspec.msgpack.decode(reply)
 
-    async def _handle_ping(self, request: None) -> None:
-        pass
+    async def _handle_ping(self, request: bytes | None) -> bytes | None:
+        return request
 
     async def _handle_probe(self, timeouts: Mapping[str, float]) -> list[str]:
         """Return the addresses in `timeouts` that do not answer a ping in time."""

@@ -10,6 +10,7 @@ from shardembed.cluster.common.clock import ProcessClock
 from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.coordinator.observation import AgentView, ProbeResult
 from shardembed.cluster.coordinator.port_probes import PortProbes
+from shardembed.cluster.coordinator.probes import select_suspected
 from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
 
 MIN_BACKOFF_SECONDS = 1.0
@@ -49,6 +50,8 @@ class AgentRegistry:
         self.unreachable_ids: set[str] = set()
         # Agents on whose disk a commit has failed.
         self.failed_disk_ids: set[str] = set()
+        # By agent ID, the broken link for which it is left out, until it is a member again.
+        self.link_errors: dict[str, str] = {}
         self.stragglers = StragglerTracker()
 
     @property
@@ -142,6 +145,8 @@ class AgentRegistry:
                 needs_release=heartbeat.needs_release,
                 is_disk_expendable=heartbeat.is_disk_expendable,
                 has_trained=heartbeat.generation is not None,
+                has_head=heartbeat.has_head,
+                exclusion_reason=self.link_errors.get(member.agent_id, ""),
                 is_commit_member=member.disk_id in commit_indices,
                 commit_index=commit_indices.get(member.disk_id),
                 returned_seconds=now - contact.return_time,
@@ -189,6 +194,15 @@ class AgentRegistry:
         """`agent_ids` failed `probe`. An agent that did not answer it counts as disconnected."""
         for agent_id in agent_ids:
             self.count_failure(agent_id)
+        if probe.broken_pairs:
+            names = [beat.member.name for beat in self.get_heartbeats(min(probe.broken_pairs))]
+            reason = f"the link between {' and '.join(names)} is broken"
+            self.link_errors |= dict.fromkeys(set(agent_ids) - probe.failed_ids, reason)
+        for pair in sorted(probe.broken_pairs):
+            for agent_id, peer_id in itertools.permutations(pair):
+                if agent_id in agent_ids:
+                    name = self.get_heartbeat(peer_id).member.name
+                    self.link_errors[agent_id] = f"its link to {name} is broken"
         degrees = Counter(agent_id for pair in probe.broken_pairs for agent_id in pair)
         self.unreachable_ids.update(
             agent_id
@@ -200,7 +214,22 @@ class AgentRegistry:
         for contact in map(self._contacts.__getitem__, probe.failed_ids):
             contact.last_time = min(contact.last_time, expiry_time)
 
+    def align_link_backoffs(self) -> None:
+        """Let the agents with broken links return together, so that one probe sees all choices."""
+        now = self._clock.get_time()
+        disk_ids = (beat.member.disk_id for beat in self.get_heartbeats(self.link_errors))
+        records = [self._failure_counts[disk_id] for disk_id in disk_ids]
+        records = [each for each in records if each.time + each.backoff_seconds > now]
+        end_time = min((each.time + each.backoff_seconds for each in records), default=now)
+        for record in records:
+            record.backoff_seconds = end_time - record.time
+
     def record_broken_pairs(self, probe: ProbeResult) -> None:
+        # A probe has a limit of suspected pairs, which those that work again must not use up.
+        addresses = set(self._get_addresses(probe.agent_ids - probe.failed_ids))
+        for address in addresses.intersection(self.suspected_addresses):
+            suspected = self.suspected_addresses[address]
+            self.suspected_addresses[address] -= set(select_suspected(suspected, addresses))
         for pair in probe.broken_pairs:
             self._suspect_pair(*self._get_addresses(pair))
         self.broken_pairs |= set(map(self._get_addresses, probe.broken_pairs))

@@ -27,17 +27,20 @@ from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.capacity import UndersizedHostsError
 from shardembed.cluster.coordinator.early_repair import EarlyRepair
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver, GenerationRequest
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor, is_recovery
 from shardembed.cluster.coordinator.hand_over import HandOver
 from shardembed.cluster.coordinator.job_status import build_job_status, shorten_status
 from shardembed.cluster.coordinator.observation import (
+    AgentView,
     Observation,
     Policy,
     ProbeResult,
     build_policy,
     select_connected,
+    select_ready,
 )
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.port_probes import PortProbes
@@ -47,6 +50,7 @@ from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.adoption import Adoption, decide_adoption
 from shardembed.cluster.coordinator.rules.leaving import select_released_ids
 from shardembed.cluster.coordinator.rules.members import select_standby_ids
+from shardembed.cluster.coordinator.rules.resignation import may_others_have_commit
 from shardembed.cluster.coordinator.rules.returning import (
     estimate_replacement_seconds,
     select_recently_silent_ids,
@@ -85,6 +89,9 @@ from shardembed.transport.event_loop import shorten_switch_interval
 FREE_WORKER_FAULT_COUNT = 5
 # A pass takes time in proportion to the agents, so a large cluster has fewer.
 PAUSE_SECONDS_PER_AGENT = 0.0002
+# For this many host timeouts, reads of the store may fail while the lease is being renewed.
+STORE_READ_TIMEOUT_COUNT = 4
+STORAGE_FAILURE_KINDS = ("storage", "unavailable", "stall")
 
 logger = logging.getLogger(__name__)
 
@@ -147,11 +154,15 @@ class Coordinator:
         self._events.put(ResultReceived(header, encoded_result))
 
     def end_term(self) -> None:
-        """Let another agent take over. Raises RecoverableError if the store is unavailable."""
-        state = self._metadata.read_state()
-        self._membership.delay_candidacy()
-        if state.coordinator == self._host.member:
-            self._metadata.resign_coordinator(state)
+        """Let another agent take over."""
+        try:
+            state = self._metadata.read_state()
+            self._membership.delay_candidacy()
+            if state.coordinator == self._host.member:
+                self._metadata.resign_coordinator(state)
+        except RecoverableError:  # The small renewals of the lease may still succeed.
+            self._membership.abandon_lease()
+            self._membership.delay_candidacy()
         self.close()
 
     def close(self) -> None:
@@ -216,7 +227,8 @@ class Coordinator:
         connected = state.registry.get_heartbeats(
             agent.agent_id for agent in select_connected(observation, policy)
         )
-        self._log_other_locations(observation)
+        observation = self._apply_exclusions(observation, policy, connected)
+        self._stragglers.remove_recovered(connected, time.time())
         for agent in select_silent_members(observation, policy):
             state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
         self._early_repair.observe_cluster(observation, policy, connected)
@@ -226,6 +238,12 @@ class Coordinator:
         decision: decisions.Decision | None
         decision = decide_adoption(observation, policy, generation, connected)
         decision = decision or decide_action(observation, policy)
+        if self._is_store_unreadable(policy):
+            decision = decisions.Resign("it cannot read the metadata store")
+        if isinstance(decision, decisions.Resign) and may_others_have_commit(
+            observation, select_connected(observation, policy)
+        ):
+            self._membership.yielded_head = state.snapshot.state.head
         self._apply_decision(decision, connected, policy)
         if not isinstance(decision, decisions.PublishOutcome):
             self._publish_responses(connected, observation, policy, decision)
@@ -238,14 +256,39 @@ class Coordinator:
         heads.append(snapshot.state.reported_head if snapshot else None)
         return select_latest_head(heads)
 
-    def _log_other_locations(self, observation: Observation) -> None:
-        agents = [agent for agent in observation.agents if agent.has_other_location]
+    def _is_store_unreadable(self, policy: Policy) -> bool:
+        """Return whether only this host's reads fail, as on a link that drops large packets."""
+        if not self._membership.has_lease:
+            self._state.store_read_time = self.tick_time
+        seconds = self.tick_time - self._state.store_read_time
+        return seconds > STORE_READ_TIMEOUT_COUNT * policy.timeouts.host_seconds
+
+    def _apply_exclusions(
+        self, observation: Observation, policy: Policy, connected: Sequence[Heartbeat]
+    ) -> Observation:
+        state = self._state
+        assert state.snapshot
+        agents = state.exclusions.mark_agents(
+            observation.agents, connected, policy.timeouts.host_seconds, self.tick_time
+        )
+        may_yield = self._membership.yielded_head != state.snapshot.state.head
+        observation = dataclasses.replace(observation, agents=agents, may_yield=may_yield)
+        self._log_exclusions(agents)
+        ready = select_ready(select_connected(observation, policy))
+        if sum(not agent.is_backing_off for agent in ready) < policy.required_host_count:
+            state.registry.align_link_backoffs()
+        return observation
+
+    def _log_exclusions(self, agents: Sequence[AgentView]) -> None:
+        previous, reasons = self._state.exclusion_reasons, {}
         for agent in agents:
-            if agent.agent_id not in self._state.location_errors:
-                reason = f"{agent.name}: {agent.waiting_for} ({self._host.job.commit.url})"
-                self._host.events.append(WaitingEvent(reason=reason))
-                logger.warning("A host is left out. %s", reason)
-        self._state.location_errors = {agent.agent_id: agent.waiting_for for agent in agents}
+            if reason := agent.waiting_for if agent.has_other_location else agent.exclusion_reason:
+                reasons[agent.agent_id] = reason
+            if reason and agent.agent_id not in previous:
+                url = f" ({self._host.job.commit.url})" if agent.has_other_location else ""
+                self._host.events.append(WaitingEvent(reason=f"{agent.name}: {reason}{url}"))
+                logger.warning("A host is left out. %s: %s%s", agent.name, reason, url)
+        self._state.exclusion_reasons = reasons
 
     def _apply_decision(
         self, decision: decisions.Decision, connected: tuple[Heartbeat, ...], policy: Policy
@@ -272,7 +315,10 @@ class Coordinator:
                 return
             case decisions.Preload(agent_ids):
                 assert state.monitor
-                state.monitor.advance_preload(agent_ids)
+                try:
+                    state.monitor.advance_preload(agent_ids)
+                except UndersizedHostsError as error:
+                    state.exclusions.record_shortage(error, self.tick_time)
                 return
             case decisions.Refuse(agent_ids, reference_id):
                 address = registry.get_heartbeat(reference_id).member.address
@@ -366,6 +412,8 @@ class Coordinator:
             registry.count_failure(agent_id, tolerated_failure_count=1)
         state.available_ids = frozenset(beat.member.agent_id for beat in connected)
         registry.unreachable_ids -= member_ids
+        for agent_id in member_ids:
+            registry.link_errors.pop(agent_id, None)
         # Reads from an agent that some member cannot reach time out, so it is the last resort.
         failure = state.history.last_failure
         needs_all_files = failure is not None and failure.kind == "unavailable"
@@ -388,6 +436,7 @@ class Coordinator:
             pause_reason=state.pause_reason,
             is_coordinator_dedicated=policy.coordinator_host_count > 0
             and self._host.member.agent_id not in member_ids,
+            required_host_count=policy.required_host_count,
         )
         driver: GenerationDriver = (
             AdoptingDriver if isinstance(decision, Adoption) else GenerationDriver
@@ -418,6 +467,10 @@ class Coordinator:
             registry.count_failure(agent_id, FREE_WORKER_FAULT_COUNT)
         if failure.kind == "unavailable" and failure.exit_status == InfeasiblePlanError.exit_status:
             self._stragglers.mark_required()
+            state.exclusions.clear_shortages()
+            state.min_member_count = len(driver.agent_ids) + 1
+        if isinstance(monitor.error, UndersizedHostsError):
+            state.exclusions.record_shortage(monitor.error, now)
         if failure.disk_address:
             registry.failed_disk_ids.add(
                 driver.agent_ids[driver.addresses.index(failure.disk_address)]
@@ -462,7 +515,7 @@ class Coordinator:
             self._get_head(),
             waiting_for,
             self._stragglers.list_stragglers(),
-            state.location_errors,
+            state.exclusion_reasons,
         )
         is_stopping = monitor and monitor.is_stopping
         relay_addresses = assign_relays(connected, member.agent_id)
@@ -482,6 +535,10 @@ class Coordinator:
                 observation, policy, self.tick_time
             ),
             standby_ids=select_standby_ids(observation, policy),
+            defers_to_minority=may_others_have_commit(
+                observation, select_connected(observation, policy)
+            ),
+            requests_storage_checks=self._needs_storage_checks(connected),
             has_relays=bool(relay_addresses),
         )
         released_ids = select_released_ids(observation, policy, decision)
@@ -500,6 +557,13 @@ class Coordinator:
         if state.history.is_progress(monitor.get_step() if monitor else None):
             return reason
         return state.history.describe_failure()
+
+    def _needs_storage_checks(self, connected: Sequence[Heartbeat]) -> bool:
+        """A generation ends at the first report, so only checks show which hosts are affected."""
+        failure = self._state.history.last_failure
+        return bool(failure and failure.kind in STORAGE_FAILURE_KINDS) or any(
+            check.error for beat in connected for check in beat.storage_checks.values()
+        )
 
     def _publish_outcome(self) -> None:
         """Make one attempt to store the outcome. A host may get a signal before the next pass."""

@@ -40,6 +40,7 @@ from shardembed.cluster.common.messages import (
     get_commit_key,
 )
 from shardembed.cluster.common.resume import check_commit
+from shardembed.cluster.coordinator.capacity import UndersizedHostsError, find_undersized_hosts
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.model_publisher import ModelPublisher
 from shardembed.cluster.coordinator.plan_search import release_heap_memory
@@ -52,6 +53,7 @@ from shardembed.data.listing import list_empty_files
 from shardembed.errors import AbortedError, PeerError
 from shardembed.export.baseline import Baseline
 from shardembed.faults import reach_fault_point
+from shardembed.planner.search import InfeasiblePlanError
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
@@ -74,6 +76,7 @@ class GenerationRequest:
     requires_commit: bool
     pause_reason: str
     is_coordinator_dedicated: bool
+    required_host_count: int = 1
 
 
 class TrainingRecord(msgspec.Struct, frozen=True):
@@ -197,14 +200,37 @@ class GenerationDriver:
         hardware = self._planning.measure_hardware(
             members, previous_state, self.request.is_restart, self._run_command
         )
-        placement = self._planning.choose_placement(
-            members, hardware, manifest, previous_state, self._cancellation
-        )
+        try:
+            placement = self._planning.choose_placement(
+                members, hardware, manifest, previous_state, self._cancellation
+            )
+        except InfeasiblePlanError as error:
+            self._check_host_sizes(error, hardware, previous_state)
+            raise
         self._update_state(estimate=placement.result.estimate, link=hardware.link)
         self._host.events.append(PlanChosenEvent(), placement.describe_prediction())
         if manifest is None or manifest.plan != placement.result.plan:
             release_heap_memory()
         return hardware, placement
+
+    def _check_host_sizes(
+        self, error: InfeasiblePlanError, hardware: Hardware, previous_state: ClusterState | None
+    ) -> None:
+        """Raise UndersizedHostsError if the job fits without its smallest hosts."""
+        request, settings = self.request, self._host.settings
+        fingerprint = request.members[0].fingerprint
+        spares = [b for b in request.spares if b.fingerprint == fingerprint and not b.is_leaving]
+
+        def is_feasible(hosts: Sequence[Heartbeat]) -> bool:
+            self._update_state(activity_counter=self._state.activity_counter + 1)
+            return len(hosts) >= request.required_host_count and self._planning.has_feasible_plan(
+                hosts[: settings.max_host_count], hardware, previous_state, self._cancellation
+            )
+
+        if settings.local_agent_count:  # These hosts share one machine.
+            return
+        if hosts := find_undersized_hosts(request.members, spares, error.resource, is_feasible):
+            raise UndersizedHostsError(hosts, error.resource)
 
     def _restore_shards(
         self, commits: CommitCoordinator, plan: Plan, live_state: LiveState | None

@@ -12,6 +12,7 @@ from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.capacity import UndersizedHostsError, select_smallest_hosts
 from shardembed.cluster.coordinator.deadline import estimate_finish_seconds
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_state import GenerationState
@@ -59,13 +60,23 @@ class GenerationMonitor:
             self.driver.result_collector.put_result(header.key, header.host_index, encoded_result)
 
     def advance_preload(self, agent_ids: tuple[str, ...]) -> None:
-        """Start the plan search or the next preload round for `agent_ids`, unless one runs."""
+        """Start the plan search or the next preload round for `agent_ids`, unless one runs.
+
+        Raise UndersizedHostsError if no plan fits with the hosts that would join.
+        """
         if self._preloading_ids != agent_ids:
             self._preloading_ids, self._preloaded_ids, self._preloader = agent_ids, (), None
         members = self._registry.get_heartbeats(agent_ids)
         search = self.planning.start_search(members)
         if search and not search.done():
             return
+        is_join = len(agent_ids) > len(self.driver.agent_ids)
+        if search and is_join and isinstance(error := search.exception(), InfeasiblePlanError):
+            self.planning.discard_search(search)
+            self._preloading_ids = ()
+            joining = [b for b in members if b.member.agent_id not in self.driver.agent_ids]
+            hosts = select_smallest_hosts(joining, error.resource)
+            raise UndersizedHostsError(hosts, error.resource)
         if search and not search.exception():
             if self._preloader is None:
                 addresses = {
@@ -73,7 +84,6 @@ class GenerationMonitor:
                     for host_index, beat in enumerate(members)
                     if beat.generation != self.state.generation
                 }
-                is_join = len(agent_ids) > len(self.driver.agent_ids)
                 self._preloader = Preloader(self._host, self.driver.addresses, addresses, is_join)
             steps = (self._count_uncommitted_steps(), get_step_seconds(self.get_heartbeats()))
             if not self._preloader.advance_rounds(search.result().plan, self.state, *steps):

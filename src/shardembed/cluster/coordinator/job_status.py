@@ -25,7 +25,7 @@ def build_job_status(
     head: CommitHead | None,
     waiting_for: str,
     stragglers: tuple[Straggler, ...],
-    location_errors: Mapping[str, str],
+    exclusion_reasons: Mapping[str, str],
 ) -> JobStatus:
     """`monitor` has the running generation. `generation` is the latest one, running or not."""
     agent_ids = monitor.driver.agent_ids if monitor else ()
@@ -37,7 +37,7 @@ def build_job_status(
             host_index=indices.get(heartbeat.member.agent_id),
             worker_count=heartbeat.worker_count,
             times=heartbeat.times if heartbeat.member.agent_id in indices else StepTimes(),
-            waiting_for=location_errors.get(heartbeat.member.agent_id, heartbeat.waiting_for),
+            waiting_for=exclusion_reasons.get(heartbeat.member.agent_id, heartbeat.waiting_for),
         )
         for heartbeat in connected
     ]

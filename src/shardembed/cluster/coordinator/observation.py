@@ -46,10 +46,13 @@ class AgentView:
     needs_release: bool = True
     is_disk_expendable: bool = False
     has_trained: bool = False
+    has_head: bool = False  # When the agent started.
     # Whether its disk is that of a member of the latest commit.
     is_commit_member: bool = False
     commit_index: int | None = None  # Its host index in that commit.
     is_backing_off: bool = False
+    exclusion_reason: str = ""  # Why it is no member, unless it is only a spare.
+    lacks_storage: bool = False  # Other hosts reach a storage of the job that it does not.
     # Whether it failed a probe and has not been a member since.
     is_unreachable: bool = False
     has_failed_disk: bool = False
@@ -178,6 +181,10 @@ class Observation:
     # The members of the latest generation, and of the latest commit.
     previous_host_count: int = 0
     committed_host_count: int = 0
+    # No plan was found for fewer members, so standbys get shards too.
+    min_member_count: int = 0
+    # Whether the coordinator has yet to resign in favor of a minority at the current head.
+    may_yield: bool = False
     probe: ProbeResult | None = None
     # If the previous coordinator was a member: the cost of replacing it, and `is_port_open`.
     predecessor: tuple[float, bool | None] | None = None

@@ -35,7 +35,7 @@ from shardembed.planner.cluster import (
 from shardembed.planner.correction import Correction, correct_cluster
 from shardembed.planner.cost.access_profile import MAX_ALL_PAIRS_HOST_COUNT, AccessProfile
 from shardembed.planner.review import ChangeHistory
-from shardembed.planner.search import PlanResult
+from shardembed.planner.search import InfeasiblePlanError, PlanResult
 from shardembed.planner.snapshot_buffer import create_fitting_plan, limit_buffer, set_buffer_limit
 from shardembed.planner.statistics import (
     Statistics,
@@ -226,6 +226,34 @@ class Planning:
             cancellation.raise_if_canceled()
             self._set_placement(placement)
         return placement
+
+    def has_feasible_plan(
+        self,
+        members: Sequence[Heartbeat],
+        hardware: Hardware,
+        cluster_state: ClusterState | None,
+        cancellation: Cancellation,
+    ) -> bool:
+        """The plan is not kept, since the next generation derives its own from the commit's."""
+        statistics = self._get_statistics(cluster_state)
+        with self._lock:
+            cancellation.raise_if_canceled()
+            self._replace_search(members, hardware, statistics, None, ())
+            pending = self._pending
+        assert pending
+        try:
+            cancellation.get_result(pending.search.task)
+        except InfeasiblePlanError:
+            return False
+        finally:
+            self.discard_search(pending.search.task)
+        return True
+
+    def discard_search(self, task: Future[PlanResult]) -> None:
+        """The same members may have more disk space at the next attempt."""
+        with self._lock:
+            if self._pending and self._pending.search.task is task:
+                self._cancel_search()
 
     def adopt_placement(self, placement: MemberPlacement) -> None:
         """Continue with the placement of a generation that another coordinator has started."""

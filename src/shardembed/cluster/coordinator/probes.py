@@ -38,6 +38,11 @@ def list_grid_targets(addresses: Sequence[str], index: int) -> list[str]:
     return [*targets, *list_candidates(addresses, index)]
 
 
+def select_suspected(suspected: Collection[str], addresses: Collection[str]) -> list[str]:
+    """Return the suspected peers that one agent pings in a probe of `addresses`."""
+    return sorted(each for each in suspected if each in addresses)[:MAX_PROBE_TARGET_COUNT]
+
+
 class Prober:
     """Accumulates the results of several rounds of pings."""
 
@@ -114,10 +119,10 @@ def probe_agents(
     def choose_targets(index: int, address: str) -> list[str]:
         if len(addresses) <= MAX_PROBE_TARGET_COUNT:
             return addresses
-        suspected = [a for a in suspected_addresses.get(address, ()) if a in ids_by_address]
+        suspected = select_suspected(suspected_addresses.get(address, ()), ids_by_address)
         if len(addresses) <= MAX_ALL_PAIRS_HOST_COUNT:
             return suspected + list_successors(addresses, index)
-        return suspected[:MAX_PROBE_TARGET_COUNT] + list_grid_targets(addresses, index)
+        return suspected + list_grid_targets(addresses, index)
 
     has_new_pair = prober.probe_targets({a: choose_targets(i, a) for i, a in enumerate(addresses)})
     if len(addresses) <= MAX_ALL_PAIRS_HOST_COUNT:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from shardembed.cluster.common.messages import AgedHeartbeat, ResultHeader
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.exclusions import Exclusions
 from shardembed.cluster.coordinator.failure_history import FailureHistory
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
@@ -96,8 +97,12 @@ class CoordinatorState:
     waiting_for: str = ""
     logged_wait_reason: str = ""
     storage_wait_reason: str = ""
-    # By agent ID, why a host at another location of `commit.url` is left out.
-    location_errors: dict[str, str] = field(default_factory=dict)
+    exclusions: Exclusions = field(default_factory=Exclusions)
+    # By agent ID, why a host is left out.
+    exclusion_reasons: dict[str, str] = field(default_factory=dict)
+    min_member_count: int = 0
+    # The latest time at which the store was read, or did not renew the lease either.
+    store_read_time: float = math.inf
     pause_reason: str = "the coordinator was replaced"
     # It becomes `outcome`, which the agents receive, once no leaving host has to hand over files.
     pending_outcome: Outcome | None = None
@@ -121,6 +126,7 @@ class CoordinatorState:
                     monitor.put_result(header, encoded_result)
                 return False
             case StoreSnapshot():
+                self.store_read_time = now
                 if self.snapshot is None:
                     self.previous_outcome = event.state.outcome
                 self.snapshot = event
@@ -169,6 +175,7 @@ class CoordinatorState:
             has_head=snapshot.state.head is not None or self.registry.has_any_head(),
             previous_host_count=previous.host_count if previous else 0,
             committed_host_count=snapshot.state.head.host_count if snapshot.state.head else 0,
+            min_member_count=self.min_member_count,
             predecessor=self._observe_predecessor(now),
             live_ids=self._list_live_ids(),
             probe=self.probe_result,

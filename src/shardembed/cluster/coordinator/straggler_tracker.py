@@ -22,6 +22,8 @@ MIN_CPU_ACTION_SECONDS = 20.0
 MIN_LINK_ACTION_SECONDS, SEVERE_LINK_SLOWDOWN = 60.0, 6.0
 # A straggler is then treated as healthy again. The time doubles whenever it turns out not to be.
 MIN_PENALTY_SECONDS = 300.0
+# The penalty of a disk that stalled ends after this part of it, if the disk is fast again.
+STALL_PENALTY_FRACTION = 0.1
 
 
 class Evidence(NamedTuple):
@@ -115,18 +117,29 @@ class StragglerTracker:
             if (straggler.expiry_time or 0.0) > unix_time
         }
 
+    def remove_recovered(self, heartbeats: Iterable[Heartbeat], unix_time: float) -> None:
+        for agent_id in (beat.member.agent_id for beat in heartbeats if beat.is_disk_fast):
+            straggler = self.penalized.get(agent_id)
+            if straggler and straggler.may_have_stalled:
+                skipped_seconds = (1 - STALL_PENALTY_FRACTION) * self._get_penalty_seconds(agent_id)
+                if unix_time > (straggler.expiry_time or 0.0) - skipped_seconds:
+                    del self.penalized[agent_id]
+
     def mark_required(self) -> None:
         """The job cannot run without the penalized hosts."""
         self.penalized = {
             agent_id: replace(each, is_required=True) for agent_id, each in self.penalized.items()
         }
 
+    def _get_penalty_seconds(self, agent_id: str) -> float:
+        return MIN_PENALTY_SECONDS * 2 ** (self._penalty_counts[agent_id] - 1)
+
     def _penalize_host(self, straggler: Straggler, unix_time: float) -> list[Straggler]:
         agent_id, previous = straggler.agent_id, self.penalized.get(straggler.agent_id)
         self._penalty_counts[agent_id] += previous is None
         self.penalized[agent_id] = replace(
             straggler,
-            expiry_time=unix_time + MIN_PENALTY_SECONDS * 2 ** (self._penalty_counts[agent_id] - 1),
+            expiry_time=unix_time + self._get_penalty_seconds(agent_id),
             is_required=previous is not None and previous.is_required,
         )
         is_known = previous and previous.is_degraded and previous.resource == straggler.resource

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Sequence
 from shardembed.cluster.coordinator.decisions import (
     Decision,
     End,
+    Exclude,
+    Refuse,
     Resign,
     Start,
     Wait,
@@ -25,6 +27,7 @@ from shardembed.cluster.coordinator.rules.members import (
     select_members,
     verify_connectivity,
 )
+from shardembed.cluster.coordinator.rules.resignation import handle_partition, is_mostly_cut_off
 from shardembed.cluster.coordinator.rules.returning import (
     defer_joins,
     is_restart_awaited,
@@ -65,6 +68,24 @@ def find_restart_delay(
     return None
 
 
+def confirm_refusal(refusal: Refuse, ready: Sequence[AgentView], policy: Policy) -> Refuse | Wait:
+    """Hosts that are too few to train would refuse each of the others as it arrives."""
+    accepted = [agent for agent in ready if agent.agent_id not in refusal.agent_ids]
+    if len(accepted) >= policy.required_host_count or any(a.has_trained for a in accepted):
+        return refusal
+    refused = [agent for agent in ready if agent.agent_id in refusal.agent_ids]
+    return Wait(
+        f"{policy.required_host_count} hosts with the same job. The settings, data or model code "
+        f"of {format_names(refused)} differ from those of {format_names(accepted)}"
+    )
+
+
+def describe_backoffs(agents: Sequence[AgentView]) -> str:
+    excluded = next((agent for agent in agents if agent.exclusion_reason), None)
+    cause = f"; {excluded.name}: {excluded.exclusion_reason}" if excluded else ""
+    return f" ({format_names(agents)} failed recently and will be tried again{cause})"
+
+
 def decide_between_generations(observation: Observation, policy: Policy) -> Decision:
     connected = select_connected(observation, policy)
     # A coordinator that agents still connect to is overloaded, and so would its successor be.
@@ -91,16 +112,13 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     leaving_flags = {agent.is_leaving for agent in alive if agent.worker_count}
     if leaving_flags == {True} and not observation.unconnected_agent_count:
         return End(RESUMABLE_EXIT_STATUS, "All hosts received a signal.", "signal")
-    registered_count = observation.unconnected_agent_count + sum(
-        a.is_registered for a in observation.agents
-    )
-    if 2 * len(connected) < registered_count:
-        reason = f"only {len(connected)} of {registered_count} hosts reach the coordinator"
-        return (
-            Resign(reason) if seconds_since_change > policy.timeouts.host_seconds else Wait(reason)
-        )
+    if partition := handle_partition(observation, policy, connected, seconds_since_change):
+        return partition
     if any(a.is_leaving and a.agent_id == observation.coordinator_id for a in connected):
         return Resign("the coordinator received a signal")
+    for agent in connected:
+        if agent.agent_id == observation.coordinator_id and agent.lacks_storage:
+            return Resign(agent.exclusion_reason)
 
     is_restart = not any(agent.has_trained for agent in observation.agents)
     if is_restart and (delay := find_restart_delay(observation, connected, policy)):
@@ -114,7 +132,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     if observation.coordinator_id not in {agent.agent_id for agent in ready}:
         return Wait("the coordinator's own heartbeat")
     if refusal := find_refusal(ready):
-        return refusal
+        return confirm_refusal(refusal, ready, policy)
     if is_restart_awaited(observation, policy, connected):
         return Wait("the restart of a host that has a local snapshot")
     returned = select_returned(observation, policy, connected)
@@ -128,7 +146,7 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         if policy.required_host_count > 1:
             reason += " for the redundancy of its commits. Add hosts, or lower --min-hosts"
         if backing_off := [agent for agent in ready if agent.is_backing_off]:
-            reason += f" ({format_names(backing_off)} failed recently and will be tried again)"
+            reason += describe_backoffs(backing_off)
         return Wait(reason)
     retry_state = observation.retry_state
     if retry_state and retry_state.agent_ids.issuperset(agent.agent_id for agent in connected):
@@ -145,4 +163,6 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     ):
         return Resign("its link or disk is degraded")
     check = verify_connectivity(observation, agent_ids, [observation.coordinator_id])
+    if isinstance(check, Exclude) and is_mostly_cut_off(observation, policy, check):
+        return Resign("most of its links are broken")
     return check or Start(agent_ids, is_restart)

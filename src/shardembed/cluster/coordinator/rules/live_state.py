@@ -15,18 +15,20 @@ MAX_WAIT_SECONDS = 1.0
 
 def resume_live_members(observation: Observation, policy: Policy) -> Start | Probe | Exclude | None:
     """After a fault, only the same members can commit its finished steps, leaving ones included."""
-    connected = select_connected(observation, policy)
+    connected, coordinator_id = select_connected(observation, policy), observation.coordinator_id
+    # A coordinator with another job would find that the commit differs from it, and end the job.
+    fingerprints = {a.fingerprint for a in connected if a.agent_id == coordinator_id} - {None}
     # A rollback lets a spare replace a failed disk. But `stop` and a signal must commit every step.
     is_ending = observation.is_stop_requested or any(agent.is_leaving for agent in connected)
     usable_ids = {
         agent.agent_id
         for agent in connected
-        if agent.fingerprint is not None and not (agent.is_backing_off or agent.delays_commits)
+        if agent.fingerprint in fingerprints and not (agent.is_backing_off or agent.delays_commits)
         if is_ending or not agent.has_failed_disk
     }
     if observation.hand_over:  # These hosts may have been released.
         usable_ids -= observation.hand_over.leaving_ids
-    agent_ids, coordinator_id = observation.live_ids, observation.coordinator_id
+    agent_ids = observation.live_ids
     if not agent_ids or not usable_ids.issuperset((*agent_ids, coordinator_id)):
         return None
     return verify_connectivity(observation, agent_ids, [coordinator_id]) or Start(agent_ids, False)

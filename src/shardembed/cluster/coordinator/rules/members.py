@@ -1,8 +1,10 @@
 """Which agents form the next generation."""
 
+import itertools
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
+from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.cluster.coordinator.decisions import (
     Exclude,
     Probe,
@@ -37,7 +39,30 @@ def find_excluded(probe: ProbeResult, preferred_ids: Iterable[str]) -> tuple[str
     while pairs := {pair for pair in pairs if not pair & excluded}:
         degrees = Counter(agent_id for pair in pairs for agent_id in pair)
         excluded.add(max(degrees, key=lambda key: (degrees[key], key not in preferred, key)))
+    if len(probe.agent_ids - excluded) < REDUNDANT_HOST_COUNT:
+        connected_ids = find_connected_group(probe, preferred)
+        excluded = set(probe.agent_ids - connected_ids) if connected_ids else excluded
     return tuple(sorted(excluded))
+
+
+def find_connected_group(probe: ProbeResult, preferred_ids: set[str]) -> set[str]:
+    """Return at least three agents without a broken pair, which the greedy choice can miss."""
+    agent_ids = sorted(
+        probe.agent_ids - probe.failed_ids, key=lambda k: (k not in preferred_ids, k)
+    )
+    peers = {agent_id: set(agent_ids) - {agent_id} for agent_id in agent_ids}
+    for source, target in probe.broken_pairs:
+        if source in peers and target in peers:
+            peers[source].discard(target)
+            peers[target].discard(source)
+    for first, second in itertools.combinations(agent_ids, 2):
+        if second in peers[first] and peers[first] & peers[second]:
+            group = {first, second}
+            for agent_id in agent_ids:
+                if group <= peers[agent_id]:
+                    group.add(agent_id)
+            return group
+    return set()
 
 
 def verify_connectivity(
@@ -75,6 +100,7 @@ def select_members(
         # No shard moves only to create a standby.
         sum(agent.is_commit_member and agent.agent_id != dedicated_id for agent in candidates),
         policy.required_host_count,
+        observation.min_member_count,
     )
     stragglers = [agent.straggler for agent in candidates]
     host_count = min(host_count, count_useful_hosts(stragglers, policy.required_host_count))
@@ -102,5 +128,5 @@ def select_standby_ids(observation: Observation, policy: Policy) -> tuple[str, .
     else:
         return ()
     ready = select_ready(select_connected(observation, policy))
-    agent_ids = [agent.agent_id for agent in ready if agent.agent_id not in used_ids]
+    agent_ids = [a.agent_id for a in ready if a.agent_id not in used_ids and not a.lacks_storage]
     return tuple(agent_ids[: policy.coordinator_host_count])

@@ -35,7 +35,8 @@ RESTART_WAIT_FRACTION = 1 / 2
 
 def is_spare_ready(observation: Observation, generation: GenerationView, policy: Policy) -> bool:
     ready = select_ready(select_connected(observation, policy))
-    spare_count = len({agent.agent_id for agent in ready}.difference(generation.agent_ids))
+    usable_ids = {agent.agent_id for agent in ready if not agent.exclusion_reason}
+    spare_count = len(usable_ids.difference(generation.agent_ids))
     return spare_count > policy.coordinator_host_count
 
 
@@ -139,12 +140,19 @@ def defer_joins(
     observation: Observation, policy: Policy, ready: Sequence[AgentView], agent_ids: tuple[str, ...]
 ) -> tuple[str, ...]:
     """Return `agent_ids` without the new hosts, if they would invalidate the local snapshots."""
-    selected_ids = set(agent_ids)
+    # After a restart, the dedicated coordinator is usually an agent that has one of the snapshots.
+    selected_ids = set(agent_ids).union(
+        agent.agent_id
+        for agent in ready
+        if agent.agent_id == observation.coordinator_id and policy.coordinator_host_count
+        if not (agent.is_backing_off or agent.delays_commits or agent.has_failed_disk)
+    )
     members = [a for a in ready if a.is_commit_member and a.agent_id in selected_ids]
     is_complete = len(members) == observation.committed_host_count >= policy.required_host_count
     join_seconds = observation.transfer_seconds + policy.timeouts.probe_seconds
     # After the stop for a join, heartbeats still report the snapshots that its commit has replaced.
     has_restart = not all(agent.has_trained for agent in members)
+    is_complete &= len(members) <= (policy.max_host_count or len(members))
     if is_complete and has_restart and estimate_snapshot_seconds(members) > join_seconds:
         return tuple(agent.agent_id for agent in keep_host_indices(members))
     return agent_ids

@@ -18,12 +18,12 @@ from shardembed.cluster.coordinator.observation import (
     select_starting,
 )
 from shardembed.cluster.coordinator.rules.faults import find_fault
+from shardembed.cluster.coordinator.rules.joins import verify_join_links
 from shardembed.cluster.coordinator.rules.leaving import handle_leaving_hosts
 from shardembed.cluster.coordinator.rules.live_state import interrupt_evaluation
 from shardembed.cluster.coordinator.rules.members import (
     find_refusal,
     select_members,
-    verify_connectivity,
 )
 from shardembed.cluster.coordinator.rules.returning import (
     handle_returned_hosts,
@@ -88,7 +88,7 @@ def decide_during_generation(
     if generation.preloading_ids == agent_ids and not is_preloaded:
         return Preload(agent_ids)
     # The rounds of a preload slow down training, so a probe precedes them too.
-    if check := verify_connectivity(observation, agent_ids, member_ids):
+    if check := verify_join_links(observation, agent_ids, member_ids):
         return check
     joining = [agent for agent in ready if agent.agent_id in joining_ids]
     return Stop(f"{format_names(joining)} can join") if is_preloaded else Preload(agent_ids)

@@ -1,0 +1,14 @@
+# Four broken links stopped five hosts, of which three were connected
+
+**Found by** an independent model-run test of network faults. With the links a-b, b-c, c-d and d-e broken, the job
+waited with "2 hosts can train" for as long as they were broken.
+
+**Cause.** The greedy choice of hosts to leave out has a fixed tie-break, and left out c, and then two more.
+
+**Fix.** If it leaves fewer than three hosts, an exact search looks for three connected ones and extends them.
+While too few hosts can train, those with broken links end their back-offs together, so that one probe sees all
+choices. Suspected pairs that pass a probe are now forgotten: above 128 hosts, they used up the 32 pings for such
+pairs.
+
+**Tests.** `test_three_connected_hosts_are_found_whenever_they_exist`, which compares 1,200 random graphs with an
+exhaustive search, and the tests of back-offs and suspected pairs in `tests/cluster/test_member_choice.py`.

@@ -1,0 +1,87 @@
+"""The connected hosts that cannot help, each with the reason that `status` shows."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+from typing import NamedTuple
+
+from shardembed.cluster.common.messages import Heartbeat
+from shardembed.cluster.coordinator.capacity import (
+    MIN_SIZE_RATIO,
+    UndersizedHostsError,
+    describe_shortage,
+    get_capacity,
+)
+from shardembed.cluster.coordinator.observation import AgentView
+from shardembed.planner.feasibility import Resource
+
+# A host's share of the tables shrinks when other hosts join.
+UNDERSIZED_RETRY_SECONDS = 300.0
+# Of the host timeout. Hosts notice the start and the end of a common outage at different times.
+STORAGE_ERROR_TIMEOUT_COUNT = 2
+
+
+class Shortage(NamedTuple):
+    heartbeat: Heartbeat
+    resource: Resource
+    time: float
+
+    def is_current(self, heartbeat: Heartbeat, now: float) -> bool:
+        limit = MIN_SIZE_RATIO * get_capacity(self.heartbeat, self.resource)
+        has_grown = get_capacity(heartbeat, self.resource) > limit
+        return not has_grown and now < self.time + UNDERSIZED_RETRY_SECONDS
+
+
+def find_storage_errors(heartbeats: Sequence[Heartbeat], min_seconds: float) -> dict[str, str]:
+    """Return, by agent ID, why a host cannot use a storage that another host reaches meanwhile."""
+    checks = [
+        (beat.member, name, check.error)
+        for beat in heartbeats
+        for name, check in beat.storage_checks.items()
+        if check.seconds >= min_seconds
+    ]
+    working = {name: member for member, name, error in checks if not error}
+    return {
+        member.agent_id: f"it cannot reach {name}, although {working[name].name} can: {error}"
+        for member, name, error in checks
+        if error and name in working
+    }
+
+
+class Exclusions:
+    """An excluded agent backs off for as long as the cause lasts, and still serves its files."""
+
+    def __init__(self) -> None:
+        self._shortages: dict[str, Shortage] = {}
+
+    def record_shortage(self, error: UndersizedHostsError, now: float) -> None:
+        for beat in error.hosts:
+            self._shortages[beat.member.agent_id] = Shortage(beat, error.resource, now)
+
+    def clear_shortages(self) -> None:
+        self._shortages.clear()
+
+    def mark_agents(
+        self,
+        agents: Iterable[AgentView],
+        connected: Sequence[Heartbeat],
+        host_seconds: float,
+        now: float,
+    ) -> tuple[AgentView, ...]:
+        errors = find_storage_errors(connected, STORAGE_ERROR_TIMEOUT_COUNT * host_seconds)
+        reasons = {
+            beat.member.agent_id: describe_shortage(shortage.heartbeat, shortage.resource)
+            for beat in connected
+            if (shortage := self._shortages.get(beat.member.agent_id))
+            if shortage.is_current(beat, now)
+        } | errors
+        return tuple(
+            replace(
+                agent,
+                is_backing_off=True,
+                exclusion_reason=reason,
+                lacks_storage=agent.agent_id in errors,
+            )
+            if (reason := reasons.get(agent.agent_id))
+            else agent
+            for agent in agents
+        )

@@ -1,0 +1,34 @@
+"""Which broken links delay a join. A running member cannot back off."""
+
+from dataclasses import replace
+
+from shardembed.cluster.coordinator.decisions import Exclude, Probe, Stop
+from shardembed.cluster.coordinator.observation import Observation, format_names
+from shardembed.cluster.coordinator.rules.members import find_excluded
+
+
+def verify_join_links(
+    observation: Observation, agent_ids: tuple[str, ...], member_ids: set[str]
+) -> Probe | Exclude | Stop | None:
+    """A joining host yields to a member. Two members can have a broken link that no step uses."""
+    probe = observation.probe
+    if probe is None or not probe.agent_ids.issuperset(agent_ids):
+        return Probe(agent_ids)
+    member_pairs = frozenset(pair for pair in probe.broken_pairs if member_ids.issuperset(pair))
+    other_pairs = probe.broken_pairs - member_pairs
+    blocked_ids = {key for pair in other_pairs if member_ids.intersection(pair) for key in pair}
+    failed_ids = probe.failed_ids | (blocked_ids - member_ids)
+    if excluded := find_excluded(
+        replace(probe, failed_ids=failed_ids, broken_pairs=other_pairs), member_ids
+    ):
+        return Exclude(excluded)
+    if not member_pairs:
+        return None
+    # The next generation may use every link, so it lacks some members.
+    removed_ids, joining_ids = find_excluded(probe, ()), set(agent_ids) - member_ids
+    if len(removed_ids) > len(joining_ids):
+        return Exclude(tuple(sorted(joining_ids)))
+    pair = min(member_pairs)
+    joining = format_names([a for a in observation.agents if a.agent_id in joining_ids])
+    names = " and ".join(agent.name for agent in observation.agents if agent.agent_id in pair)
+    return Stop(f"{joining} can join, and the link between {names} is broken")

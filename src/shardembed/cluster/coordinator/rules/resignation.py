@@ -1,0 +1,81 @@
+"""When another agent would be a better coordinator, because of a partition."""
+
+from collections.abc import Sequence
+
+from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
+from shardembed.cluster.coordinator.decisions import Exclude, Resign, Wait
+from shardembed.cluster.coordinator.observation import (
+    AgentView,
+    Observation,
+    Policy,
+    select_ready,
+)
+
+MIN_UNAVAILABLE_ATTEMPT_COUNT = 2
+
+
+def can_continue_in_minority(
+    observation: Observation, policy: Policy, connected: Sequence[AgentView]
+) -> bool:
+    """Return whether the connected agents have the commit, and the hosts to train from it."""
+    host_count, retry_state = observation.committed_host_count, observation.retry_state
+    # Restarted agents have no host index until a generation has read the manifest.
+    member_count = sum(a.is_commit_member for a in connected) or sum(a.has_head for a in connected)
+    has_commit = 2 * member_count > host_count > 0
+    has_commit &= policy.has_shared_storage or host_count - member_count < REDUNDANT_HOST_COUNT
+    has_hosts = len(select_ready(connected)) >= policy.required_host_count
+    has_hosts |= observation.idle_seconds < policy.timeouts.restart_seconds
+    return has_commit and has_hosts and not (retry_state and retry_state.exit_status)
+
+
+def count_unconnected_agents(observation: Observation, connected: Sequence[AgentView]) -> int:
+    connected_ids = {agent.agent_id for agent in connected}
+    return observation.unconnected_agent_count + sum(
+        agent.is_registered and agent.agent_id not in connected_ids for agent in observation.agents
+    )
+
+
+def may_others_have_commit(observation: Observation, connected: Sequence[AgentView]) -> bool:
+    """Return whether the commit is unavailable, and enough agents to train are cut off."""
+    retry_state = observation.retry_state
+    min_count = min(REDUNDANT_HOST_COUNT, observation.committed_host_count)
+    return bool(
+        observation.may_yield
+        and retry_state
+        and retry_state.exit_status
+        and count_unconnected_agents(observation, connected) >= min_count > 0
+    )
+
+
+def is_mostly_cut_off(observation: Observation, policy: Policy, exclusion: Exclude) -> bool:
+    """Small heartbeats still arrive over links that drop large packets, but results do not."""
+    probe, own_id = observation.probe, observation.coordinator_id
+    if probe is None or own_id not in exclusion.agent_ids:
+        return False
+    link_count = len({frozenset(pair) for pair in probe.broken_pairs if own_id in pair})
+    remaining_count = len(probe.agent_ids) - len(exclusion.agent_ids)
+    min_count = max(policy.required_host_count, REDUNDANT_HOST_COUNT)
+    return 2 * link_count > len(probe.agent_ids) and remaining_count >= min_count
+
+
+def handle_partition(
+    observation: Observation,
+    policy: Policy,
+    connected: Sequence[AgentView],
+    seconds_since_change: float,
+) -> Resign | Wait | None:
+    """Spares and agents with another token hold leases too, so a majority alone decides nothing."""
+    registered_count = observation.unconnected_agent_count + sum(
+        agent.is_registered for agent in observation.agents
+    )
+    is_settled = seconds_since_change > policy.timeouts.host_seconds
+    if 2 * len(connected) < registered_count:
+        if can_continue_in_minority(observation, policy, connected):
+            return None
+        reason = f"only {len(connected)} of {registered_count} hosts reach the coordinator"
+        return Resign(reason) if is_settled else Wait(reason)
+    attempt_count = observation.retry_state.attempt_count if observation.retry_state else 0
+    is_repeated = is_settled and attempt_count >= MIN_UNAVAILABLE_ATTEMPT_COUNT
+    if is_repeated and may_others_have_commit(observation, connected):
+        return Resign("hosts that cannot reach the coordinator may have the commit")
+    return None
