@@ -48,6 +48,13 @@ def test_publication_keeps_the_history_and_the_rollback_of_release_0_4(tmp_path)
         assert restore_previous_export(output)["model_digest"] == expected
 
 
+def test_same_weights_with_the_current_id_rules_are_another_model(tmp_path):
+    job_path, output = extract_release("0.4.0", tmp_path), tmp_path / "model"
+    (export,) = describe_history(output)
+    run_reference(load_job(job_path, ["warm_start.path=model", "training.max_steps=0"]), output)
+    assert restore_previous_export(output) == export
+
+
 def test_warm_start_of_a_commit_without_provenance_is_found_in_the_history(tmp_path):
     job = load_job(extract_release("0.3.0", tmp_path), ["warm_start.path=model"])
     index = ExportDirectory(tmp_path / "model").read_index()

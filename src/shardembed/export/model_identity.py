@@ -55,7 +55,8 @@ def hash_definition(job: Job, dense_layout: DenseLayout) -> str:
     if code := dense_layout.code:  # Comments and formatting change no score.
         layout["code"]["sources"] = {name: each.syntax_hash for name, each in code.sources.items()}
     scoring = {k: text for k, text in settings.items() if not k.startswith(TRAINING_ONLY_SETTINGS)}
-    return hash_document((scoring, job.model.raw_outputs, layout))
+    # `settings` lacks these two, because a resumed job may change them or take them over.
+    return hash_document((scoring, job.model.raw_outputs, job.data.id_notations, layout))
 
 
 def identify_model(digest: str, job: Job, dense_layout: DenseLayout) -> ModelIdentity:
