@@ -53,13 +53,13 @@ def test_coordinator_whose_disk_blocks_is_replaced(harness, etcd):
     faults.add_rule("step", "cluster.step", "delay", step=6)
     faults.add_rule("disk", "cluster.status_write", "block", path="state/a", after_rule="step")
     faults.add_rule("loop", "cluster.control_loop", "block", after_rule="disk")
-    options = ("--host-timeout", 8, "--progress-timeout", 64)
+    options = ("--host-timeout", 6, "--progress-timeout", 96)
     agents = [harness.start_agent("a", etcd, 2, *options)]
     harness.wait_for_event("coordinator_elected")
     agents.append(harness.start_agent("b", etcd, 2, *options))
     harness.wait_for_fault("loop")
     election = harness.wait_for_event("coordinator_elected", host="b")
-    harness.wait_for_event("step_committed", lambda event: event["time"] > election["time"])
+    harness.wait_for_event("training_started", lambda e: e["time"] > election["time"], host_count=1)
     for name in ("disk", "loop", "delay"):
         faults.release(name)
     for agent in agents:
@@ -104,3 +104,15 @@ def test_silent_host_is_not_awaited_past_the_deadline():
     generation = replace(generation, deadline_seconds=3)
     decision = decide_action(observe(changes=silent, generation=generation), POLICY)
     assert isinstance(decision, decisions.Pause)
+
+
+def test_commit_url_that_does_not_answer_is_named(harness, etcd):
+    url = str(harness.directory / "url")
+    harness.write_job(commit={"interval_steps": 4, "url": url})
+    harness.faults.add_rule("step", "cluster.step", "delay", step=3)
+    harness.faults.add_rule("hang", "commit.create", "block", path="/url/", after_rule="step")
+    agent = harness.start_agent("a", etcd, 1, "--host-timeout", 6)
+    harness.wait_for_event("waiting", lambda event: url in event["reason"])
+    wait_until(lambda: url in read_status(harness, "a")["waiting_for"], "the cause in the status")
+    harness.faults.release("hang")
+    harness.check_result(agent)

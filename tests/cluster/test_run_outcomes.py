@@ -7,10 +7,12 @@ import shutil
 import socket
 import threading
 
+import pyarrow.parquet
 import pytest
 
+import shardembed
 from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
-from shardembed.errors import RecoverableError, ShardembedError
+from shardembed.errors import InvalidInputError, RecoverableError, ShardembedError
 from shardembed.launcher.control import stop_job
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.etcd import EtcdStore
@@ -186,3 +188,49 @@ def test_late_agent_leaves_a_failed_job_failed(harness, etcd):
         assert " ".join(cause) in " ".join(late.stderr.split())
         assert fetch_phase(harness, etcd) == "failed"
     harness.check_result(harness.start_agent("a", etcd, 1))
+
+
+@pytest.mark.parametrize("method", ["stop", "signal"])
+def test_last_commit_outlasts_an_outage_of_commit_url(harness, etcd, method):
+    harness.write_job(300, commit={"interval_steps": 1000, "url": str(harness.directory / "url")})
+    harness.add_step_delay()
+    harness.faults.add_rule("step", "cluster.step", "delay", step=3)
+    harness.faults.add_rule(
+        "outage", "commit.create", "fail_io", path="/url/", after_rule="step", is_repeated=True
+    )
+    agent = harness.start_agent("a", etcd, 1)
+    harness.wait_for_fault("step")
+    stop = start_control_command(harness, etcd, "stop") if method == "stop" else None
+    if method == "signal":
+        agent.process.terminate()
+    harness.wait_for_event("waiting", lambda event: "the last commit" in event["reason"])
+    harness.faults.release("outage")
+    step = agent.get_summary(75)["committed_step"]
+    assert step >= 3
+    assert stop is None or f"Step {step} is committed" in stop.wait_for_exit().stderr
+    harness.check_history()
+
+
+def test_stop_fails_if_no_disk_takes_its_commit(harness, etcd):
+    harness.write_job(300, commit={"interval_steps": 1000})
+    harness.add_step_delay()
+    harness.faults.add_rule("step", "cluster.step", "delay", step=3)
+    harness.faults.add_rule(
+        "full", "commit.create", "fill_disk", path="/commits/", after_rule="step", is_repeated=True
+    )
+    agent = harness.start_agent("a", etcd, 1)
+    harness.wait_for_fault("step")
+    for command in (start_control_command(harness, etcd, "stop"), agent):
+        assert "could not be committed" in " ".join(command.wait_for_exit(75).stderr.split())
+
+
+def test_python_train_raises_the_documented_error_for_an_invalid_row(harness):
+    harness.write_job(8, eval_sample_count=0)
+    path = sorted(harness.job_path.parent.glob("train/*.parquet"))[-1]
+    table = pyarrow.parquet.read_table(path)
+    labels = pyarrow.array([float("nan")] * len(table))
+    pyarrow.parquet.write_table(
+        table.set_column(table.column_names.index("label"), "label", labels), path
+    )
+    with pytest.raises(InvalidInputError, match=path.name):
+        shardembed.train(shardembed.load_job(harness.job_path), state_dir=harness.state_directory)

@@ -86,6 +86,15 @@ class LoopDisk:
         with (self._mount_path / FILLER_NAME).open("ab") as file, contextlib.suppress(OSError):
             os.posix_fallocate(file.fileno(), 0, DISK_BYTES)
 
+    @contextlib.contextmanager
+    def block_writes(self):
+        assert self._mount_path.is_mount(), f"{self._mount_path} is not the loop device"
+        run_command("fsfreeze", "--freeze", self._mount_path)
+        try:
+            yield
+        finally:
+            run_command("fsfreeze", "--unfreeze", self._mount_path)
+
     def delete_filler(self):
         (self._mount_path / FILLER_NAME).unlink()
 

@@ -7,16 +7,16 @@ import time
 
 from shardembed.checkpoint.inspection import iterate_restored_shards, open_stored_commit
 from shardembed.errors import ShardembedError
+from tests.fault_injection.blocking_scenarios import BlockingScenarios
 from tests.fault_injection.disks import run_command
 from tests.fault_injection.record import Violation
-from tests.fault_injection.scenarios import Scenarios
 from tests.fault_injection.testbed import ViolationError
 
 LAST_POINTS = ("cluster.command:ReportTotals", "metadata.before_write:outcome")
 REMAINING_STEP_COUNT = 60
 
 
-class PreemptionScenarios(Scenarios):
+class PreemptionScenarios(BlockingScenarios):
     def preempt_beside_silent_host(self):
         """The one that remains is paused or cut off for longer than the host timeout."""
         remaining, leaving = self.choose_remaining_host()

@@ -151,10 +151,12 @@ def is_generation_running(state: JobState) -> bool | None:
 
 
 def check_stopped(outcome: Outcome, is_new: bool) -> None:
-    """Raise an error if the job has reached its own end, which may have published a model."""
+    """Raise an error if the run has ended in another way, and may have published a model."""
     if outcome.phase == "finished" or (is_new and outcome.phase == "failed"):
         message = f"The job {outcome.phase} before the stop took effect. {outcome.message}"
         raise ShardembedError(message.strip())
+    if is_new and outcome.summary is None:
+        raise RecoverableError(f"The job has ended without a last commit. {outcome.message}")
 
 
 def resume_job(store: MetadataStore, job_id: str) -> bool:

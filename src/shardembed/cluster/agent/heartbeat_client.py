@@ -38,11 +38,16 @@ DIRECT_HEARTBEAT_PERIOD = 16
 
 class HeartbeatClient:
     def __init__(
-        self, host: Host, membership: Membership, on_outcome: Callable[[Outcome], None]
+        self,
+        host: Host,
+        membership: Membership,
+        on_outcome: Callable[[Outcome], None],
+        describe_blocked_disk: Callable[[], str],
     ) -> None:
         self._host = host
         self._membership = membership
         self._on_outcome = on_outcome
+        self._describe_blocked_disk = describe_blocked_disk
         self._lock = threading.Lock()
         self._coordinator: MemberRecord | None = None
         self._heartbeat_due = threading.Event()
@@ -239,6 +244,8 @@ class HeartbeatClient:
         self, coordinator: MemberRecord, relayed: list[AgedHeartbeat], timeouts: Timeouts
     ) -> HeartbeatResponse:
         heartbeat, control_rpc = self._build_heartbeat(), self._host.control_rpc
+        if reason := self._describe_blocked_disk():  # It would stall each generation that has it.
+            heartbeat = msgspec.structs.replace(heartbeat, fingerprint=None, waiting_for=reason)
         relay_address = state.relay_address if (state := self.recipient_state) else None
         is_direct = relayed or self.is_leaving or heartbeat.sequence % DIRECT_HEARTBEAT_PERIOD == 0
         if relay_address and not is_direct:

@@ -22,8 +22,12 @@ class StatusReporter:
     def is_disk_blocked(self) -> bool:
         """A busy disk may delay a write for seconds."""
         timeouts = self._host.timeouts
-        timeout = max(timeouts.abort_seconds, timeouts.host_seconds)
+        timeout = max(timeouts.abort_seconds, 2 * timeouts.host_seconds)
         return self._host.clock.get_time() - self._write_time > timeout
+
+    def describe_blocked_disk(self) -> str:
+        reason = f"writes to the state directory {self._host.directory} block"
+        return reason if self.is_disk_blocked else ""
 
     def report_until(
         self,

@@ -84,7 +84,9 @@ class Supervisor:
             self._set_coordinator,
             self._set_outcome,
         )
-        self._heartbeat_client = HeartbeatClient(host, self._membership, self._set_outcome)
+        self._heartbeat_client = HeartbeatClient(
+            host, self._membership, self._set_outcome, self._reporter.describe_blocked_disk
+        )
         self._departure = Departure(host, self._heartbeat_client, leave_requested)
         self._watchdog = (
             Watchdog(host, workers, self._heartbeat_client.is_peer_heard) if workers else None
@@ -149,8 +151,8 @@ class Supervisor:
         status = heartbeat_response.status if heartbeat_response else self._status
         error = failure.message if failure else self._store_error or self._membership.last_error
         waiting_for = f"the metadata store: {error}" if error else "a coordinator"
-        if self._reporter.is_disk_blocked and not error:
-            waiting_for += f": writes to the state directory {self._host.directory} block"
+        if (reason := self._reporter.describe_blocked_disk()) and not error:
+            waiting_for += f": {reason}"
         elif self._membership.is_isolated and not error:
             waiting_for += ": most hosts cannot connect to this one"
         if refusal := self._membership.refusal:

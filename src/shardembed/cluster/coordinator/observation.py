@@ -195,6 +195,8 @@ class Observation:
     has_outcome: bool = False
     # The members of the interrupted generation, if they may still commit its finished steps.
     live_ids: tuple[str, ...] = ()
+    # The same after any number of attempts, if it is storage that keeps them from committing.
+    uncommitted_ids: tuple[str, ...] = ()
     retry_state: RetryState | None = None
     is_stop_requested: bool = False
     # Since the election.

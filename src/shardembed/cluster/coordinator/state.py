@@ -178,6 +178,7 @@ class CoordinatorState:
             min_member_count=self.min_member_count,
             predecessor=self._observe_predecessor(now),
             live_ids=self._list_live_ids(),
+            uncommitted_ids=self._list_uncommitted_ids(),
             probe=self.probe_result,
             hand_over=self.hand_over.build_view() if self.hand_over else None,
             has_outcome=self.pending_outcome is not None,
@@ -209,6 +210,15 @@ class CoordinatorState:
         was_training = self.last_monitor is None or self.last_monitor.state.has_unfinished_work
         is_usable = was_training and not (self.monitor or self.history.needs_full_restore)
         return self.registry.list_live_ids() if is_usable else ()
+
+    def _list_uncommitted_ids(self) -> tuple[str, ...]:
+        failure, last_monitor = self.history.last_failure, self.last_monitor
+        if self.monitor or not (failure and last_monitor) or self.history.needs_full_restore:
+            return ()
+        state = last_monitor.state
+        has_steps = state.progress is None and (state.has_live_state or state.phase == "training")
+        is_storage_failure = failure.kind in ("storage", "unavailable")
+        return self.registry.list_live_ids() if has_steps and is_storage_failure else ()
 
     def _record_commit(self, monitor: GenerationMonitor) -> None:
         state = monitor.state

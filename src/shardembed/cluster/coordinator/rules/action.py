@@ -21,6 +21,7 @@ from shardembed.cluster.coordinator.rules.idle import (
     decide_between_generations,
 )
 from shardembed.cluster.coordinator.rules.leaving import decide_hand_over, find_exit_delay
+from shardembed.cluster.coordinator.rules.live_state import retry_last_commit
 from shardembed.cluster.coordinator.rules.members import select_members
 from shardembed.cluster.coordinator.rules.running import decide_during_generation
 from shardembed.errors import RESUMABLE_EXIT_STATUS
@@ -63,6 +64,8 @@ def decide_action(observation: Observation, policy: Policy) -> Decision:
 
 def decide_while_idle(observation: Observation, policy: Policy) -> Decision:
     decision = decide_between_generations(observation, policy)
+    if isinstance(decision, End) and decision.stop_reason:
+        decision = retry_last_commit(observation, policy, decision)
     waiting_seconds = observation.idle_seconds - observation.work_seconds
     reason = decision.reason if isinstance(decision, Wait) else None
     # Attempts that all fail may follow each other without a wait.

@@ -147,6 +147,8 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
             reason += " for the redundancy of its commits. Add hosts, or lower --min-hosts"
         if backing_off := [agent for agent in ready if agent.is_backing_off]:
             reason += describe_backoffs(backing_off)
+        if any(agent.has_trained and agent.waiting_for for agent in select_starting(connected)):
+            reason += f" ({describe_startup(connected)})"
         return Wait(reason)
     retry_state = observation.retry_state
     if retry_state and retry_state.agent_ids.issuperset(agent.agent_id for agent in connected):

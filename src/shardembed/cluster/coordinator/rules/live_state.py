@@ -1,7 +1,17 @@
 """When to commit the members' finished steps before anything else."""
 
+from dataclasses import replace
+
 from shardembed.cluster.common.messages import Failure
-from shardembed.cluster.coordinator.decisions import Exclude, Pause, Probe, Start
+from shardembed.cluster.coordinator.decisions import (
+    Decision,
+    End,
+    Exclude,
+    Pause,
+    Probe,
+    Start,
+    Wait,
+)
 from shardembed.cluster.coordinator.observation import (
     GenerationView,
     Observation,
@@ -32,6 +42,23 @@ def resume_live_members(observation: Observation, policy: Policy) -> Start | Pro
     if not agent_ids or not usable_ids.issuperset((*agent_ids, coordinator_id)):
         return None
     return verify_connectivity(observation, agent_ids, [coordinator_id]) or Start(agent_ids, False)
+
+
+def retry_last_commit(observation: Observation, policy: Policy, end: End) -> Decision:
+    """Delay the `end` for a stop or a signal while an outage of `commit.url` blocks its commit."""
+    agent_ids, retry_state = observation.uncommitted_ids, observation.retry_state
+    if not (agent_ids and retry_state):
+        return end
+    leaving_seconds = max(agent.leaving_seconds for agent in observation.agents)
+    if policy.has_shared_storage and leaving_seconds < policy.timeouts.progress_seconds:
+        retry = resume_live_members(replace(observation, live_ids=agent_ids), policy)
+        if retry and retry_state.is_retry_due:
+            return retry
+        if retry:
+            return Wait(f"the last commit: {retry_state.message}")
+    message = f"{end.message} The last steps could not be committed: {retry_state.message}"
+    # Without a summary, `stop` fails. It has promised that commit.
+    return End(end.exit_status, message, "signal" if end.stop_reason == "signal" else None)
 
 
 def interrupt_evaluation(generation: GenerationView) -> Pause | None:
