@@ -13,6 +13,10 @@ resigns if that write has blocked for an eighth of the progress timeout, and doe
 it blocks. The check of its term no longer shares a thread with the watchdog, whose abort writes an
 event.
 
+That was not enough, as the new fault scenario showed. Its event logs are on another disk, so the frozen
+host kept sending heartbeats, and each generation chose it and stalled. Its heartbeats now say that it cannot
+train, and why.
+
 **Test.** `test_coordinator_whose_disk_blocks_is_replaced` in `tests/cluster/test_blocked_progress.py`;
 the scenario `freeze_coordinator_disk`.
 
