@@ -11,5 +11,5 @@ found by reading: a single older host with another job refused each restarting h
 that could not fetch the difference never exited, which blocked every other decision. Now hosts that have not
 trained refuse others only if they are enough to train, and a refused agent always exits.
 
-**Tests.** `test_coordinator_with_another_job_is_refused_before_it_resumes_the_members` and the two after it in
+**Tests.** `test_coordinator_with_another_job_is_refused_before_it_resumes_the_members` and the three after it in
 `tests/cluster/test_member_choice.py`.

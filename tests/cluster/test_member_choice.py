@@ -207,6 +207,13 @@ def test_older_host_with_another_job_does_not_refuse_the_others_one_by_one():
     assert decide_action(observe("abcd", changes, **fields), POLICY).agent_ids == ("a",)
 
 
+def test_host_that_has_only_failed_to_restore_does_not_define_the_job():
+    changes = {"a": {"fingerprint": "other", "has_trained": True}, "b": {"has_head": True}}
+    observation = observe("ab", changes, has_trained=False, retry_state=UNAVAILABLE)
+    decision = decide_action(observation, replace(POLICY, required_host_count=1))
+    assert decision == decisions.Refuse(("a",), "b")
+
+
 def test_refused_agent_exits_although_it_cannot_fetch_the_difference():
     def fail_call(*arguments):
         raise PeerError("no progress")
@@ -264,11 +271,11 @@ def test_undersized_host_is_tried_again_with_more_space_or_later(disk_bytes, now
     exclusions, small = Exclusions(), build_heartbeat("e", disk_bytes=2**20)
     exclusions.record_shortage(UndersizedHostsError([small], "disk"), 0)
     observation = observe("abcde", generation=GenerationView(tuple("abcd")))
-    agents = exclusions.mark_agents(observation.agents, [small], 4, 1)
+    agents = exclusions.mark_agents(observation.agents, [small], POLICY, 1)
     assert decide_action(replace(observation, agents=agents), POLICY) == decisions.Continue()
     assert "1.0 MiB of space on the disk" in agents[-1].exclusion_reason
     later = [build_heartbeat("e", disk_bytes=disk_bytes)]
-    assert exclusions.mark_agents(observation.agents, later, 4, now) == observation.agents
+    assert exclusions.mark_agents(observation.agents, later, POLICY, now) == observation.agents
 
 
 @pytest.mark.parametrize(
@@ -288,6 +295,18 @@ def test_storage_error_excludes_a_host_only_while_another_has_none(
         for name, check in (("a", own_check), ("b", other_check))
     ]
     assert list(find_storage_errors(heartbeats, 8)) == ["a"] * is_excluded
+
+
+@pytest.mark.parametrize("names", ["abc", "abcd"])
+def test_storage_error_excludes_no_host_that_the_job_needs(names):
+    heartbeats = [
+        build_heartbeat(
+            name, fingerprint="job", storage_checks={"--output": StorageCheck(error, 9)}
+        )
+        for name, error in itertools.zip_longest(names, ["503"], fillvalue="")
+    ]
+    agents = Exclusions().mark_agents(observe(names).agents, heartbeats, POLICY, 0)
+    assert [agent.name for agent in agents if agent.is_backing_off] == ["a"] * (len(names) > 3)
 
 
 def test_storage_that_never_replies_fails_its_check():

@@ -15,7 +15,7 @@ from tests.fault_injection.disks import enter_private_mount_namespace
 from tests.fault_injection.handler import FEATURES_VARIABLE
 from tests.fault_injection.injected_bugs import INJECTED_BUG_VARIABLE
 from tests.fault_injection.injector import REDUNDANT_HOST_COUNT
-from tests.fault_injection.location_scenarios import LocationScenarios
+from tests.fault_injection.member_scenarios import MemberScenarios
 from tests.fault_injection.record import Violation, check_record
 from tests.fault_injection.scenarios import SCENARIO_WEIGHTS
 from tests.fault_injection.testbed import ViolationError, create_testbed
@@ -134,7 +134,7 @@ def run_job(settings):
     }
     violations, export_digest = [], None
     with create_testbed(directory, settings.host_count, arguments, environment) as testbed:
-        scenarios = LocationScenarios(testbed, random.Random(settings.seed))
+        scenarios = MemberScenarios(testbed, random.Random(settings.seed))
         try:
             testbed.start_agents(testbed.hosts)
             testbed.wait_for_members(testbed.hosts)

@@ -155,6 +155,7 @@ class HeartbeatClient:
             worker_count=host.settings.worker_count,
             sequence=next(self._sequences),
             has_head=self._has_head,
+            has_commit=self._membership.has_head,
             location=self.location_watcher.view,
             fingerprint=prepared.fingerprint if prepared else None,
             description=prepared.description if prepared else None,

@@ -48,6 +48,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     sequence: int = 0
     # Whether the state directory had a commit when the agent started.
     has_head: bool = False
+    has_commit: bool = False  # The same, or whether it has confirmed one since.
     location: LocationView | None = None  # Of `commit.url`.
     # None while the host cannot train: its workers are starting, or its last generation is stuck.
     fingerprint: str | None = None

@@ -145,7 +145,7 @@ class AgentRegistry:
                 needs_release=heartbeat.needs_release,
                 is_disk_expendable=heartbeat.is_disk_expendable,
                 has_trained=heartbeat.generation is not None,
-                has_head=heartbeat.has_head,
+                has_head=heartbeat.has_commit,
                 exclusion_reason=self.link_errors.get(member.agent_id, ""),
                 is_commit_member=member.disk_id in commit_indices,
                 commit_index=commit_indices.get(member.disk_id),

@@ -268,9 +268,7 @@ class Coordinator:
     ) -> Observation:
         state = self._state
         assert state.snapshot
-        agents = state.exclusions.mark_agents(
-            observation.agents, connected, policy.timeouts.host_seconds, self.tick_time
-        )
+        agents = state.exclusions.mark_agents(observation.agents, connected, policy, self.tick_time)
         may_yield = self._membership.yielded_head != state.snapshot.state.head
         observation = dataclasses.replace(observation, agents=agents, may_yield=may_yield)
         self._log_exclusions(agents)

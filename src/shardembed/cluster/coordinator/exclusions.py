@@ -11,7 +11,7 @@ from shardembed.cluster.coordinator.capacity import (
     describe_shortage,
     get_capacity,
 )
-from shardembed.cluster.coordinator.observation import AgentView
+from shardembed.cluster.coordinator.observation import AgentView, Policy
 from shardembed.planner.feasibility import Resource
 
 # A host's share of the tables shrinks when other hosts join.
@@ -64,10 +64,14 @@ class Exclusions:
         self,
         agents: Iterable[AgentView],
         connected: Sequence[Heartbeat],
-        host_seconds: float,
+        policy: Policy,
         now: float,
     ) -> tuple[AgentView, ...]:
-        errors = find_storage_errors(connected, STORAGE_ERROR_TIMEOUT_COUNT * host_seconds)
+        min_seconds = STORAGE_ERROR_TIMEOUT_COUNT * policy.timeouts.host_seconds
+        errors = find_storage_errors(connected, min_seconds)
+        ready_count = sum(bool(beat.fingerprint and not beat.is_leaving) for beat in connected)
+        if ready_count - len(errors) < policy.required_host_count:
+            errors = {}  # The job may not need that storage yet, and names it if it does.
         reasons = {
             beat.member.agent_id: describe_shortage(shortage.heartbeat, shortage.resource)
             for beat in connected

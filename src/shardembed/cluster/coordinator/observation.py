@@ -46,7 +46,7 @@ class AgentView:
     needs_release: bool = True
     is_disk_expendable: bool = False
     has_trained: bool = False
-    has_head: bool = False  # When the agent started.
+    has_head: bool = False  # On its disk.
     # Whether its disk is that of a member of the latest commit.
     is_commit_member: bool = False
     commit_index: int | None = None  # Its host index in that commit.

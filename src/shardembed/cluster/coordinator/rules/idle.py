@@ -23,6 +23,7 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.rules.leaving import decide_hand_over
 from shardembed.cluster.coordinator.rules.live_state import resume_live_members
 from shardembed.cluster.coordinator.rules.members import (
+    defines_job,
     find_refusal,
     select_members,
     verify_connectivity,
@@ -68,10 +69,13 @@ def find_restart_delay(
     return None
 
 
-def confirm_refusal(refusal: Refuse, ready: Sequence[AgentView], policy: Policy) -> Refuse | Wait:
+def confirm_refusal(
+    observation: Observation, policy: Policy, ready: Sequence[AgentView], refusal: Refuse
+) -> Refuse | Wait:
     """Hosts that are too few to train would refuse each of the others as it arrives."""
     accepted = [agent for agent in ready if agent.agent_id not in refusal.agent_ids]
-    if len(accepted) >= policy.required_host_count or any(a.has_trained for a in accepted):
+    is_defined = any(defines_job(agent, observation) for agent in accepted)
+    if is_defined or len(accepted) >= policy.required_host_count:
         return refusal
     refused = [agent for agent in ready if agent.agent_id in refusal.agent_ids]
     return Wait(
@@ -131,8 +135,8 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
         )
     if observation.coordinator_id not in {agent.agent_id for agent in ready}:
         return Wait("the coordinator's own heartbeat")
-    if refusal := find_refusal(ready):
-        return confirm_refusal(refusal, ready, policy)
+    if refusal := find_refusal(observation, ready):
+        return confirm_refusal(observation, policy, ready, refusal)
     if is_restart_awaited(observation, policy, connected):
         return Wait("the restart of a host that has a local snapshot")
     returned = select_returned(observation, policy, connected)

@@ -21,12 +21,26 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.straggler_policy import count_useful_hosts
 
 
-def find_refusal(ready: Sequence[AgentView]) -> Refuse | None:
+def defines_job(agent: AgentView, observation: Observation) -> bool:
+    """An agent that has only failed to restore the commit was never compared with it."""
+    is_blocked = observation.retry_state and observation.retry_state.exit_status
+    return agent.has_trained and (agent.has_head or not is_blocked)
+
+
+def find_refusal(observation: Observation, ready: Sequence[AgentView]) -> Refuse | None:
     """Hosts that have trained define the job, and otherwise the largest and oldest group does."""
     counts = Counter(agent.fingerprint for agent in ready)
     if len(counts) <= 1:
         return None
-    reference = max(ready, key=lambda a: (a.has_trained, counts[a.fingerprint], a.age_seconds))
+    reference = max(
+        ready,
+        key=lambda a: (
+            defines_job(a, observation),
+            counts[a.fingerprint],
+            a.has_head,
+            a.age_seconds,
+        ),
+    )
     refused = tuple(a.agent_id for a in ready if a.fingerprint != reference.fingerprint)
     return Refuse(refused, reference.agent_id)
 

@@ -42,7 +42,7 @@ def decide_during_generation(
         return Continue()
     connected = select_connected(observation, policy)
     ready = select_ready(connected)
-    if refusal := find_refusal(ready):
+    if refusal := find_refusal(observation, ready):
         return refusal
     if departure := handle_leaving_hosts(observation, generation, policy):
         return departure
