@@ -254,6 +254,9 @@ class Coordinator:
         monitor, snapshot = self._state.last_monitor, self._state.snapshot
         heads = [monitor.state.reported_head if monitor else None]
         heads.append(snapshot.state.reported_head if snapshot else None)
+        checkpointer = self._host.checkpointer  # The store may have been emptied.
+        if (head := checkpointer.confirmed_head) and head.step <= checkpointer.logged_step:
+            heads.append(head)
         return select_latest_head(heads)
 
     def _is_store_unreadable(self, policy: Policy) -> bool:
