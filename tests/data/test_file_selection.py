@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from shardembed.cluster.common.resume import migrate_baseline
 from shardembed.config.loader import load_job
 from shardembed.data.dense_vectors import expand_dense_vectors
 from shardembed.data.description import get_entry_key
@@ -19,6 +20,7 @@ from shardembed.data.listing import (
     list_dataset,
 )
 from shardembed.errors import InvalidInputError
+from shardembed.export.baseline import Baseline
 from tests.support.numbered_input import create_item_job, encode_items, write_files
 from tests.support.samples import read_split
 
@@ -77,6 +79,28 @@ def test_broken_link_that_no_pattern_matches_is_ignored(tmp_path):
     assert read_items(tmp_path, "logs/*/*.parquet") == [1, 2, 3]
 
 
+@pytest.mark.parametrize("name", ["job.log", "job.log.1", "notes.txt"])
+def test_broken_link_to_a_log_is_not_taken_for_a_directory(tmp_path, name):
+    (tmp_path / "logs/day_1" / name).symlink_to("absent")
+    assert read_items(tmp_path, "logs/**/*.parquet") == [1, 2, 3]
+
+
+@pytest.mark.parametrize("name", ["day_4", "2024.03.01", "example.com", "source=app.log"])
+def test_broken_link_that_can_be_a_directory_is_refused(tmp_path, name):
+    (tmp_path / "logs" / name).symlink_to("absent")
+    with pytest.raises(InvalidInputError, match=f"{name} is a symbolic link"):
+        read_items(tmp_path, "logs/**/*.parquet")
+
+
+def test_file_name_that_is_not_utf8_is_refused_only_if_it_matches(tmp_path):
+    (path := tmp_path / "logs" / os.fsdecode(b"caf\xe9.parquet")).write_bytes(encode_items([4]))
+    with pytest.raises(InvalidInputError, match=r"caf.*is not valid UTF-8"):
+        read_items(tmp_path, "logs")
+    (tmp_path / "logs/day_4").mkdir()
+    (tmp_path / "logs/day_4/a.parquet").symlink_to(path)
+    assert read_items(tmp_path, "logs/*/*.parquet") == [1, 2, 3, 4]
+
+
 def test_pipe_is_refused(tmp_path):
     os.mkfifo(tmp_path / "logs/day_4.parquet")
     with pytest.raises(InvalidInputError, match=r"day_4\.parquet is a pipe"):
@@ -124,6 +148,25 @@ def test_text_samples_with_the_name_of_a_sidecar_are_refused_among_parquet_files
         read_items(tmp_path, "logs")
 
 
+@pytest.mark.parametrize(
+    "content", [b"item\tbigint\nlabel\tbigint\n", b"item,int\nday,date\nlabel,int", b"item\nlabel"]
+)
+def test_schema_with_one_column_per_line_is_skipped(tmp_path, content):
+    write_files(tmp_path, {"logs/schema.txt": content})
+    assert read_items(tmp_path, "logs") == [1, 2, 3]
+
+
+def test_rows_without_labels_are_no_sidecar(tmp_path):
+    write_files(tmp_path, {"text/requests.md": b"item,note\n7,gift\n"})
+    (entry,) = find_entries(create_item_job(tmp_path, "text"), [str(tmp_path / "text")])
+    assert entry.name == "text/requests.md"
+
+
+def test_sidecar_with_numbers_that_are_no_labels_is_skipped(tmp_path):
+    write_files(tmp_path, {"text/a.csv": b"1,7\n", "text/a.metadata": b"1024,8192\n"})
+    assert read_items(tmp_path, "text", column_names=["label", "item"]) == [7]
+
+
 def test_transactional_hive_table_is_refused(tmp_path):
     names = ["base_0000002_v0000031", "delta_0000001_0000001_0000", "delta_0000003_0000003"]
     write_files(tmp_path, {f"t/{name}/000000_0": encode_items([1]) for name in names})
@@ -159,6 +202,18 @@ def test_fingerprint_of_an_earlier_release_is_recognized(tmp_path):
     assert has_fingerprint(list_dataset(job, "train"), fingerprint)
     write_files(tmp_path, {"text/b.csv": b"label,item\n1,3\n"})
     assert not has_fingerprint(list_dataset(job, "train"), fingerprint)
+
+
+def test_baseline_of_an_earlier_release_survives_a_renamed_directory(tmp_path):
+    write_files(tmp_path, {"new/a.csv": b"label,item\n1,1\n", "new/b.csv": b"label,item\n1,2\n"})
+    stored_job, job = (create_item_job(tmp_path, name) for name in ("text", "new"))
+    baseline = Baseline(None, "55db64a3735a7fb1b12ded3b243af69b")  # Of 0.4.0.
+    listing = list_dataset(job, "train")
+    migrated = migrate_baseline(baseline, stored_job, listing)
+    migrated.check_listing(job, listing.fingerprint)
+    assert migrate_baseline(migrated, job, listing) == migrated
+    write_files(tmp_path, {"new/b.csv": b"label,item\n1,3\n"})
+    assert migrate_baseline(baseline, stored_job, list_dataset(job, "train")) == baseline
 
 
 def test_files_in_other_directories_have_other_cache_keys(tmp_path):

@@ -110,3 +110,9 @@ def test_results_do_not_depend_on_block_boundaries(tmp_path, monkeypatch, block_
     job = create_job(tmp_path, "item,label\n" + "1,1\n" * 5 + "\ufeff2,1\n")
     with pytest.raises(InvalidInputError, match=r"row 5 .*is not an integer"):
         read_split(job)
+
+
+@pytest.mark.parametrize("text", ["2024-03-01", "+1-555-0100", "1.2.3", "3-4", "e4", "5e", "18+"])
+def test_quoted_lines_with_digits_but_no_number_are_one_value(tmp_path, text):
+    content = f'label,item,review\n1,0,fine\n1,1,"Arrived on time, {text}\nThanks, Bob"\n'
+    assert read_split(create_job(tmp_path, content)).ids.tolist() == [0, 1]

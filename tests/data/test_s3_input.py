@@ -167,3 +167,20 @@ def test_failed_small_read_of_a_commit_or_an_export_is_classified(server, status
         with pytest.raises(OSError, match=code) as error:
             read()
         assert is_outage(error.value) == (status == 503)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("AWS_PROFILE", ""),
+        ("AWS_PROFILE", "absent"),
+        ("AWS_MAX_ATTEMPTS", ""),
+        ("AWS_CONFIG_FILE", "config"),
+    ],
+)
+def test_unusable_aws_setting_is_ignored(server, tmp_path, monkeypatch, name, value):
+    (tmp_path / "config").write_text("[default]\nregion = us-east-1\nregion = us-east-1\n")
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv(name, value)
+    server.objects["logs/a.parquet"] = encode_items([7])
+    assert read_items(tmp_path, "s3://bucket/logs") == [7]

@@ -1,6 +1,7 @@
 import csv
 import io
 import json
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -126,3 +127,33 @@ def test_unused_column_of_a_data_frame_is_not_converted(tmp_path):
     model, samples = load_model(tmp_path / "model"), pq.read_table(tmp_path / "eval")[:2]
     columns = samples.to_pydict() | {"note": [7, "gift"]}
     assert model.predict(DataFrame()).tolist() == model.predict(samples).tolist()
+
+
+def test_kept_numbers_of_differing_kinds_keep_their_text(tmp_path):
+    write_sharded_export(tmp_path / "model", create_job(tmp_path))
+    # The values in two files, and their expected text.
+    cases = {
+        "whole_float": ([20240301000123], [20240302000456.0], "20240301000123 20240302000456"),
+        "float_first": ([20240302000456.0], [7], "20240302000456 7"),
+        "fraction": ([7], [0.5], "7 0.5"),
+        "null_float": ([2**60 + 1], pa.array([None], "float64"), f"{2**60 + 1} "),
+        "unsigned": (pa.array([2**63 + 1], "uint64"), [7], f"{2**63 + 1} 7"),
+        "negative": (pa.array([2**63 + 1], "uint64"), [-7], f"{2**63 + 1} -7"),
+        "large": ([2**60 + 1], [0.5], f"{2**60 + 1} 0.5"),
+        "whole_decimal": ([2**60 + 1], [Decimal(7)], f"{2**60 + 1} 7"),
+        "decimal": ([2**60 + 1], [Decimal("0.25")], f"{2**60 + 1}.00 0.25"),
+        "finer_float": ([Decimal("0.5")], [0.125], "0.5 0.125"),
+        "narrow_float": (pa.array([0.1], "float32"), [0.123456789], "0.1 0.123456789"),
+        "text": (["007"], [20240302000456.0], "007 20240302000456"),
+    }
+    for index in range(2):
+        samples = pq.read_table(tmp_path / "eval")[:1]
+        for name, case in cases.items():
+            samples = samples.append_column(name, pa.array(case[index]))
+        pq.write_table(samples, tmp_path / f"requests-{index}.parquet")
+    options = [f"--keep={name}" for name in cases]
+    result = run_command("predict", tmp_path / "model", tmp_path / "requests-*.parquet", *options)
+    rows = list(csv.DictReader(io.StringIO(result.stdout)))
+    assert {name: " ".join(row[name] for row in rows) for name in cases} == {
+        name: case[2] for name, case in cases.items()
+    }

@@ -2,6 +2,7 @@
 
 import csv
 import datetime
+import enum
 import itertools
 import uuid
 from decimal import Decimal
@@ -38,6 +39,7 @@ VALUES = [
     (-0.0, 0),
     (True, 1),
     ("red", "red"),
+    (enum.Enum("Device", {"IOS": "ios"}, type=str).IOS, "ios"),
 ]
 
 
@@ -85,6 +87,21 @@ def test_row_does_not_depend_on_the_other_values(first):
         structs = [{"item": values[0]}, None, {}, {"item": values[1]}]
         assert decode_bags(struct_job, {"user": structs}) == [bags[0], [], [], bags[1]]
         assert decode_row_ids(job, job.tables[0], values, True)[0].tolist() == rows
+
+
+@pytest.mark.parametrize("missing", [float("nan"), np.float64("nan"), np.float32("nan")])
+@pytest.mark.parametrize("value", [b"None", b" a", b"\xff\x01", 2**60 + 1, DATE, "red", [b"true"]])
+def test_nan_is_a_null_beside_any_value(value, missing):
+    job, struct_job = create_job(), create_job(name="user.item")
+    expected = decode_bags(job, pa.table({"item": [value, None]}))
+    column = np.fromiter([value, missing], object)
+    assert decode_bags(job, DataFrame({"item": column})) == expected
+    assert decode_bags(struct_job, {"user": [{"item": value}, missing]}) == expected
+
+
+def test_all_types_of_bytes_are_binary_together():
+    job, values = create_job(), [b"None", np.bytes_(b"None"), bytearray(b"None")]
+    assert decode_bags(job, {"item": values}) == [[compute_row("None")]] * 3
 
 
 def test_unused_column_of_a_data_frame_is_not_converted():

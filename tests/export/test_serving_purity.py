@@ -54,6 +54,33 @@ def test_mixing_is_refused_with_consecutive_micro_batches(tmp_path):
         write_serving_export(tmp_path / "model", tmp_path / "serving")
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "hidden = hidden + torch.where(dense == 0, dense.mean(0), dense)[:, :1]",
+        "hidden = hidden + torch.where(dense < 0, dense.mean(0), dense)[:, :1]",
+        "hidden = torch.where(mask.any(1, keepdim=True), hidden, hidden.mean(0))",
+    ],
+)
+def test_imputation_from_the_batch_is_refused(tmp_path, statement):
+    train_model(tmp_path, statement, 4)
+    with pytest.raises(InvalidJobError, match="other samples"):
+        write_serving_export(tmp_path / "model", tmp_path / "serving")
+
+
+@pytest.mark.parametrize(
+    ("is_hashed", "separator", "version"), [(True, None, 3), (False, ",", 3), (False, None, 2)]
+)
+def test_newer_id_rules_have_a_format_that_earlier_loaders_refuse(
+    tmp_path, is_hashed, separator, version
+):
+    table = {"name": "item", "num_embeddings": 97, "embedding_dim": 4, "hash": is_hashed}
+    job = create_job(tmp_path, tables=[table], data={"list_separator": separator})
+    write_sharded_export(tmp_path / "model", job)
+    write_serving_export(tmp_path / "model", tmp_path / "serving")
+    assert ServingModel(tmp_path / "serving").index["format"] == f"shardembed-serving-{version}"
+
+
 @pytest.mark.parametrize("max_length", [None, 4])
 def test_dependence_on_the_padded_length_needs_max_length(tmp_path, max_length):
     samples = train_model(tmp_path, "hidden = hidden + history.mean(1)", max_length)

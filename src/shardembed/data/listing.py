@@ -13,7 +13,13 @@ from shardembed.config.job import Job
 from shardembed.config.progress import FileOrder
 from shardembed.data.description import FileDescriber, FileEntry, get_file_version
 from shardembed.data.files import InputFile
-from shardembed.data.patterns import find_files, get_sort_key, join_url, split_pattern
+from shardembed.data.patterns import (
+    WILDCARD_PATTERN,
+    find_files,
+    get_sort_key,
+    join_url,
+    split_pattern,
+)
 from shardembed.errors import InvalidInputError
 
 Split = Literal["train", "eval"]
@@ -108,6 +114,19 @@ def has_fingerprint(listing: Listing, fingerprint: str) -> bool:
     """Releases before 0.4.1 stored fingerprints that cover the complete names."""
     earlier_fingerprint = hash_files(listing.files, listing.row_start, listing.row_stop)
     return fingerprint in (listing.fingerprint, earlier_fingerprint)
+
+
+def restore_names(listing: Listing, stored_job: Job) -> Listing:
+    """Begin each name with that of the directory or file that `stored_job` names, if it has one."""
+    patterns = dict(enumerate(get_patterns(stored_job, listing.source_key)))
+    files = []
+    for file in listing.files:
+        pattern = patterns.get(file.pattern_index, "/*")
+        root = split_pattern(pattern, stored_job.base_directory)[1]
+        _, separator, rest = file.name.partition("/")
+        name = file.name if WILDCARD_PATTERN.search(root) else root + separator + rest
+        files.append(replace(file, name=name))
+    return replace(listing, files=tuple(files))
 
 
 def hash_files(files: Sequence[InputFile], row_start: int, row_stop: int) -> str:

@@ -19,8 +19,12 @@ from shardembed.errors import InvalidInputError
 
 WILDCARD_PATTERN = re.compile(r"[*?[]")
 NUMBER_PATTERN = re.compile(r"0*([0-9]+)")
+# Python decodes the bytes of a file name that are not UTF-8 to these code points.
+SURROGATE_PATTERN = re.compile(r"[\udc80-\udcff]")
 # Writers such as Spark leave markers and checksums under these names: _SUCCESS, .part-0.crc.
 HIDDEN_PREFIXES = (".", "_")
+# Any other broken link may be a directory of input files, even `site=example.com` or `clicks.db`.
+NON_DIRECTORY_PATTERN = re.compile(r"[^=]*\.(err|json|lock|log|out|pid|sock|txt)([.-][\d-]+)?")
 
 
 class FoundFile(NamedTuple):
@@ -85,6 +89,12 @@ def find_files(job: Job, pattern: str, on_progress: Callable[[], None]) -> list[
     return sorted(files, key=lambda file: get_sort_key(file.name))
 
 
+def can_be_directory(entry: DirectoryEntry) -> bool:
+    if entry.kind == "broken_link":
+        return not NON_DIRECTORY_PATTERN.fullmatch(entry.name)
+    return entry.kind != "file"
+
+
 class PatternMatcher:
     """Finds files below the path or URL `directory`."""
 
@@ -101,7 +111,12 @@ class PatternMatcher:
         self.ancestors: list[tuple[str, list[str]]] = []
 
     def get_name(self, entry: DirectoryEntry) -> str:
-        return entry.path[len(self.root) + 1 :]
+        name = entry.path[len(self.root) + 1 :]
+        if SURROGATE_PATTERN.search(name):
+            raise InvalidInputError(
+                f"The file name {name!r} in {self.directory} is not valid UTF-8. Rename it."
+            )
+        return name
 
     def get_url(self, entry: DirectoryEntry) -> str:
         return join_url(self.directory, self.get_name(entry))
@@ -137,7 +152,7 @@ class PatternMatcher:
                 if not entry.name:  # In an S3 key, as in a local path, `a//b` is in `a`.
                     yield from self.match_components(entry.path, [component, *rest])
                 elif (
-                    (entry.kind != "file" or not rest)
+                    (not rest or can_be_directory(entry))
                     and (entry.name == component or fnmatch.fnmatchcase(entry.name, component))
                     and not self.is_skipped(entry, component)
                 ):

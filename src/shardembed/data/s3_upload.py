@@ -16,7 +16,6 @@ from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
-import boto3
 import botocore.config
 import botocore.exceptions
 from pyarrow import fs
@@ -26,6 +25,7 @@ from shardembed.data.filesystem import (
     S3_REQUEST_TIMEOUT_SECONDS,
     get_s3_endpoint,
 )
+from shardembed.data.s3_session import create_session
 from shardembed.outages import OUTAGE_HTTP_STATUSES, is_outage
 
 MIN_PART_BYTES = 10 * 2**20
@@ -54,7 +54,7 @@ def create_client(region: str, aws_environment: frozenset[tuple[str, str]], is_b
         request_checksum_calculation="when_required",
     )
     try:
-        return boto3.Session().client("s3", region, endpoint_url=get_s3_endpoint(), config=config)
+        return create_session().client("s3", region, endpoint_url=get_s3_endpoint(), config=config)
     except ValueError as error:  # The endpoint is not a valid URL.
         raise OSError(str(error)) from error
 

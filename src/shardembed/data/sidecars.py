@@ -45,13 +45,22 @@ def has_samples(job: Job, lines: list[str], delimiter: str) -> bool:
     )
     with contextlib.suppress(csv.Error):
         names = [name.strip() for name in list(data.column_names) or next(records, [])]
-        used_names = job.get_column_names()
-        if {*used_names, *map(get_vector_name, used_names)}.isdisjoint(names):
+        column_names = job.get_column_names()
+        used_names = {*column_names, *map(get_vector_name, column_names)}
+        if used_names.isdisjoint(names):
             return False
-        indices = [index for index, name in enumerate(names) if name in data.label_names]
-        return any(
-            len(record) == len(names)
-            and all(LABEL_PATTERN.fullmatch(record[index].strip()) for index in indices)
-            for record in records
-        )
+        rows = [record for record in records if len(record) == len(names)]
+        if indices := [index for index, name in enumerate(names) if name in data.label_names]:
+            return any(all(is_label(job, row[index].strip()) for index in indices) for row in rows)
+        # Input to score has no label. A schema has the name of one column in each line.
+        other_names = used_names - {names[0]}
+        return bool(rows) and other_names.isdisjoint(row[0].strip() for row in rows)
     return False
+
+
+def is_label(job: Job, text: str) -> bool:
+    """Without a header as evidence of samples, the label must also be in the job's range."""
+    if not LABEL_PATTERN.fullmatch(text):
+        return False
+    checks_range = job.data.column_names and job.model.loss is None and not text.isalpha()
+    return not checks_range or 0 <= float(text) <= 1

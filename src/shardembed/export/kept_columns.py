@@ -3,10 +3,21 @@
 from collections.abc import Sequence
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from shardembed.errors import InvalidInputError
 
 CAST_ERRORS = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError)
+NUMBER_KINDS = (
+    pa.types.is_signed_integer,
+    pa.types.is_unsigned_integer,
+    pa.types.is_floating,
+    pa.types.is_decimal,
+)
+MAX_DECIMAL_PRECISION = 38
+
+# The possible types of each column, in order of preference.
+CandidateTypes = dict[str, list[pa.DataType]]
 
 
 def find_common_type(types: Sequence[pa.DataType]) -> pa.DataType:
@@ -21,18 +32,73 @@ def find_common_type(types: Sequence[pa.DataType]) -> pa.DataType:
         return pa.string()
 
 
-def find_common_schema(schemas: Sequence[pa.Schema]) -> pa.Schema:
+def get_leaf_type(data_type: pa.DataType) -> pa.DataType:
+    while hasattr(data_type, "value_type"):  # A list or a dictionary.
+        data_type = data_type.value_type
+    return data_type
+
+
+def list_column_types(types: Sequence[pa.DataType]) -> list[pa.DataType]:
+    """Between kinds of numbers the values decide, since pandas stores nullable IDs as floats."""
+    common_type = find_common_type(types)
+    leaves = [leaf for leaf in map(get_leaf_type, types) if not pa.types.is_null(leaf)]
+    kinds = {next(filter(lambda is_kind: is_kind(leaf), NUMBER_KINDS), None) for leaf in leaves}
+    if None in kinds or len(kinds) < 2:
+        return [common_type]
+    exact_types = [each for each in types if not pa.types.is_floating(get_leaf_type(each))]
+    scales = [leaf.scale for leaf in leaves if pa.types.is_decimal(leaf)]
+    decimal_types = [pa.decimal128(MAX_DECIMAL_PRECISION, max(scales))] if scales else []
+    return [*exact_types, pa.int64(), pa.uint64(), *decimal_types, common_type, pa.string()]
+
+
+def list_candidate_types(schemas: Sequence[pa.Schema]) -> CandidateTypes:
     """All of `schemas` have the same names."""
-    return pa.schema(
-        (name, find_common_type([schema.field(name).type for schema in schemas]))
+    return {
+        name: list_column_types([schema.field(name).type for schema in schemas])
         for name in schemas[0].names
-    )
+    }
+
+
+def is_cast_exact(column: pa.ChunkedArray, data_type: pa.DataType) -> bool:
+    """Arrow refuses a cast that rounds an integer, but not one between floats and decimals."""
+    leaves = get_leaf_type(column.type), get_leaf_type(data_type)
+    try:
+        result = column.cast(data_type)
+        if not any(map(pa.types.is_decimal, leaves)) or not any(map(pa.types.is_floating, leaves)):
+            return True
+        return bool(result.cast(column.type).equals(column))
+    except CAST_ERRORS:
+        return False
+
+
+def select_exact_types(table: pa.Table, candidates: CandidateTypes) -> CandidateTypes:
+    """Return the candidates that hold the values of `table`, and the last of each column."""
+    return {
+        name: [*(each for each in types[:-1] if is_cast_exact(table[name], each)), types[-1]]
+        for name, types in candidates.items()
+    }
+
+
+def format_floats(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Return the shortest text of each fraction, and all digits of each whole number."""
+    values = column.cast(pa.float64())
+    is_whole = pc.and_(pc.equal(pc.floor(values), values), pc.less(pc.abs(values), 2.0**63))
+    integers = pc.if_else(is_whole, values, 0.0).cast(pa.int64())
+    return pc.if_else(is_whole, integers.cast(pa.string()), column.cast(pa.string()))
+
+
+def cast_column(column: pa.ChunkedArray, data_type: pa.DataType) -> pa.ChunkedArray:
+    # A direct cast gives 0.10000000149011612 for the float32 0.1, and 2e+13 as the text of an ID.
+    is_formatted = data_type != column.type and data_type in (pa.float64(), pa.string())
+    if is_formatted and pa.types.is_floating(column.type):
+        column = format_floats(column)
+    return column.cast(data_type)
 
 
 def cast_columns(table: pa.Table, schema: pa.Schema) -> pa.Table:
-    """Arrow refuses a cast that would round an integer."""
     try:
-        return table.cast(schema)
+        columns = [cast_column(table[field.name], field.type) for field in schema]
+        return pa.table(columns, schema=schema)
     except CAST_ERRORS as error:
         raise InvalidInputError(
             f"the columns {schema.names} of --keep have no type that holds the values of all "

@@ -37,6 +37,8 @@ PLAIN_TYPES: dict[frozenset[type], pa.DataType] = {
 # As `iterate_value_types` yields them.
 INTEGER_TYPES = {int, *(np.dtype(code).str for code in np.typecodes["AllInteger"])}
 FLOAT_TYPES = {float, *(np.dtype(code).str for code in np.typecodes["Float"])}
+# Arrow converts a subclass like its base class. A datetime is also a date, so it comes first.
+BASE_TYPES = (str, bytes, dict, datetime.datetime, datetime.date, decimal.Decimal)
 
 Splitter = Callable[[pa.Array], pa.Array]
 
@@ -134,7 +136,8 @@ def convert_values(values: Any, split: Splitter | None) -> pa.Array | pa.Chunked
     plain_type = find_plain_type(values)
     value_types = set[Any]()
     if plain_type is None and has_python_objects(values):
-        values = values if hasattr(values, "dtype") else list(values)
+        if str(getattr(values, "dtype", "")) != "category":
+            values = [None if is_missing(value) else value for value in values]
         value_types = set(iterate_value_types(values))
     if value_types == {dict}:
         return convert_structs(list(values), split)
@@ -144,7 +147,7 @@ def convert_values(values: Any, split: Splitter | None) -> pa.Array | pa.Chunked
     # Arrow gives all decimals one scale, which is part of the text of an ID.
     if plain_type is not None or (len(value_types) < 2 and decimal.Decimal not in value_types):
         with contextlib.suppress(*CONVERSION_ERRORS):
-            return pa.array(values, plain_type)
+            return pa.array(values, plain_type, from_pandas=True if value_types else None)
     cells = [np.asarray(cell) if hasattr(cell, "__dlpack__") else cell for cell in values]
     cells = [cell[()] if isinstance(cell, np.ndarray) else cell for cell in cells]
     if not any(isinstance(cell, LIST_TYPES) for cell in cells):
@@ -176,16 +179,22 @@ def has_python_objects(values: Any) -> bool:
 def iterate_value_types(values: Iterable[Any]) -> Iterator[Any]:
     """Yield the type of each value that is not missing, at any depth of lists."""
     for value in values:
+        if is_missing(value):
+            continue
         if isinstance(value, np.ndarray | np.generic) and value.dtype.kind != "O":
-            yield value.dtype.kind if value.dtype.kind in "SU" else value.dtype.str
+            yield {"S": bytes, "U": str}.get(value.dtype.kind, value.dtype.str)
         elif isinstance(value, (*LIST_TYPES, set)):
             yield from iterate_value_types(value)
-        elif not is_missing(value):
-            yield dict if isinstance(value, dict) else type(value)
+        elif isinstance(value, bytearray | memoryview):
+            yield bytes
+        else:
+            yield next((base for base in BASE_TYPES if isinstance(value, base)), type(value))
 
 
 def is_missing(value: Any) -> bool:
-    """pandas, which is no dependency, has its own types for missing values."""
+    """pandas, which is no dependency, has its own types for missing values, and also uses NaN."""
+    if isinstance(value, float | np.floating):
+        return math.isnan(value)
     return value is None or type(value).__name__ in ("NAType", "NaTType")
 
 
@@ -212,8 +221,7 @@ def format_list(cell: Any, split: Splitter | None) -> list[str | None] | None:
 def format_scalar(value: Any) -> str | None:
     if isinstance(value, np.datetime64) and (np.isnat(value) or value.dtype == "datetime64[D]"):
         value = value.item()
-    is_fractional = isinstance(value, float | np.floating | decimal.Decimal)
-    if is_missing(value) or (is_fractional and math.isnan(value)):
+    if is_missing(value) or (isinstance(value, decimal.Decimal) and value.is_nan()):
         return None
     # As text, a narrow float that may be a rounded ID would be accepted.
     is_exact = isinstance(value, np.floating) and abs(np.spacing(value)) <= 1
@@ -225,8 +233,10 @@ def format_scalar(value: Any) -> str | None:
         return str(int(value))
     if isinstance(value, bytes):
         return value.decode()
+    if isinstance(value, str):
+        return str.__str__(value)  # `str` returns the name of a member of an Enum.
     is_date = type(value) is datetime.date
-    if is_date or isinstance(value, str | decimal.Decimal | uuid.UUID):
+    if is_date or isinstance(value, decimal.Decimal | uuid.UUID):
         return str(value)
     raise TypeError(
         f"{columns.format_value(value)} of type {type(value).__name__} cannot be converted "

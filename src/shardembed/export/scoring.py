@@ -31,7 +31,12 @@ from shardembed.data.listing import Listing, get_patterns, list_dataset, list_fi
 from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex
-from shardembed.export.kept_columns import cast_columns, find_common_schema
+from shardembed.export.kept_columns import (
+    CandidateTypes,
+    cast_columns,
+    list_candidate_types,
+    select_exact_types,
+)
 from shardembed.export.model import ExportedModel, open_export
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.grouped_auc import GroupedScores
@@ -107,6 +112,11 @@ class Scorer:
         rows = next(iter(self._reader.read_raw_rows(file, 0, 1)))
         return select_columns(rows, self._kept_names).schema
 
+    def filter_kept_types(self, candidates: CandidateTypes, task: ScoringTask) -> CandidateTypes:
+        for rows in self._reader.read_raw_rows(*task):
+            candidates = select_exact_types(select_columns(rows, self._kept_names), candidates)
+        return candidates
+
     def score_rows(self, task: ScoringTask) -> list[ScoredRows]:
         results = []
         for rows in self._reader.read_raw_rows(*task):
@@ -167,9 +177,22 @@ def read_kept_schema(file: InputFile) -> pa.Schema:
     return worker_scorer.read_kept_schema(file)
 
 
+def filter_kept_types(candidates: CandidateTypes, task: ScoringTask) -> CandidateTypes:
+    return worker_scorer.filter_kept_types(candidates, task)
+
+
 def find_kept_schema(executor: ProcessPoolExecutor, listing: Listing) -> pa.Schema:
+    """All rows are read only if a column has different kinds of numbers."""
     files = (file for file in listing.files if file.row_count)
-    return find_common_schema(list(dict.fromkeys(executor.map(read_kept_schema, files))))
+    candidates = list_candidate_types(list(dict.fromkeys(executor.map(read_kept_schema, files))))
+    if any(len(types) > 1 for types in candidates.values()):
+        function = functools.partial(filter_kept_types, candidates)
+        for result in executor.map(function, create_tasks(listing, 1)):
+            candidates = {
+                name: [each for each in types if each in result[name]]
+                for name, types in candidates.items()
+            }
+    return pa.schema((name, types[0]) for name, types in candidates.items())
 
 
 def override_format(job: Job, overrides: Sequence[str]) -> Job:

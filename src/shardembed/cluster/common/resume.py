@@ -8,8 +8,9 @@ from shardembed.cluster.common.host import PreparedJob
 from shardembed.cluster.common.identity import JobIdentity, build_constant_error, check_resumable
 from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
-from shardembed.data.listing import has_fingerprint
+from shardembed.data.listing import Listing, has_fingerprint, restore_names
 from shardembed.errors import InvalidJobError
+from shardembed.export.baseline import Baseline
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import InvalidExportError
 from shardembed.models.layout import DenseLayout
@@ -84,6 +85,14 @@ def check_same_constants(
         raise build_constant_error(path)
 
 
+def migrate_baseline(baseline: Baseline, stored_job: Job, eval_listing: Listing) -> Baseline:
+    """Replace a fingerprint of 0.4.0, which only the job that 0.4.0 stored can reproduce."""
+    listings = (eval_listing, restore_names(eval_listing, stored_job))
+    if any(has_fingerprint(listing, baseline.listing_fingerprint) for listing in listings):
+        return replace(baseline, listing_fingerprint=eval_listing.fingerprint)
+    return baseline
+
+
 def check_commit(
     manifest: Manifest, cluster_state: ClusterState, job: Job, prepared: PreparedJob
 ) -> None:
@@ -101,6 +110,5 @@ def check_commit(
     check_same_constants(manifest.dense_layout, prepared.dense_layout, not enables_portable)
     check_same_warm_start(manifest.job, cluster_state.warm_start_id, job)
     check_step_count(manifest, job, prepared.step_count)
-    baseline = cluster_state.baseline
-    if baseline and not has_fingerprint(prepared.eval_listing, baseline.listing_fingerprint):
+    if baseline := cluster_state.baseline:
         baseline.check_listing(job, prepared.eval_listing.fingerprint)

@@ -39,7 +39,7 @@ from shardembed.cluster.common.messages import (
     TrainResult,
     get_commit_key,
 )
-from shardembed.cluster.common.resume import check_commit
+from shardembed.cluster.common.resume import check_commit, migrate_baseline
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError, find_undersized_hosts
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.model_publisher import ModelPublisher
@@ -175,7 +175,11 @@ class GenerationDriver:
     def _load_cluster_state(self, manifest: Manifest) -> ClusterState:
         """Check that the job may continue from `manifest`."""
         cluster_state = decode_cluster_state(manifest)
-        check_commit(manifest, cluster_state, self._host.job, self._host.get_prepared_job())
+        prepared = self._host.get_prepared_job()
+        if cluster_state.baseline:
+            baseline = migrate_baseline(cluster_state.baseline, manifest.job, prepared.eval_listing)
+            cluster_state = msgspec.structs.replace(cluster_state, baseline=baseline)
+        check_commit(manifest, cluster_state, self._host.job, prepared)
         self._update_state(committed_disk_ids=cluster_state.disk_ids)
         return cluster_state
 

@@ -60,6 +60,23 @@ def equals_word(field: NDArray[np.uint8], word: tuple[int, ...]) -> bool:
     return equal_count == len(word)
 
 
+@inline_kernel
+def is_number(text: NDArray[np.uint8]) -> bool:
+    """A date, a phone number or a version has the same characters, but in another order."""
+    part_start = digit_count = 0  # Of the mantissa, and then of the exponent.
+    has_period = False
+    for index, byte in enumerate(text):
+        if ZERO <= byte <= NINE:
+            digit_count += 1
+        elif byte == PERIOD and not has_period and not part_start:
+            has_period = True
+        elif byte | LOWERCASE_BIT == EXPONENT_LETTER and digit_count and not part_start:
+            part_start, digit_count = index + 1, 0
+        elif byte not in (PLUS, MINUS) or index != part_start:
+            return False
+    return digit_count > 0
+
+
 @kernel
 def is_label(field: NDArray[np.uint8]) -> bool:
     """Return whether `field` looks like a number or a boolean."""
@@ -68,13 +85,8 @@ def is_label(field: NDArray[np.uint8]) -> bool:
         start += 1
     while start < stop and field[stop - 1] <= SPACE:
         stop -= 1
-    digit_count = symbol_count = 0
-    for byte in field[start:stop]:
-        digit_count += ZERO <= byte <= NINE
-        symbol_count += byte in (PERIOD, PLUS, MINUS) or byte | LOWERCASE_BIT == EXPONENT_LETTER
-    if digit_count and digit_count + symbol_count == stop - start:
-        return True
-    return equals_word(field[start:stop], TRUE_TEXT) or equals_word(field[start:stop], FALSE_TEXT)
+    text = field[start:stop]
+    return is_number(text) or equals_word(text, TRUE_TEXT) or equals_word(text, FALSE_TEXT)
 
 
 @inline_kernel

@@ -20,9 +20,11 @@ from shardembed.config.job import (
 INDEX_FILE_NAME = "serving.json"
 PROGRAM_FILE_NAME = "dense.pt2"
 CHECKSUM_KEY = "index_checksum"
-FORMAT = "shardembed-serving-2"
+FORMAT = "shardembed-serving-3"
+# Its loaders ignore `id_notations`, and split some bracketed lists wrongly.
+PREVIOUS_FORMAT = "shardembed-serving-2"
 # The defaults of `ServingIndex` are the rules of the first format.
-READABLE_FORMATS = ("shardembed-serving-1", FORMAT)
+READABLE_FORMATS = ("shardembed-serving-1", PREVIOUS_FORMAT, FORMAT)
 
 TableType = Literal["float32", "float16", "int8"]
 

@@ -23,6 +23,8 @@ SEQUENCE_LENGTHS = (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 65)
 MAX_SEQUENCE_LENGTH = 2**11 + 1
 DEFAULT_BAG_LENGTH = 3
 LONG_BAG_LENGTH = 9
+# A null is decoded as 0, and -1 is a common marker. A model may impute either from the batch.
+MISSING_DENSE_VALUES = (0.0, -1.0)
 MAX_COMPARED_SAMPLE_COUNT = 8
 VECTOR_SCALE = 0.5
 RELATIVE_TOLERANCE = 1e-4
@@ -54,16 +56,28 @@ class ProgramChecker:
                 )
 
     def check_sample_independence(self) -> None:
-        """Score the same samples beside others with short bags, with long bags, and alone."""
+        self._compare_neighbors(None, has_empty_bags=False)
+        self._compare_neighbors(None, has_empty_bags=True)
+        for value in MISSING_DENSE_VALUES if self._runner.spec.dense_feature_count else ():
+            self._compare_neighbors(value, has_empty_bags=False)
+
+    def _compare_neighbors(self, dense_value: float | None, has_empty_bags: bool) -> None:
+        """Score the same samples beside others with short bags, with long bags, and alone.
+
+        The arguments apply to the first of these samples.
+        """
         spec, count = self._runner.spec, min(self._batch_size, MAX_COMPARED_SAMPLE_COUNT)
         if count == 1:
             return
         start = count // 2
         lengths = np.append(np.arange(count) % DEFAULT_BAG_LENGTH + 1, [LONG_BAG_LENGTH] * start)
         limits = [feature.max_length or LONG_BAG_LENGTH for feature in spec.features]
-        batch, vectors = draw_synthetic_input(
-            spec, np.minimum.outer(limits, lengths), 0, VECTOR_SCALE
-        )
+        lengths = np.minimum.outer(limits, lengths)
+        if has_empty_bags:
+            lengths[:, start] = 0
+        batch, vectors = draw_synthetic_input(spec, lengths, 0, VECTOR_SCALE)
+        if dense_value is not None:
+            batch.dense[start] = dense_value
         index = index_engine_vectors(spec, batch)
         widths = spec.columns.widths.repeat(np.diff(index.vector_starts))
         value_samples = index.sample_indices.repeat(widths)
@@ -79,7 +93,10 @@ class ProgramChecker:
                 expected, actual = predict_range(0, count)[start:stop], predict_range(start, stop)
             except InvalidJobError:  # The model does not accept this input.
                 continue
-            if not is_close(actual[: len(expected)], expected):
+            actual = actual[: len(expected)]
+            # Neither does one that returns NaN, as attention over an empty sequence can.
+            is_finite = np.isfinite(actual) & np.isfinite(expected)
+            if not is_close(actual[is_finite], expected[is_finite]):
                 raise InvalidJobError(
                     "The model's score for a sample depends on the other samples of a request, so "
                     "a serving export would not reproduce `predict`. If it depends on the padded "

@@ -6,14 +6,15 @@ import zlib
 
 import safetensors.numpy
 
-from shardembed.config.job import DataConfig, TableConfig
-from shardembed.data.ids import compute_padding_key
+from shardembed.config.job import DataConfig, Job, TableConfig
+from shardembed.data.ids import compute_padding_key, has_current_notations
 from shardembed.errors import InvalidJobError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.model import load_model
 from shardembed.export.serving.index import (
     FORMAT,
     INDEX_FILE_NAME,
+    PREVIOUS_FORMAT,
     PROGRAM_FILE_NAME,
     ServingIndex,
     ServingTable,
@@ -56,7 +57,7 @@ def write_serving_export(
     job, source = model.job, TrainedTables(model, dtype)
     program = export_program(model.dense_runner)
     index = ServingIndex(
-        format=FORMAT,
+        format=select_format(job),
         model_id=source.model_id,
         base_model_id=base.model_id if base else None,
         dtype=dtype,
@@ -85,6 +86,12 @@ def write_serving_export(
         directory.sync()
         directory.rename(PENDING_INDEX_NAME, INDEX_FILE_NAME)
     return index
+
+
+def select_format(job: Job) -> str:
+    """A running server decodes an update with its own code, so it must refuse newer ID rules."""
+    has_new_hashes = has_current_notations(job.data) and any(table.hash for table in job.tables)
+    return FORMAT if has_new_hashes or job.data.list_separator else PREVIOUS_FORMAT
 
 
 def write_runtime(directory: ExportDirectory) -> None:
