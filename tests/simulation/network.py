@@ -7,8 +7,7 @@ import socket
 import numpy as np
 
 from shardembed.cluster.common.rpc import ControlRpcClient
-from shardembed.cluster.coordinator import port_probes
-from shardembed.transport import rpc
+from shardembed.transport import rpc, sockets
 from shardembed.transport.sockets import parse_address
 from tests.support.etcd import reserve_addresses
 from tests.support.mesh import create_silent_listener
@@ -61,10 +60,11 @@ class Network:
             ControlRpcClient._handle_probe,
             handle_probe,
         )
-        rpc.resolve_address = port_probes.resolve_address = lambda address: (
+        # Calls and port probes in the event loop use the second name.
+        rpc.resolve_address = sockets.resolve_address = lambda address, flags=0: (
             (socket.AF_INET, self._silent_listener.getsockname())
             if is_broken(address)
-            else resolve_address(address)
+            else resolve_address(address, flags)
         )
         rpc.RpcClient._take_idle_channel = lambda client, address: (
             None if is_broken(address) else take_idle_channel(client, address)

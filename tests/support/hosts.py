@@ -1,5 +1,6 @@
 """Hosts as threads of the test process, with real workers and sockets but no agents."""
 
+import gc
 import itertools
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack
@@ -112,6 +113,7 @@ class ThreadCluster:
     """Runs any number of plans of one job. A plan may use fewer hosts than there are."""
 
     def __init__(self, job, worker_counts):
+        gc.collect()  # The address space holds 15 arenas, and those of earlier tests are in cycles.
         self.job = job
         self.pools = [WorkerPool(job, Arena(), count, lambda pid: None) for count in worker_counts]
         self.dense_layout = self.pools[0].describe_model().layout

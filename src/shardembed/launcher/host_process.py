@@ -13,6 +13,7 @@ import msgspec
 
 from shardembed.cluster.common.settings import AGENT_ENVIRONMENT
 from shardembed.launcher.local_agent import LaunchRequest
+from shardembed.system.linux import create_memfd
 from shardembed.telemetry.outcome import Outcome
 
 LOG_FILE_NAME = "agent.log"
@@ -39,7 +40,7 @@ class LocalHost:
 
     def start_agent(self) -> None:
         self._connection, agent_socket = socket.socketpair()
-        self._outcome_descriptor = os.memfd_create("outcome")
+        self._outcome_descriptor = create_memfd("outcome")
         with contextlib.ExitStack() as stack:
             stack.enter_context(agent_socket)
             log: int = subprocess.DEVNULL
