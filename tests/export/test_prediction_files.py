@@ -1,7 +1,9 @@
 import csv
 import io
 import json
+import os
 from decimal import Decimal
+from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -11,6 +13,7 @@ from shardembed import load_model
 from shardembed.errors import ShardembedError
 from shardembed.export.atomic_output import open_atomic_output
 from shardembed.export.csv_escaping import escape_formulas
+from shardembed.export.scoring import ScoringRequest, score_files
 from tests.support.exports import run_command, write_sharded_export
 from tests.support.jobs import create_job, write_job
 
@@ -96,6 +99,14 @@ def test_kept_columns_of_differing_types_keep_their_values(tmp_path):
         "note": [None, ["a"]],
         "id": [1, 2**60 + 1],
     }
+
+
+def test_scoring_does_not_change_the_import_path_of_later_processes(tmp_path, monkeypatch):
+    write_sharded_export(tmp_path / "model", create_job(tmp_path))
+    monkeypatch.delenv("PYTHONSAFEPATH", raising=False)
+    with mock.patch.dict(os.environ):
+        assert list(score_files(ScoringRequest(str(tmp_path / "model"), [], has_labels=False)))
+        assert "PYTHONSAFEPATH" not in os.environ
 
 
 def test_what_a_model_prints_stays_out_of_the_results(tmp_path):

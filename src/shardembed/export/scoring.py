@@ -248,13 +248,18 @@ def open_session(request: ScoringRequest) -> Iterator[ScoringSession]:
     """This sets the environment of the workers."""
     listed_index = ExportDirectory(request.export_url).read_index()
     listed = list_input(request, listed_index)
-    # The server is `python -c`, which would import modules from the working directory.
-    os.environ.update(get_worker_environment(listed.job), PYTHONSAFEPATH="1")
+    os.environ.update(get_worker_environment(listed.job))
     # The server imports PyTorch once for all workers, while this process verifies the export.
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([__name__, "shardembed.models.runner"])
-    multiprocessing.forkserver.ensure_running()
-    with open_export(request.export_url, request.code_directory) as (directory, index):
+    with contextlib.ExitStack() as stack:
+        # The server is `python -c`, which would import modules from the working directory.
+        if not os.environ.get("PYTHONSAFEPATH"):
+            os.environ["PYTHONSAFEPATH"] = "1"
+            stack.callback(os.environ.pop, "PYTHONSAFEPATH", None)
+        multiprocessing.forkserver.ensure_running()
+        export = open_export(request.export_url, request.code_directory)
+        directory, index = stack.enter_context(export)
         if index.export_id != listed_index.export_id:  # It was published during the listing.
             listed = list_input(request, index)
         index = msgspec.structs.replace(index, job=override_format(index.job, request.overrides))
