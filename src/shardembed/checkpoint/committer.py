@@ -144,7 +144,8 @@ class HostCommitter:
 
         def link_copy(file: StoredFile) -> None:
             publish_segment(segment := sweep.build_segment(file))
-            if context and (linked := self._local_snapshots.link_segment(segment)):
+            has_copy = not file.pieces[0].is_missing
+            if context and has_copy and (linked := self._local_snapshots.link_segment(segment)):
                 self._store_local_snapshot(context, [linked])
 
         def write_commit() -> HostCommit:

@@ -13,6 +13,7 @@ from typing import Self
 
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from shardembed.checkpoint.errors import CommitWriteError, CorruptFileError
 from shardembed.checkpoint.files import BLOCK_BYTES, ByteArray, Bytes, FileStore, PieceWriter
@@ -20,6 +21,7 @@ from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile
 from shardembed.checkpoint.redundancy.blocks import BlockStream
 from shardembed.checkpoint.redundancy.byte_queue import BoundedByteQueue
+from shardembed.checkpoint.redundancy.cached_copy import CachedCopy
 from shardembed.checkpoint.redundancy.locations import (
     REDUNDANT_HOST_COUNT,
     Locations,
@@ -131,7 +133,10 @@ class PieceSender:
 
 
 class RedundantWriter:
-    """Writes one file. A stripe that fails is placed elsewhere; a failed full copy is an error."""
+    """Writes one file. A stripe that fails is placed elsewhere.
+
+    A failed full copy is an error, except with `commit.url`, where its piece is then missing.
+    """
 
     def __init__(
         self,
@@ -153,6 +158,14 @@ class RedundantWriter:
         self._copy = Piece(name.extend_uniquely("full"), placement.addresses[0])
         self._copy_writer: PieceWriter | None = None
         self.byte_queue = BoundedByteQueue(cancellation)
+        store = self._locations.get_store(self._copy.address)
+        self._is_local = self._copy.address == locations.address
+        self._cache: CachedCopy | None = None
+        if locations.shared_store:
+            self._cache = CachedCopy(store, self._is_local, cancellation, self.byte_queue.close)
+            if not self._is_local:
+                self.byte_queue.close()  # Only `_read_copy` empties the queue of the cache.
+        self._copy_store = self._cache or store
 
     @property
     def _byte_count(self) -> int:
@@ -161,15 +174,31 @@ class RedundantWriter:
     def write_file(
         self, produce: Producer, on_copy_written: Callable[[StoredFile], None] = lambda file: None
     ) -> StoredFile:
-        """Store what `produce` appends. Return when every piece is durable."""
+        """Store what `produce` appends. Return when every piece is durable.
+
+        `on_copy_written` gets the file as soon as one complete copy of it can be read.
+        """
+        cache = self._cache
 
         def write_copy() -> int:
             checksum = self._write_copy(produce)
-            on_copy_written(StoredFile(self._byte_count, checksum, 0, (self._copy,)))
+            if not (cache and cache.has_failed):
+                on_copy_written(StoredFile(self._byte_count, checksum, 0, (self._copy,)))
             return checksum
 
         self._checksum = start_thread("commit-write", write_copy)
         self._checksum.add_done_callback(lambda _: self._cancellation.notify())
+        try:
+            file = self._write_redundancy()
+        finally:
+            if cache and cache.has_failed:
+                cache.discard()
+        if cache and cache.has_failed:
+            file = replace(file, pieces=(self._copy.move_to(()), *file.pieces[1:]))
+            on_copy_written(file)
+        return file
+
+    def _write_redundancy(self) -> StoredFile:
         failed_addresses: set[str] = set()
         failure: DiskError | None = None
         while True:
@@ -209,7 +238,8 @@ class RedundantWriter:
         return sender.writer.hasher.intdigest()
 
     def _create_sender(self, piece: Piece) -> PieceSender:
-        store = self._locations.get_store(piece.address)
+        is_copy = piece is self._copy
+        store = self._copy_store if is_copy else self._locations.get_store(piece.address)
         # The producer notices a failed write only in a later call, so it must not block before it.
         on_failure = self.byte_queue.close
         return PieceSender(store, piece, self._cancellation, self._can_avoid_link, on_failure)
@@ -258,11 +288,10 @@ class RedundantWriter:
                 raise CorruptFileError("its contents differ from those that were written")
 
     def _read_copy(self, start: int, stop: int) -> list[ByteArray]:
-        store = self._locations.get_store(self._copy.address)
-        stride = stop - start if store is self._locations.directory else MAX_TRANSFER_BYTES
+        stride = stop - start if self._is_local else MAX_TRANSFER_BYTES
         try:
             parts = [
-                store.read_range(self._copy.name, offset, min(stride, stop - offset))
+                self._copy_store.read_range(self._copy.name, offset, min(stride, stop - offset))
                 for offset in range(start, stop, stride)
             ]
         except (OSError, CorruptFileError) as error:
