@@ -5,6 +5,7 @@ has no page faults. See journal/commit-pipeline.md.
 """
 
 import contextlib
+import itertools
 import mmap
 import threading
 import weakref
@@ -18,6 +19,8 @@ MIN_POOLED_BYTES = 2**17
 # Larger buffers are unmapped when they are released.
 MAX_POOLED_BYTES = 2**25
 MAX_FREE_BUFFER_COUNT = 32
+# When a buffer is mapped, this is what remains of the free ones, which all have other sizes.
+MAX_UNUSED_BYTES = 2**25
 
 # The most recently released buffer is on the right. Finalizers append to it without the lock.
 free_buffers: deque[memoryview] = deque(maxlen=MAX_FREE_BUFFER_COUNT)
@@ -47,13 +50,23 @@ def take_free_buffer(capacity: int) -> memoryview | None:
     return match
 
 
+def release_free_buffers(kept_bytes: int = 0) -> None:
+    """Unmap the least recently used free buffers, until they have at most `kept_bytes`."""
+    with lock:
+        buffers = [free_buffers.pop() for _ in range(len(free_buffers))]
+        sizes = itertools.accumulate(map(len, buffers))
+        free_buffers.extendleft(buffers[: sum(size <= kept_bytes for size in sizes)])
+
+
 def acquire_buffer(byte_count: int) -> NDArray[np.uint8]:
     """Return page-aligned memory with undefined contents, for reuse after its last view is gone."""
     if byte_count < MIN_POOLED_BYTES:
         storage = np.empty(byte_count + mmap.PAGESIZE, np.uint8)
         return storage[-storage.ctypes.data % mmap.PAGESIZE :][:byte_count]
     capacity = -(-byte_count // HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES
-    buffer = take_free_buffer(capacity) or map_huge_pages(capacity)
+    if (buffer := take_free_buffer(capacity)) is None:
+        release_free_buffers(MAX_UNUSED_BYTES)
+        buffer = map_huge_pages(capacity)
     # NumPy makes this array, not `buffer`, the base of all views of it.
     array = np.frombuffer(buffer, np.uint8, byte_count)
     if capacity <= MAX_POOLED_BYTES:

@@ -21,6 +21,7 @@ from shardembed.cluster.agent.open_step import wait_for_steps
 from shardembed.cluster.agent.resource_meter import ResourceMeter
 from shardembed.cluster.agent.result_sender import ResultSender
 from shardembed.cluster.agent.warm_start_loader import load_warm_start
+from shardembed.cluster.common.heap_memory import release_heap_memory
 from shardembed.cluster.common.host import Host, PreparedJob
 from shardembed.cluster.common.identity import hash_value
 from shardembed.cluster.common.live_state import BeginResult, LiveStateOffer, SnapshotOffer
@@ -238,6 +239,7 @@ class CommandHandler:
         host, plan = self._host, command.plan
         if self.mesh:  # All hosts have finished the link measurement.
             self.mesh.close()
+        release_heap_memory()  # The shards of `plan` may need it.
         start_time = time.monotonic()
         self._connect_mesh("steps", plan.host_count, set(list_routes(plan)))
         connect_time = time.monotonic()
@@ -250,6 +252,7 @@ class CommandHandler:
             result = RestoreResult(self._resume_live_state(plan, live_progress))
         else:
             result = self._load_commit(command)
+        release_heap_memory()
         load_time = time.monotonic()
         if live_progress:  # The coordinator publishes no commit before these checks.
             trainer = self._create_trainer()

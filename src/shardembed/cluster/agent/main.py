@@ -11,6 +11,7 @@ from shardembed.cluster.agent.state_directory import (
     load_disk_id,
     lock_directory,
 )
+from shardembed.cluster.common.heap_memory import limit_malloc_arenas
 from shardembed.cluster.common.prefaulting import start_prefaulting
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.cluster.common.size_limits import check_min_host_count, check_process_memory
@@ -42,6 +43,7 @@ def run_agent(
     """Take part in `job` until it ends, or until this host leaves or is refused."""
     check_min_host_count(settings.min_host_count)
     check_process_memory(1, settings.worker_count)
+    limit_malloc_arenas()
     directory = Path(settings.state_directory)
     raise_open_file_limit()
     with contextlib.ExitStack() as stack:

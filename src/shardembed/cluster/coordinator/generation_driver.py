@@ -15,6 +15,7 @@ from shardembed.checkpoint.format.records import CommitHead, Inventory, Manifest
 from shardembed.checkpoint.histories import is_other_history, select_restored_head
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.commit_interval import merge_histories
+from shardembed.cluster.common.heap_memory import release_heap_memory
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.identity import describe_plan_settings
 from shardembed.cluster.common.job_metadata import GenerationRecord, JobMetadata, JobState
@@ -43,7 +44,6 @@ from shardembed.cluster.common.resume import check_commit, migrate_baseline
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError, find_undersized_hosts
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.model_publisher import ModelPublisher
-from shardembed.cluster.coordinator.plan_search import release_heap_memory
 from shardembed.cluster.coordinator.planning import Hardware, MemberPlacement, Planning
 from shardembed.cluster.coordinator.result_collector import ResultCollector
 from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings

@@ -13,12 +13,12 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from shardembed.cluster.common.heap_memory import release_heap_memory
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.messages import CommitPart, Heartbeat
 from shardembed.cluster.coordinator.link_rates import estimate_link_rates
 from shardembed.cluster.coordinator.plan_search import (
     PlanSearch,
-    release_heap_memory,
 )
 from shardembed.errors import ShardembedError
 from shardembed.planner.correction import Conditions, Correction, predict_task_seconds

@@ -8,11 +8,9 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Generic, TypeVar
 
-import pyarrow
-
 from shardembed.errors import RecoverableError, ShardembedError
 from shardembed.faults import reach_fault_point
-from shardembed.system.linux import exit_with_parent, libc
+from shardembed.system.linux import exit_with_parent
 from shardembed.system.threads import start_thread
 
 # For fewer hosts, a search takes less time than the imports of a new process.
@@ -50,13 +48,6 @@ class PlanSearch(Generic[Result]):
 
 def needs_process(host_count: int) -> bool:
     return host_count >= MIN_PROCESS_HOST_COUNT
-
-
-def release_heap_memory() -> None:
-    """Sampling and planning leave up to 500 MB in the allocators, which no plan accounts for."""
-    pyarrow.default_memory_pool().release_unused()
-    if malloc_trim := getattr(libc, "malloc_trim", None):  # Only glibc has it.
-        malloc_trim(0)
 
 
 def run_search(search: Callable[[], Result]) -> Result:
