@@ -33,4 +33,4 @@ pool starts it from a thread of its own.
 | `hidden_sizes = [100000, 100000]` | A parameter registration hook, which runs before initialization touches the pages. It covers factories too | 4.9 s |
 | Two ranges in a name; ranges in both table and feature names | Counted while they expand | 0.8 s for the first |
 
-These checks ignore cgroup limits. The planner applies those later.
+These checks ignored cgroup limits until 0.4.1: see bug-unplanned-disk-space-and-size-limits.md.

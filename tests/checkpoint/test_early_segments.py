@@ -7,6 +7,7 @@ from shardembed.checkpoint.assignment import drop_absent_pieces
 from shardembed.checkpoint.compaction import SegmentUsage, select_retired_segments
 from shardembed.checkpoint.early_segments import CommitRequest
 from shardembed.errors import PeerError
+from shardembed.planner.cost.memory import COMMIT_FILE_FACTOR
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 from tests.checkpoint.test_restore import count_chunk_reads
@@ -100,11 +101,20 @@ def test_request_of_another_generation_or_a_replaced_commit_is_refused(cluster):
             cluster.members[0].checkpointer.request_commit(CommitRequest(generation, sequence, 0.0))
 
 
-@pytest.mark.parametrize(("dead_bytes", "is_exceeded"), [(140, False), (160, True)])
-def test_deferred_compaction_has_a_limit(dead_bytes, is_exceeded):
-    usages = [SegmentUsage("old", 40, 40 / (40 + dead_bytes), False)]
-    assert select_retired_segments(usages, 60) == {"old"}
+@pytest.mark.parametrize(("segment_count", "is_exceeded"), [(19, False), (20, True)])
+def test_deferred_compaction_has_a_limit(segment_count, is_exceeded):
+    usages = [SegmentUsage(str(index), 40, 1.0, False) for index in range(segment_count)]
+    assert select_retired_segments(usages, 60)
     assert bool(select_retired_segments(usages, 60, is_deferred=True)) == is_exceeded
+
+
+@pytest.mark.parametrize(("dead_bytes", "is_exceeded"), [(90, False), (110, True), (140, True)])
+def test_commits_before_a_join_fit_the_planned_disk_space(dead_bytes, is_exceeded):
+    usages = [SegmentUsage("old", 40, 40 / (40 + dead_bytes), False)]
+    retired = select_retired_segments(usages, 60, is_deferred=True)
+    stored_bytes = 100 if retired else 100 + dead_bytes
+    assert stored_bytes + 100 <= COMMIT_FILE_FACTOR * 100  # The next commit may write all rows.
+    assert bool(retired) == is_exceeded
 
 
 @pytest.mark.parametrize("is_dropped", [True, False])

@@ -2,6 +2,7 @@ import pytest
 
 import shardembed
 from shardembed.cluster.agent.main import run_agent
+from shardembed.cluster.common import size_limits
 from shardembed.cluster.common.settings import AgentSettings
 from shardembed.errors import InvalidJobError
 from tests.support.jobs import create_job
@@ -29,3 +30,10 @@ def test_agent_beyond_a_limit_is_refused(tmp_path, worker_count, min_host_count,
     )
     with pytest.raises(InvalidJobError, match=message):
         run_agent(create_job(tmp_path), settings, pytest.fail)
+
+
+def test_processes_beyond_the_cgroup_limit_are_refused(monkeypatch):
+    monkeypatch.setattr(size_limits, "read_memory_limit", lambda: 2**30)
+    size_limits.check_process_memory(1, 1)
+    with pytest.raises(InvalidJobError, match=r"has 1\.0 GiB within the limits of .* cgroups"):
+        size_limits.check_process_memory(2, 1)

@@ -8,8 +8,8 @@ MAX_SPACE_AMPLIFICATION = 2.0
 MAX_SEGMENT_COUNT = 16
 # The limit in a commit without changed rows, which adds no space. A slot map can name this many.
 MAX_UNCHANGED_SEGMENT_COUNT = 253
-# The small last commits before a join may exceed the first two limits by this factor, since
-# training waits for them. The next commit compacts, with one more disk.
+# The small last commits before a join may exceed MAX_SEGMENT_COUNT by this factor, since training
+# waits for them. They keep to MAX_SPACE_AMPLIFICATION, for which the planner has checked the disks.
 DEFERRED_LIMIT_FACTOR = 1.25
 
 
@@ -39,9 +39,8 @@ def select_retired_segments(
     # The emptiest segment frees the most space per rewritten byte.
     kept.sort(key=lambda usage: usage.live_fraction, reverse=True)
     dead_bytes = sum(usage.dead_bytes for usage in kept)
-    factor = DEFERRED_LIMIT_FACTOR if is_deferred else 1
-    max_amplification, max_count = factor * MAX_SPACE_AMPLIFICATION, factor * MAX_SEGMENT_COUNT
-    while kept and dead_bytes > (max_amplification - 1) * total_live_bytes:
+    max_count = MAX_SEGMENT_COUNT * (DEFERRED_LIMIT_FACTOR if is_deferred else 1)
+    while kept and dead_bytes > (MAX_SPACE_AMPLIFICATION - 1) * total_live_bytes:
         dead_bytes -= kept.pop().dead_bytes
     if len(kept) >= max_count:
         # Merging segments of similar size rewrites each row a logarithmic number of times.

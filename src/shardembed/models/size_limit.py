@@ -3,11 +3,11 @@
 import contextlib
 from collections.abc import Iterator
 
-import psutil
 from torch import nn
 from torch.nn.modules.module import register_module_parameter_registration_hook
 
 from shardembed.errors import InvalidJobError
+from shardembed.system.linux import read_memory_limit
 
 # Every worker holds the gradient of all trained parameters, and every step exchanges it.
 MAX_BUILTIN_PARAMETER_COUNT = 2**28
@@ -18,8 +18,8 @@ MIN_BYTES_PER_PARAMETER = 20
 @contextlib.contextmanager
 def limit_parameter_count(is_builtin: bool) -> Iterator[None]:
     """PyTorch registers a parameter before it initializes it, when its pages are still unmapped."""
-    limit = psutil.virtual_memory().total // MIN_BYTES_PER_PARAMETER
-    reason = "the most that this machine's memory can hold"
+    limit = read_memory_limit() // MIN_BYTES_PER_PARAMETER
+    reason = "the most that this machine's memory can hold within the limits of its cgroups"
     if is_builtin and limit > MAX_BUILTIN_PARAMETER_COUNT:
         limit, reason = MAX_BUILTIN_PARAMETER_COUNT, "the limit of the built-in models"
     setting = "model.hidden_sizes or the other sizes in [model]" if is_builtin else "its layers"
