@@ -37,12 +37,31 @@ def test_backup_of_the_url_is_not_completed_from_the_original(shared_cluster, tm
         verify_location(tmp_path / "backup")
 
 
-def test_backup_of_state_directories_keeps_its_own_commit(shared_cluster, tmp_path):
+def test_backup_of_state_directories_keeps_its_own_commit(shared_cluster, tmp_path, caplog):
     head = shared_cluster.head
     shutil.copytree(tmp_path / "state", tmp_path / "backup")
     shared_cluster.train(fraction=1.0)
     result = verify_location(tmp_path / "backup")
     assert (result["step"], result["model_digest"]) == (head.step, head.model_digest)
+    assert result["problems"] == []
+    assert f"later commit of step {shared_cluster.head.step}" in caplog.text
+    next((tmp_path / "backup").glob("host-1/commits/*-h1-*")).unlink()
+    with pytest.raises(ShardembedError, match="cannot be restored"):
+        verify_location(tmp_path / "backup")
+
+
+def test_head_that_has_not_yet_reached_the_url_is_no_problem(shared_cluster, tmp_path):
+    results = []
+
+    def verify_before_the_url_has_the_head(name, path=None, **context):
+        if name == "commit.rename" and path.parent.name == "shared" and path.name.endswith("-head"):
+            results.append(verify_location(tmp_path / "state"))
+
+    with inject_faults(verify_before_the_url_has_the_head):
+        shared_cluster.train()
+    assert [(each["step"], each["problems"]) for each in results] == [
+        (shared_cluster.head.step, [])
+    ]
 
 
 @pytest.mark.parametrize(

@@ -201,6 +201,20 @@ def test_lease_does_not_depend_on_the_holders_clock(url, monkeypatch, clock_offs
         assert not list(url.glob("lease-*-00"))
 
 
+def test_refused_agent_of_a_second_etcd_cluster_fences_nobody(harness, other, etcd, url, tmp_path):
+    harness.write_job(16, commit={"interval_steps": 4, "url": str(url)})
+    other.job_path = harness.job_path
+    harness.add_step_barrier(6)
+    first = harness.start_agent("a", etcd, 1)
+    harness.wait_for_event("step_committed", step=4)
+    with start_etcd(tmp_path / "other-etcd") as other_etcd:
+        assert (
+            "seed" in other.start_agent("b", other_etcd, 1, "--set=seed=2").wait_for_exit(2).stderr
+        )
+    harness.faults.release("barrier")
+    harness.check_result(first)
+
+
 def test_agents_of_a_second_etcd_cluster_fence_the_first(harness, other, etcd, url, tmp_path):
     harness.write_job(16, commit={"interval_steps": 4, "url": str(url)})
     other.job_path = harness.job_path

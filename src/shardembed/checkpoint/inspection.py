@@ -16,9 +16,10 @@ from shardembed.checkpoint.errors import (
 )
 from shardembed.checkpoint.files import STORE_ERRORS, verify_file
 from shardembed.checkpoint.format.chunks import ChunkEntry
+from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
 from shardembed.checkpoint.format.records import Piece, Segment
 from shardembed.checkpoint.reader import StoredCommit, check_readable, open_commit
-from shardembed.checkpoint.redundancy.retention import get_head_name
+from shardembed.checkpoint.redundancy.retention import get_head_name, select_job_files
 from shardembed.checkpoint.redundancy.stripes import get_piece_size, is_readable
 from shardembed.checkpoint.redundancy.tolerance import survives_losses
 from shardembed.checkpoint.restore import RowLoader, read_index
@@ -65,7 +66,8 @@ def list_required_pieces(commit: StoredCommit) -> list[tuple[Piece, int]]:
     pieces = []
     for file, stored_file in zip(commit.files, commit.stored_files, strict=True):
         is_protected = survives_losses(file)
-        for index in range(1 if commit.manifest.job.commit.url else 0, len(file.pieces)):
+        indices = range(1 if commit.manifest.job.commit.url else 0, len(file.pieces))
+        for index in (0,) if commit.is_cache_only else indices:
             piece, stored = file.pieces[index], stored_file.pieces[index]
             copies = [piece.move_to([address]) for address in piece.addresses]
             if not is_protected and len(copies) <= len(stored.copy_addresses):
@@ -84,7 +86,13 @@ def list_required_heads(commit: StoredCommit) -> list[tuple[Piece, int]]:
     ]
     url_piece = commit.manifest_file.pieces[-1]
     if url and not url_piece.is_missing and name not in commit.listings[url_piece.address]:
-        heads.append((Piece(name, url_piece.address, is_missing=True), 0))
+        # The URL gets a head after the hosts, and keeps the previous one until then.
+        names = select_job_files(
+            commit.listings[url_piece.address], get_job_tag(commit.head.job_id)
+        )
+        previous = (commit.head.sequence - 1, HEAD_LABEL)
+        if not any((each.sequence, each.label) == previous for each in names.values()):
+            heads.append((Piece(name, url_piece.address, is_missing=True), 0))
     return heads
 
 

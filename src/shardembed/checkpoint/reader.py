@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import logging
 import os
 import threading
 from collections.abc import Iterator, Sequence
@@ -40,6 +41,8 @@ from shardembed.storage.directory_names import COMMIT_DIRECTORY_NAME
 
 ALL_SEQUENCES = 2**62
 MAX_LISTED_FILE_COUNT = 3
+
+logger = logging.getLogger(__name__)
 
 
 def check_readable(head: CommitHead, files: Sequence[StoredFile]) -> None:
@@ -154,6 +157,7 @@ class StoredCommit:
     ) -> None:
         self.head = head
         self.is_pinned = False
+        self.is_cache_only = False  # Whether `commit.url` has replaced it with a later commit.
         self._sources = sources or stores
         self.stores = {store.location: store for store in stores}
         self.listings = {store.location: list_store(store) for store in stores}
@@ -237,7 +241,8 @@ def translate_unpinned_errors(store: ManagedFileStore) -> Iterator[None]:
 def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator[StoredCommit]:
     """Open the latest commit in `locations`, and pin its files.
 
-    State directories only cache the files of a job with `commit.url`, so that URL is read too.
+    State directories only cache the files of a job with `commit.url`, so that URL is read too,
+    unless the job has continued there without them.
     """
 
     def find_commit() -> CommitHead:
@@ -259,10 +264,23 @@ def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator
                 Path(store.location).name == COMMIT_DIRECTORY_NAME for store in stores
             )
             if is_cache and (url := commit.manifest.job.commit.url):
-                sources.append(open_store(url))
-                url_stores = pin_stores(sources[-1:], stack, search_stack)
-                # The job may have committed before the URL was pinned.
-                commit = StoredCommit([*stores, *url_stores], find_commit(), sources)
+                url_source = open_store(url)
+                url_stores = pin_stores([url_source], stack, search_stack)
+                # The hosts of a running job store each head before the URL, so they are read last.
+                url_head, head = find_head(url_stores, commit.head.job_id), find_commit()
+                if url_head and url_head.sequence > head.sequence:
+                    logger.warning(
+                        "%s has the later commit of step %d. Pass it to read that one instead of "
+                        "step %d.",
+                        url,
+                        url_head.step,
+                        head.step,
+                    )
+                    commit = StoredCommit(stores, head, sources)
+                    commit.is_cache_only = True
+                else:
+                    sources.append(url_source)
+                    commit = StoredCommit([*stores, *url_stores], head, sources)
             pin = stack.enter_context(contextlib.closing(CommitPin(sources, commit.head.sequence)))
         commit.is_pinned = not pin.unpinned_stores
         yield commit

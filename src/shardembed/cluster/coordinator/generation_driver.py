@@ -10,9 +10,12 @@ from typing import Any
 import msgspec
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
+from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.fencing import RunFence, RunToken, create_run_token, read_fences
+from shardembed.checkpoint.files import ManagedFileStore
 from shardembed.checkpoint.format.records import CommitHead, Inventory, Manifest
 from shardembed.checkpoint.histories import is_other_history, select_restored_head
+from shardembed.checkpoint.reader import ALL_SEQUENCES, CommitPin, StoredCommit
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.commit_interval import merge_histories
 from shardembed.cluster.common.heap_memory import release_heap_memory
@@ -50,7 +53,7 @@ from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorde
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
 from shardembed.data.listing import list_empty_files
-from shardembed.errors import AbortedError, PeerError
+from shardembed.errors import AbortedError, InvalidInputError, PeerError
 from shardembed.export.baseline import Baseline
 from shardembed.faults import reach_fault_point
 from shardembed.planner.search import InfeasiblePlanError
@@ -456,7 +459,10 @@ class GenerationDriver:
             is_own_run = any(each.generation >= latest_number for each in inventories)
             is_superseded = token and latest_token and latest_token > token
             if token is None or (is_superseded and (self.request.is_restart or is_own_run)):
-                self._select_head(stored, inventories)  # A run that is refused fences no other.
+                # A run that is refused fences no other.
+                self._select_head(stored, inventories)
+                if fences:
+                    self._check_shared_commit(store)
                 token = create_run_token(fences)
                 # First in the store, so that a replaced coordinator cannot fence its successor.
                 with self._track_call("store_call_time"):
@@ -467,6 +473,22 @@ class GenerationDriver:
         self._fence = RunFence(store, settings.job_id, token)
         with self._track_call("url_call_time"):
             self._fence.register_generation(generation.number)
+
+    def _check_shared_commit(self, store: ManagedFileStore) -> None:
+        """Raise InvalidJobError if the job cannot continue from the latest commit in `store`."""
+        with (
+            self._track_call("url_call_time"),
+            contextlib.closing(CommitPin([store], ALL_SEQUENCES)),
+        ):
+            if (head := self._host.checkpointer.read_shared_head()) is None:
+                return
+            try:
+                manifest = StoredCommit([store], head).manifest
+            except (CommitUnavailableError, InvalidInputError):  # The hosts may have its files.
+                return
+        names = list_unrecorded_settings(manifest.job)
+        self._host.job = adopt_unrecorded_settings(self._host.job, names)
+        self._load_cluster_state(manifest)
 
     def _collect_inventories(self) -> list[Inventory]:
         start_calls, timeouts = self._host.control_rpc.start_calls, self._host.timeouts
