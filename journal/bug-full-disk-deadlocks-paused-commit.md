@@ -9,7 +9,7 @@ the progress timeout, and the finished steps were discarded.
 in the 16 MiB queue to the sender of the stripes, which waited for the bytes of the failed write. An update
 closes that queue, so commits beside running steps never showed it.
 
-**Fix.** A failed write closes the queue. With that the original script passed, but it printed that step 0 was
+**Fix.** A failed write closes the queue. With that `stop` no longer hung, but it printed that step 0 was
 committed: a host with a failed disk was barred from the commit after a failure. After `stop` or a signal it
 now takes part, and puts its full copy on a peer. At other times the job still rolls back, so that a spare
 can replace that host.

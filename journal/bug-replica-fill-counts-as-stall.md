@@ -10,4 +10,4 @@
 count as activity until the fill ends.
 
 **Test.** `tests/training/test_replica_fill.py` bounds the parts. The rate-limited link was tried only
-with the tester's script.
+in the independent test that found the bug, which is not in this repository.

@@ -7,7 +7,7 @@
 
 **Cause.** Before each publication, the job reads the index at `warm_start.path` to look for a rollback.
 
-**Outcome.** The behavior is unchanged, and the original script still fails. The manual made two promises that
+**Outcome.** The behavior is unchanged, and the test that found it still fails. The manual made two promises that
 exclude each other: that location is the only record of a rollback, so a job that publishes during its outage
 [can publish a withdrawn model's descendant](bug-unreadable-warm-start-skips-rollback-check.md). Waiting loses
 nothing, and `shardembed export` publishes at once. The manual now says so.

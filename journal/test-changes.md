@@ -155,3 +155,30 @@ delays each failed a test. Counting unexplained time as a gain failed none, and 
 `test_injected_bug_is_caught[no_undo]` failed once, because its job rolled back and never reached the undo. It
 relied on `commit.pre_images = "auto"` choosing to copy, and that limit fell from 1.5% to 0.5% of a step. The case
 now turns pre-images on. Its seed, scenario and expected violation are unchanged.
+
+## A second review, for 0.4.1
+
+This is an independent model-run review, by a model that wrote none of these changes. It covers the loosened fault
+tests, and the repairs that the first review made itself. It read the diffs and the current tests, and ran no mutation.
+`test_record.py`, `test_stored_schema.py`, `test_retention.py`, `test_control_plane.py`, `test_review.py` and
+`test_snapshot_policy.py` were run, and pass.
+
+**Not all are as strict as before.** Each looser one follows a deliberate change of the product or removes a false
+failure. None relaxes a comparison of digests or sample counts.
+
+| Change | As strict? | Reason, and what is left uncovered |
+|---|---|---|
+| `no_undo` turns pre-images on (`b24adfd`) | Yes | Seed, scenario and violation are the same, and the planted bug now always runs. It says nothing about the default `"auto"`. `cluster/test_commit_on_failure.py` covers both values that `"auto"` can choose. The new feature also lowers the share of `--features` jobs with `"auto"` from a half to a quarter |
+| A replaced generation may start late (`912bd3d`) | No, by one case | The old check refused an event that a paused coordinator can always cause. The exception needs an incomplete generation, no finished step and hosts that missed the successor, and its start step is still checked. What that host writes or deletes is checked only through later restores and digests |
+| The fence of a hung worker (`b9e9db2`, `cd2c4d5`) | Yes | A generation that was planned before the stop has no rollback to judge. The first one planned after it is judged, within 150 s in all. Neither version has a stale worker that keeps running |
+| The handler's value of a snapshot (`1b1c4a7`) | Yes | No limit or assertion changed. The handler had invented snapshots that did not exist |
+| 64 pings per host instead of 32 | No | The bound per host doubled with the probe of the grid. The new total of 35,200 is 10% above the 32,000 that the old bound implied |
+| The replanning test's data and link (`a647061`) | In its assertions | The workload is more favorable. The test no longer shows a change of plan for a short phase, which the product declines |
+| A retry within 1,200 s instead of 900 | No | The upper bound is a third higher. The lower bound is the same. Only speed depends on it |
+| Relocation's counters as totals | For the earlier case | `relocation = false` keeps the comparison per host. No test bounds one host's error with relocation here |
+| A repair in two commits | No | The test allows one more commit before redundancy is whole. It adds that the first deletes nothing and requests the second |
+| `training/test_undo_depth.py` takes 0.3 s as idle | New test | Load can make it miss the depth that it needs. `test_update_waits_for_a_running_request` was not read again |
+| First review: `test_stored_schema.py` | Stricter | Fields in `ADDED_SETTINGS` are no longer exempt |
+| First review: the preload in `test_restore.py` | Yes | With later commits it has only a lower bound on the reads, so only its case without them would notice a preload that is discarded |
+| First review: `test_killed_workers.py` | Yes | It loops until each state has three finished steps, and compares each digest with the reference's |
+| The limit of 150 s for P5, with a progress timeout of 20 s | Unchanged, and weak | A hang that the timeout ends passes, which [once hid a bug](fault-campaign.md). Without root, loop devices or etcd the suite is skipped. The manual [names both](../docs/fault-testing.md#not-tested) |
