@@ -14,6 +14,6 @@ names the later step and how to read it.
 **Test.** `test_backup_of_state_directories_keeps_its_own_commit` in
 `tests/checkpoint/test_verification.py`.
 
-**Notes.** The tester expected the URL's latest commit, as 0.4.0 gave, and its reproduction still fails
+**Notes.** The test that found it expected the URL's latest commit, as 0.4.0 gave, and its reproduction still fails
 on that point. Such a directory cannot be told from a backup, and the export of a backup must not be the
 live job's model. The changelog has the upgrade step.

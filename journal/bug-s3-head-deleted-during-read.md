@@ -14,5 +14,5 @@ reports INTERNAL_FAILURE instead, which the test showed.
 
 **Test.** `test_head_that_is_deleted_while_it_is_read_is_absent`.
 
-A lead of the same test was also real: `s3://bucket//x` gave a raw Arrow error. It is now refused with the cause
+A suspicion of the same test was also confirmed: `s3://bucket//x` gave a raw Arrow error. It is now refused with the cause
 (`test_s3_url_with_an_empty_component_is_refused`).
