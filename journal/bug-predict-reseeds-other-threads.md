@@ -6,7 +6,7 @@
 
 **Cause.** Each micro-batch seeded the global generator, and each call rewound it.
 
-**Fix.** After the first call, only a model whose outputs vary without a seed does so. The load still
+**Fix.** After the first call, only a model that [draws random numbers](bug-random-imputation-scores-vary.md) does so. The load still
 seeds it.
 
 **Test.** `tests/export/test_random_state.py`.

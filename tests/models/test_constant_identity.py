@@ -116,3 +116,77 @@ def test_initial_values_and_statistics_of_a_process_are_no_constants(tmp_path):
     np.testing.assert_array_equal(
         shardembed.load_model(tmp_path / "model").predict(columns), expected
     )
+
+
+@pytest.mark.parametrize(
+    ("definitions", "forward"),
+    [
+        ("CACHE = {}", "extra = CACHE.setdefault(dense.shape[1], [1, 2])[0]"),
+        ("CACHE = {0: 1}", "extra = CACHE.setdefault(dense.shape[1], 2)"),
+        ("WARNED = set()", "WARNED.add('width')"),
+        ("RAMP = torch.zeros(0)", "global RAMP\nif not len(RAMP): RAMP = torch.arange(2.0)"),
+        ("COUNTS = {'negative': 0}", "COUNTS['negative'] += bool((dense == -9).any())"),
+    ],
+)
+def test_export_with_a_cache_in_a_variable_scores(tmp_path, definitions, forward):
+    job = create_model_job(tmp_path, "", forward, definitions)
+    describe_host(job)  # The cache is filled before the run starts.
+    run_reference(job, tmp_path / "model")
+    columns = pq.read_table(tmp_path / "eval").to_pydict()
+    columns["dense_0"][0] = -9
+    expected = shardembed.load_model(tmp_path / "model").predict(columns)
+    for _ in range(2):
+        scores = shardembed.load_model(tmp_path / "model").predict(columns)
+        np.testing.assert_array_equal(scores, expected)
+        change_setting(tmp_path, 0)
+
+
+def test_start_time_in_a_container_is_ignored_and_its_other_numbers_are_not(tmp_path):
+    constructor = "self.config = types.SimpleNamespace(cap=read_setting(), start=time.time_ns())"
+    forward = "dense = dense.clamp(max=self.config.cap)"
+    job = create_model_job(tmp_path, constructor, forward, "import time", setting=TRAINED_CAP)
+    run_reference(job, tmp_path / "model")
+    rows, (layout, identity) = pq.read_table(tmp_path / "eval"), describe_host(job)
+    change_setting(tmp_path, TRAINED_CAP)
+    assert np.isfinite(shardembed.load_model(tmp_path / "model").predict(rows)).all()
+    later_layout, later_identity = describe_host(job)
+    check_same_identity(identity, later_identity)
+    check_same_constants(layout, later_layout)
+
+    change_setting(tmp_path, LATER_CAP)
+    with pytest.raises(InvalidJobError, match=r"constant 'config\.cap'"):
+        check_same_identity(identity, describe_host(job)[1])
+    with pytest.raises(InvalidJobError, match=r"constant 'config\.cap'"):
+        shardembed.load_model(tmp_path / "model").predict(rows)
+
+
+def test_single_number_of_the_loss_is_compared_if_it_affects_training(tmp_path):
+    definitions = (
+        "CAP, RANK = read_setting()\n"
+        "def compute_loss(outputs, labels):\n"
+        "    if RANK == 7: print(outputs)\n"
+        "    return (outputs['label'] - labels['label'].clamp(max=CAP)) ** 2"
+    )
+    model = {"loss": "stateful_ranking:compute_loss"}
+    job = create_model_job(tmp_path, definitions=definitions, model=model, setting=[30.0, 0])
+    identity = describe_host(job)[1]
+    assert sys.modules["stateful_ranking"].CAP == 30
+    change_setting(tmp_path, [30.0, 1])
+    check_same_identity(identity, describe_host(job)[1])
+    change_setting(tmp_path, [5.0, 0])
+    with pytest.raises(InvalidJobError, match="constant 'stateful_ranking:CAP'"):
+        check_same_identity(identity, describe_host(job)[1])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=InvalidJobError,
+    reason="A number that differs only between processes is recorded as a constant",
+)
+def test_export_with_an_import_time_in_a_container_scores(tmp_path):
+    definitions = "import time\nCONFIG = types.SimpleNamespace(start=time.time_ns())"
+    job = create_model_job(tmp_path, "self.config = CONFIG", "", definitions)
+    run_reference(job, tmp_path / "model")
+    change_setting(tmp_path, 0)
+    scores = shardembed.load_model(tmp_path / "model").predict(pq.read_table(tmp_path / "eval"))
+    assert np.isfinite(scores).all()

@@ -42,7 +42,6 @@ class DenseModel(NamedTuple):
     runner: "DenseRunner"
     raw_labels: tuple[str, ...]
     interleaves_predictions: bool
-    draws_random_numbers: bool  # In evaluation mode.
 
 
 class ExportedModel:
@@ -64,6 +63,8 @@ class ExportedModel:
         self._dense_layout = index.dense_layout
         self._dense_values = dense_reader.read_table()
         self._lock = threading.Lock()
+        # A model may draw a constant in its first call, so that call is seeded in any case.
+        self._has_predicted = self._draws_random_numbers = False
         self._decoder = RequestDecoder(self.job)
         # The IDs outside their tables that all calls of `predict` have scored as null.
         self.unseen_id_count = 0
@@ -155,26 +156,39 @@ class ExportedModel:
     def _predict_micro_batches(
         self, batch: SampleBatch, includes_loss: bool
     ) -> NDArray[np.float32]:
+        from shardembed.models.random_draws import call_unless_random
+
+        predict = partial(self._run_micro_batches, batch, includes_loss)
+        with self._lock, self._activate_modules():
+            if not (includes_loss or self._dense_model.runner.uses_user_code):
+                return predict(is_seeded=False)
+            if self._has_predicted and not (includes_loss or self._draws_random_numbers):
+                if (logits := call_unless_random(partial(predict, is_seeded=False))) is not None:
+                    return logits
+                self._draws_random_numbers = True
+            logits = predict(is_seeded=True)
+            self._has_predicted |= batch.sample_count > 0
+            return logits
+
+    def _run_micro_batches(
+        self, batch: SampleBatch, includes_loss: bool, is_seeded: bool
+    ) -> NDArray[np.float32]:
         from shardembed.models.objective import predict_with_loss
 
         logits = np.empty((batch.sample_count, len(self.label_names) + includes_loss), np.float32)
-        size = self.job.training.micro_batch_size
-        with self._lock, self._activate_model() as runner:
-            predict = partial(predict_with_loss, runner) if includes_loss else runner.predict_logits
-            for start in range(0, batch.sample_count, size):
-                part = slice_batch(batch, start, start + size)
-                vectors = self._tables.pool_bags(self._features, part.offsets, part.ids)
-                value_count = index_engine_vectors(runner.spec, part).value_starts[-1]
-                logits[start : start + size] = predict(part, vectors[:value_count])
+        runner, size = self._dense_model.runner, self.job.training.micro_batch_size
+        predict = partial(predict_with_loss, runner) if includes_loss else runner.predict_logits
+        with isolate_torch_state(is_seeded):
+            runner.seeds_predictions = is_seeded
+            try:
+                for start in range(0, batch.sample_count, size):
+                    part = slice_batch(batch, start, start + size)
+                    vectors = self._tables.pool_bags(self._features, part.offsets, part.ids)
+                    value_count = index_engine_vectors(runner.spec, part).value_starts[-1]
+                    logits[start : start + size] = predict(part, vectors[:value_count])
+            finally:
+                runner.seeds_predictions = runner.uses_user_code  # For users of `dense_runner`.
         return logits
-
-    @contextlib.contextmanager
-    def _activate_model(self) -> Iterator["DenseRunner"]:
-        runner = self._dense_model.runner
-        with self._activate_modules(), isolate_torch_state(runner.seeds_predictions):
-            yield runner
-        # The first call was seeded in any case, since a model may draw a constant in it.
-        runner.seeds_predictions = self._dense_model.draws_random_numbers
 
     def _activate_modules(self) -> contextlib.AbstractContextManager[None]:
         return self._imports.activate_modules() if self._imports else contextlib.nullcontext()
@@ -189,8 +203,11 @@ class ExportedModel:
 
     @cached_property
     def _dense_model(self) -> DenseModel:
-        from shardembed.models.constants import check_constants, restore_constants
-        from shardembed.models.determinism import has_random_predictions
+        from shardembed.models.constants import (
+            check_constants,
+            record_initial_variables,
+            restore_constants,
+        )
         from shardembed.models.mixing import should_interleave_predictions
         from shardembed.models.module_state import allocate_dense_values
         from shardembed.models.output_types import find_raw_labels
@@ -208,13 +225,13 @@ class ExportedModel:
 
         with self._activate_modules(), isolate_torch_state():
             runner = create_runner()
+            record_initial_variables(runner)
             if code and code.constants:
                 check_constants(runner, code.constants)
             raw_labels = code.raw_labels if code else find_raw_labels(runner, is_strict=False)
             interleaves_predictions = call_with_accepted_lengths(
                 runner.spec, partial(should_interleave_predictions, runner)
             )
-            draws_random_numbers = has_random_predictions(runner)
             if self.job.model.factory:  # The module may have cached the weights of these checks.
                 runner = create_runner()
         values = allocate_dense_values(runner.layout.row_count)
@@ -223,7 +240,7 @@ class ExportedModel:
             tensor.write(values, stored_tensors[tensor.name].read(self._dense_values))
         runner.bind_values(values)
         runner.module.eval()
-        return DenseModel(runner, raw_labels, interleaves_predictions, draws_random_numbers)
+        return DenseModel(runner, raw_labels, interleaves_predictions)
 
 
 @contextlib.contextmanager

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from shardembed.models.constants import record_constants
+from shardembed.models.constants import record_constants, record_initial_variables
 from shardembed.models.layout import DenseLayout, ModelCode
 from shardembed.models.output_types import find_raw_labels
 from shardembed.models.runner import DenseRunner
@@ -13,6 +13,7 @@ from shardembed.models.user_code import register_sources
 
 def build_stored_layout(runner: DenseRunner) -> DenseLayout:
     """Return the layout of `describe_code`, for a model that no check has run."""
+    record_initial_variables(runner)
     return call_with_accepted_lengths(runner.spec, lambda: describe_code(runner))[0]
 
 

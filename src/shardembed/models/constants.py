@@ -4,7 +4,12 @@ A factory can read them from a file or the environment, so the same code may bui
 when a model is loaded. Small constants are restored. Any other change that shows is refused.
 """
 
+import contextlib
+import functools
 import math
+import sys
+from types import ModuleType
+from weakref import WeakKeyDictionary
 
 import numpy as np
 import torch
@@ -22,12 +27,15 @@ from shardembed.models.attributes import (
     list_children,
 )
 from shardembed.models.determinism import (
+    SyntheticInput,
     create_synthetic_input,
     draw_synthetic_input,
     draw_values,
     get_synthetic_sample_count,
     hash_array,
+    hash_training_result,
 )
+from shardembed.models.factory import build_module
 from shardembed.models.layout import (
     PROBE_KEY,
     ArrayConstant,
@@ -44,6 +52,10 @@ CHUNK_VALUE_COUNT = 2**20
 PROBE_SAMPLE_COUNT = 8
 PROBE_DENSE_SCALES = (1.0, 1000.0, -1000.0, 1e6)  # Records before 0.4.1 have the first two.
 PROBE_VECTOR_SCALE = 0.5
+MAX_SEPARATE_NUMBER_COUNT = 1024  # Of one attribute.
+
+# By module and path, the hash of each variable before the first pass in this process.
+initial_variable_hashes: WeakKeyDictionary[ModuleType, dict[str, str | None]] = WeakKeyDictionary()
 
 
 def is_setting(layer: nn.Module, name: str) -> bool:
@@ -159,17 +171,101 @@ def hash_values(values: dict[str, object]) -> dict[str, str]:
     return hashes
 
 
+def collect_variables(runner: DenseRunner) -> dict[str, object]:
+    return collect_globals(runner.module, [runner.loss_function] if runner.loss_function else [])
+
+
+def get_initial_hashes(path: str) -> dict[str, str | None]:
+    """Return the entry of `initial_variable_hashes` for the module of the variable `path`."""
+    module = sys.modules.get(path.partition(":")[0])
+    return initial_variable_hashes.setdefault(module, {}) if module else {}
+
+
+def record_initial_variables(runner: DenseRunner) -> None:
+    """Call this before the first pass: a cache that is already filled looks like a constant."""
+    for path, value in collect_variables(runner).items():
+        if path not in (hashes := get_initial_hashes(path)):
+            hashes[path] = hash_values({path: value}).get(path)
+
+
+def select_unchanged_variables(variables: dict[str, object]) -> dict[str, object]:
+    """Return those that still have the value of `record_initial_variables`."""
+    hashes = hash_values(variables)
+    return {
+        path: variables[path]
+        for path, value in hashes.items()
+        if get_initial_hashes(path).get(path) == value
+    }
+
+
 def hash_unchanged_variables(runner: DenseRunner) -> dict[str, str]:
     """Return `hash_values` of the variables of the model and the loss that no pass changes."""
-    functions = [runner.loss_function] if runner.loss_function else []
-    before = hash_values(select_variables(collect_globals(runner.module, functions)))
-    if not before:
-        return before
+    if not hash_values(collect_variables(runner)):
+        return {}
     synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(runner.job), key=0)
     runner.train_micro_batch(*synthetic, 0, 0)
     runner.predict_logits(*synthetic)
-    after = hash_values(collect_globals(runner.module, functions))
-    return {path: value for path, value in before.items() if after.get(path) == value}
+    variables = select_unchanged_variables(collect_variables(runner))
+    hashes = hash_values(select_variables(variables))
+    if runner.loss_function:
+        paths = collect_globals(nn.Module(), [runner.loss_function]).keys() & variables.keys()
+        for path in sorted(paths):
+            if affects_training(runner, synthetic, path, variables[path]):
+                hashes |= hash_values({path: variables[path]})
+    return hashes
+
+
+def affects_training(
+    runner: DenseRunner, synthetic: SyntheticInput, path: str, value: object
+) -> bool:
+    """Return whether the variable `path` is a single number whose value changes the gradients.
+
+    A cap or a threshold does so at 0 or 1, the fixed labels. A rank or a start time does not.
+    """
+    if isinstance(value, bool | np.bool_) or not isinstance(value, Number):
+        return False
+    module_name, _, qualified_name = path.partition(":")
+    *owner_names, name = qualified_name.split(".")
+    try:
+        owner = functools.reduce(getattr, owner_names, sys.modules[module_name])
+    except AttributeError:  # A class that a function defines.
+        return False
+    expected = hash_training_result(runner, synthetic)
+    try:
+        for replacement in (0, 1):
+            setattr(owner, name, type(value)(replacement))
+            with contextlib.suppress(InvalidJobError):  # The loss does not accept this value.
+                if hash_training_result(runner, synthetic) != expected:
+                    return True
+    except (AttributeError, TypeError, ValueError):  # A member of an enumeration.
+        return False
+    finally:
+        if getattr(owner, name) is not value:
+            setattr(owner, name, value)
+    return False
+
+
+def collect_numbers(path: str, value: object) -> dict[str, object]:
+    return {key: leaf for key, leaf in iterate_leaves(path, value) if isinstance(leaf, Number)}
+
+
+def remove_varying_numbers(runner: DenseRunner, values: dict[str, object]) -> dict[str, object]:
+    """Replace each container that has a number such as a start time by its other leaves.
+
+    Such a number differs between two calls of the factory, so no load could reproduce it.
+    """
+    containers = {path: value for path, value in values.items() if list_children(value)}
+    numbers = {path: collect_numbers(path, value) for path, value in containers.items()}
+    if not any(numbers.values()):
+        return values
+    repeated, result = collect_values(build_module(runner.job, runner.spec)), dict(values)
+    for path, own in numbers.items():
+        others = collect_numbers(path, repeated.get(path))
+        stable = {key: each for key, each in own.items() if repr(others.get(key)) == repr(each)}
+        if len(stable) < len(own):
+            result |= dict(iterate_arrays(path, result.pop(path)))
+            result |= stable if len(stable) <= MAX_SEPARATE_NUMBER_COUNT else {}
+    return result
 
 
 def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[str, str]]:
@@ -184,11 +280,12 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
         for path, layer, name, value in iterate_attributes(runner.module)
         if isinstance(value, int | float) and is_storable_number(layer, name, value)
     }
-    values = collect_values(runner.module)
+    attributes = collect_values(runner.module)
+    values = remove_varying_numbers(runner, attributes)
     hashes, arrays, byte_count = hash_values(values), {}, 0
     for path, array in sorted(collect_arrays(values).items(), key=lambda item: item[1].nbytes):
-        byte_count += array.nbytes * (path in values)
-        arrays[path] = describe_array(array, path in values and byte_count <= MAX_STORED_BYTES)
+        byte_count += array.nbytes * (path in attributes)
+        arrays[path] = describe_array(array, path in attributes and byte_count <= MAX_STORED_BYTES)
     nested = hash_numbers({path: values[path] for path in values if path not in numbers})
     hashes |= hash_unchanged_variables(runner)
     variables = {key: each for key, each in collect_globals(runner.module).items() if key in hashes}
@@ -226,7 +323,10 @@ def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
 
     This runs the module on other weights than the trained ones, so it must not serve afterward.
     """
-    values = collect_values(runner.module) | collect_globals(runner.module)
+    attributes = collect_values(runner.module)
+    values = attributes | select_unchanged_variables(collect_globals(runner.module))
+    for key in attributes.keys() - constants.nested.keys():  # See `remove_varying_numbers`.
+        values |= collect_numbers(key, attributes[key])
     arrays = {
         path: describe_array(array)
         for path, array in collect_arrays(values).items()

@@ -1,6 +1,7 @@
 """Checks a model before training, and describes what the checks have found."""
 
 from shardembed.models.code_description import describe_code
+from shardembed.models.constants import record_initial_variables
 from shardembed.models.determinism import check_determinism
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss_probe import probe_loss
@@ -11,6 +12,7 @@ from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 
 def describe_model(runner: DenseRunner) -> ModelDescription:
     """Run fixed micro-batches on the initial values, and refuse an unrepeatable model."""
+    record_initial_variables(runner)
     bound_values = runner.bound_values
     try:
         description = call_with_accepted_lengths(runner.spec, lambda: run_checks(runner))

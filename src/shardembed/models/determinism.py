@@ -34,7 +34,6 @@ MAX_SYNTHETIC_BAG_LENGTH = 3
 SYNTHETIC_VECTOR_SCALE = 0.01
 MAX_ATTRIBUTE_DEPTH = 3
 WEIGHT_PERTURBATION = 0.01
-RANDOMNESS_RUN_COUNT = 4
 
 
 class SyntheticInput(NamedTuple):
@@ -195,26 +194,6 @@ def check_first_draws(
             "the model keeps hidden state: it draws random numbers in its first call that it does "
             "not draw again. Draw constants in the constructor"
         )
-
-
-def has_random_predictions(runner: DenseRunner) -> bool:
-    """Return whether the outputs in evaluation mode depend on the state of the generator.
-
-    Comparing that state instead would mistake the draws of another thread for the model's.
-    """
-    if not runner.job.model.factory:
-        return False
-    synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(runner.job), key=0)
-    hashes = set()
-    try:
-        for index in range(RANDOMNESS_RUN_COUNT):
-            runner.seeds_predictions = index == 0
-            hashes.add(hash_array(runner.predict_logits(*synthetic)))
-    except InvalidJobError:  # The model does not accept these samples.
-        return True
-    finally:
-        runner.seeds_predictions = True
-    return len(hashes) > 1
 
 
 def check_initialization(runner: DenseRunner, repeated: DenseRunner) -> None:
