@@ -90,8 +90,10 @@ def test_random_constant_in_a_function_cache_is_refused(tmp_path):
         describe_model(DenseRunner(job))
 
 
-def test_assignment_in_a_branch_that_the_check_misses_ends_training(tmp_path):
-    forward = "if dense.min() < 0: self.head.bias.data = self.head.bias.data * 1"
+@pytest.mark.parametrize("write", ["data = self.head.bias.data * 1", "data *= 0.5", "data.add_(1)"])
+@pytest.mark.parametrize("is_training", [True, False])
+def test_assignment_in_a_branch_that_the_check_misses_ends_training(tmp_path, write, is_training):
+    forward = f"if self.training == {is_training} and -50 < dense.min() < 0: self.head.bias.{write}"
     with pytest.raises(InvalidJobError, match=r"parameter 'head\.bias'"):
         run_reference(create_model_job(tmp_path, "", forward))
 

@@ -176,17 +176,24 @@ def test_dense_sums_are_quantized_and_independent_of_order(tmp_path, options):
             runner.accumulate_dense_gradients(result, [-20] * len(tensors), sums, magnitudes)
         outcomes.append((sums, magnitudes))
     check_equal(*outcomes)
-    # Elements of buffers get finer quantization steps than 2**-20.
-    units = (
-        sums
-        * 2.0 ** np.where(np.arange(len(sums)) < runner.layout.buffer_row_start, 20, 40)[:, None]
-    )
+    # A nonzero element of a buffer keeps 26 bits of its stored value, if 2**-20 keeps less than 22.
+    exponents = np.full(sums.shape, -20)
+    for tensor in tensors:
+        if tensor.row_start >= runner.layout.buffer_row_start:
+            stored = tensor.get_stored_values(runner.bound_values)
+            scales = np.frexp(stored)[1]
+            is_fine = (stored != 0) & (scales - 22 < -20)
+            tensor.get_stored_values(exponents)[is_fine] = scales[is_fine] - 26
+    units = np.ldexp(sums, -exponents)
     assert np.array_equal(np.rint(units), units)
     parts = [
         compute_gradients(runner, *draw_micro_batch(runner, seed=index), 0, index)[2]
         for index in range(4)
     ]
     np.testing.assert_allclose(sums, sum(parts), rtol=0, atol=2**-19)
+    rounded_parts = [np.rint(np.ldexp(part, -exponents)) for part in parts]
+    buffer_rows = slice(runner.layout.buffer_row_start, None)
+    np.testing.assert_array_equal(units[buffer_rows], sum(rounded_parts)[buffer_rows])
     expected = [max(np.abs(tensor.read(part)).max() for part in parts) for tensor in tensors]
     np.testing.assert_allclose(magnitudes, expected, atol=2**-44)
 

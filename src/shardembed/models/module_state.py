@@ -1,10 +1,13 @@
 """The mapping between the tensors of a `torch.nn.Module` and the rows of the dense table."""
 
+import contextlib
 import weakref
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 import torch
+import xxhash
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
@@ -185,6 +188,24 @@ class ModuleState:
         for path, layer, name, parameter in self._parameter_owners:
             if layer._parameters[name] is not parameter:
                 raise build_parameter_write_error(path)
+
+    def _hash_parameters(self) -> list[int]:
+        return [xxhash.xxh3_64_intdigest(array.reshape(-1).data) for array in self.parameter_arrays]
+
+    @contextlib.contextmanager
+    def detect_parameter_writes(self, is_enabled: bool) -> Iterator[None]:
+        """A write through `parameter.data` or NumPy changes neither the address nor the version."""
+        if not is_enabled:
+            yield
+            return
+        if self._aligned_values is not self.values:  # A later `load_copies` then changes nothing.
+            self._aligned_values[:] = self.values
+        hashes = self._hash_parameters()
+        yield
+        self.check_parameters()
+        for named, before, after in zip(self._views, hashes, self._hash_parameters(), strict=True):
+            if before != after:
+                raise build_parameter_write_error(named.names[0])
 
     def list_initial_ranges(self) -> dict[str, range]:
         """Return the addresses of the tensors' initial values that are still allocated."""

@@ -15,9 +15,12 @@ def predict_with_loss(
     runner: DenseRunner, batch: SampleBatch, vectors: NDArray[np.float32]
 ) -> NDArray[np.float32]:
     """Return the logits of one micro-batch. With `model.loss`, its values are one more column."""
-    if runner.loss_function is None:
-        return runner.predict_logits(batch, vectors)
-    return predict_without_placeholders(batch, lambda part: compute_outputs(runner, part, vectors))
+    with runner.state.detect_parameter_writes(bool(runner.job.model.factory)):
+        if runner.loss_function is None:
+            return runner.predict_logits(batch, vectors)
+        return predict_without_placeholders(
+            batch, lambda part: compute_outputs(runner, part, vectors)
+        )
 
 
 def compute_outputs(

@@ -275,10 +275,9 @@ class DenseRunner:
 
     def _train_module(self, pooled: PooledVectors) -> tuple[float, list[DenseGradient]]:
         parameters, batch = self.state.parameters, pooled.batch
-        with torch.enable_grad():
+        with torch.enable_grad(), self.state.detect_parameter_writes(bool(self.job.model.factory)):
             outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
             loss_sum = backpropagate_loss(outputs, batch, self.spec.label_names, self.loss_function)
-        self.state.check_parameters()
         return loss_sum, [take_gradient(parameter) for parameter in parameters]
 
     def _train_compiled_model(
