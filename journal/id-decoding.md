@@ -67,4 +67,5 @@ every job with a hashed table. The coordinator instead sends the commit's unreco
 `Restore`, and later commits keep them. The rules of 0.2.0 are now exact: 552 combinations of value,
 type, separator and format select the same rows as that release's source.
 
-A warm start does not inherit the rules. A nightly chain would then never get the fix.
+A warm start does not inherit the rules. A nightly chain would then never get the fix. The exception is
+[`id_notations`](bug-warm-start-changes-id-rules.md).

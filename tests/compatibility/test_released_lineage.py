@@ -1,16 +1,22 @@
 """Retries and rollbacks of jobs and outputs that an earlier release began."""
 
 import contextlib
+import shutil
 import tarfile
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
+from shardembed import load_model
 from shardembed.config.loader import load_job
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.lineage import recover_ancestors
 from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.export.verdict import Candidate, judge_candidate
 from shardembed.reference.trainer import run_reference
+from shardembed.telemetry.summary import Summary
 from tests.support.clusters import JobHarness
 
 
@@ -48,11 +54,60 @@ def test_publication_keeps_the_history_and_the_rollback_of_release_0_4(tmp_path)
         assert restore_previous_export(output)["model_digest"] == expected
 
 
-def test_same_weights_with_the_current_id_rules_are_another_model(tmp_path):
+@pytest.mark.parametrize("command", ["reference", "train"])
+def test_warm_start_keeps_the_rows_of_hashed_ids(tmp_path, command):
     job_path, output = extract_release("0.4.0", tmp_path), tmp_path / "model"
+    shutil.copytree(output, tmp_path / "base")
+    # Release 0.4.0 hashed the text `-0.0`, and a new job reads it as the ID 0.
+    for path in (tmp_path / "train").glob("*.parquet"):
+        table = pq.read_table(path)
+        users = pa.array(["-0.0"] * len(table))
+        pq.write_table(table.set_column(table.column_names.index("user"), "user", users), path)
+    overrides = ["warm_start.path=base", "training.max_steps=2"]
+    if command == "train":
+        with contextlib.closing(JobHarness(tmp_path)) as harness:
+            harness.job_path = job_path
+            shutil.rmtree(harness.state_directory)
+            harness.start_train(2, *(f"--set={each}" for each in overrides)).wait_for_exit()
+    else:
+        run_reference(load_job(job_path, overrides), output)
+    models = (load_model(tmp_path / "base"), load_model(output))
+    old_rows, new_rows = (model.read_rows("user", ["-0.0", "0"]) for model in models)
+    assert ExportDirectory(output).read_index().job.data.id_notations == "unrecorded"
+    assert (old_rows != new_rows).any(axis=1).tolist() == [True, False]
+
+
+def test_job_that_loads_no_hashed_table_has_the_current_id_rules(tmp_path):
+    job_path, output = extract_release("0.4.0", tmp_path), tmp_path / "model"
+    renamed = 'name = "visitor"\nfeature_names = ["user"]'
+    job_path.write_text(job_path.read_text().replace('name = "user"', renamed))
     (export,) = describe_history(output)
     run_reference(load_job(job_path, ["warm_start.path=model", "training.max_steps=0"]), output)
+    assert ExportDirectory(output).read_index().job.data.id_notations == "0.4.1"
     assert restore_previous_export(output) == export
+
+
+def test_repeated_export_of_a_custom_model_of_release_0_4_is_stored_once(tmp_path):
+    extract_release("0.4.0", tmp_path)
+    output = tmp_path / "custom-model"
+    (export,) = describe_history(output)
+    overrides = ["warm_start.path=custom-model", "training.max_steps=0"]
+    run_reference(load_job(tmp_path / "custom.toml", overrides), output)
+    assert [each["model_digest"] for each in describe_history(output)] == [export["model_digest"]]
+
+
+@pytest.mark.parametrize(("temperature", "exit_status"), [(2.0, 0), (3.0, 3)])
+def test_short_job_replaces_the_custom_model_of_release_0_4_that_it_began_as(
+    tmp_path, temperature, exit_status
+):
+    extract_release("0.4.0", tmp_path)
+    job = load_job(tmp_path / "custom.toml", ["warm_start.path=custom-model"])
+    run_reference(job, tmp_path / "short")
+    index = ExportDirectory(tmp_path / "short").read_index()
+    index.dense_layout.code.constants.numbers["temperature"] = temperature
+    summary = Summary(model_digest=index.model_digest, stop_reason="deadline", committed_step=1)
+    candidate = Candidate(job, index.dense_layout, index.provenance, summary, None, None, 1000)
+    assert judge_candidate(candidate, str(tmp_path / "custom-model")).exit_status == exit_status
 
 
 def test_warm_start_of_a_commit_without_provenance_is_found_in_the_history(tmp_path):

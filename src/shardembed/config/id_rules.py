@@ -24,9 +24,20 @@ def list_unrecorded_settings(stored_job: Job) -> UnrecordedSettings:
     return names
 
 
+def inherit_id_notations(job: Job, warm_start_job: Job) -> Job:
+    """Take over `data.id_notations` if `job` loads a hashed table, whose rows depend on it."""
+    stored_names = {table.name for table in warm_start_job.tables}
+    if not any(table.hash and table.name in stored_names for table in job.tables):
+        return job
+    return replace(job, data=replace(job.data, id_notations=warm_start_job.data.id_notations))
+
+
 def adopt_unrecorded_settings(job: Job, names: UnrecordedSettings) -> Job:
-    if "id_notations" in names:
-        job = replace(job, data=replace(job.data, id_notations="unrecorded"))
+    # Before the first commit, an earlier generation may have had another warm start.
+    id_notations: Literal["0.4.1", "unrecorded"] = (
+        "unrecorded" if "id_notations" in names else "0.4.1"
+    )
+    job = replace(job, data=replace(job.data, id_notations=id_notations))
     if "na_is_null" in names:
         job = replace(job, data=replace(job.data, na_is_null="unrecorded"))
     if "verbatim_ids" in names:

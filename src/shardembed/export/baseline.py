@@ -11,9 +11,9 @@ from shardembed.config.job import FORMAT_KEYS, Job
 from shardembed.errors import InvalidJobError
 from shardembed.export.index import ExportIndex
 from shardembed.export.loss_statistics import has_constant_labels
-from shardembed.export.model_identity import TRAINING_ONLY_SETTINGS
+from shardembed.export.model_identity import TRAINING_ONLY_SETTINGS, has_same_constants
 from shardembed.models.evaluation_result import EvaluationResult, LabelMetrics
-from shardembed.models.layout import DenseLayout, LossProbe, ModelConstants
+from shardembed.models.layout import DenseLayout, LossProbe
 from shardembed.models.sources import find_sources
 
 # Every other setting may change the scores of given weights, so a new one is on the safe side.
@@ -103,18 +103,6 @@ def has_same_code(layout: DenseLayout, stored: DenseLayout) -> bool:
     return sources.keys() == stored_sources.keys() and all(
         fingerprint.is_equivalent(stored_sources[name]) for name, fingerprint in sources.items()
     )
-
-
-def has_same_constants(layout: DenseLayout, stored: DenseLayout) -> bool:
-    """A constant that only one of the records has is not known to be the same."""
-
-    def get_paths(record: ModelConstants) -> set[str]:
-        return {*record.numbers, *record.arrays, *record.nested}
-
-    constants, stored_constants = (each.code and each.code.constants for each in (layout, stored))
-    if not (constants and stored_constants) or get_paths(constants) != get_paths(stored_constants):
-        return False
-    return stored_constants.find_difference(constants) is None
 
 
 def has_same_loss(job: Job, layout: DenseLayout, probe: LossProbe, index: ExportIndex) -> bool:

@@ -3,9 +3,12 @@
 `model.json` records all of it under `publication`, so one replacement of that file switches it.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Collection
 from typing import Literal, NamedTuple
+
+from msgspec.structs import replace
 
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.file_names import get_export_id
@@ -26,9 +29,10 @@ from shardembed.export.model_identity import (
 
 PREVIOUS_SUFFIX = "index.previous"
 WITHDRAWN_SUFFIX = "index.withdrawn"
-MARKER_SUFFIX = ".rolled-back"
+MARKER_PATTERN = re.compile(r"[\w.-]+\.rolled-back")
 DAMAGED_INDEX_ADVICE = (
-    "Restore that file from a backup. Or delete it, which gives up its export and keeps the others"
+    "Restore that file from a backup, which gives up the exports since that backup. Or delete it, "
+    "which gives up its export and keeps the others"
 )
 
 ExportState = Literal["published", "kept", "withdrawn"]
@@ -84,13 +88,23 @@ def find_exports_with_files(file_names: Collection[str]) -> set[str | None]:
 def read_output_state(directory: ExportDirectory) -> OutputState:
     """Raise InvalidExportError if an index exists but cannot be read or is invalid."""
     content, index = directory.find_index(INDEX_FILE_NAME) or (None, None)
-    if index and index.publication:
-        return OutputState(content, index, index.publication)
     try:
         file_names = directory.list_files()
     except OSError as error:
         raise InvalidExportError(f"cannot read {directory.url}: {error}") from error
+    if index and index.publication:
+        return OutputState(content, index, add_marker_files(index.publication, file_names))
     return OutputState(content, index, rebuild_publication(directory, index, file_names))
+
+
+def select_marker_files(file_names: Collection[str]) -> set[str]:
+    return {name for name in file_names if MARKER_PATTERN.fullmatch(name)}
+
+
+def add_marker_files(publication: Publication, file_names: Collection[str]) -> Publication:
+    """A `model.json` that was restored from a backup lacks the rollbacks since that backup."""
+    names = select_marker_files(file_names).difference(publication.revoked_marker_names)
+    return replace(publication, marker_names=tuple(sorted(names.union(publication.marker_names))))
 
 
 def read_index_copies(
@@ -124,7 +138,7 @@ def rebuild_publication(
     )
     copy_names = {index.export_id: name for name, index in copies.items()}
     indexes = {index.export_id: index for index in copies.values() if index.export_id in stored_ids}
-    marker_names = {name for name in file_names if name.endswith(MARKER_SUFFIX)}
+    marker_names = select_marker_files(file_names)
     withdrawn_ids = set()
     for index in indexes.values():
         weights_marker, definition_marker = identify_export(index).get_marker_names()
@@ -149,4 +163,5 @@ def rebuild_publication(
         exports=tuple(describe_stored_export(i, copy_names.get(i.export_id)) for i in history),
         marker_names=tuple(sorted(marker_names)),
         results=tuple(map(describe_result, history)),
+        revoked_marker_names=tuple(sorted(select_marker_files(file_names) - marker_names)),
     )

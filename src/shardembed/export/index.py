@@ -103,6 +103,8 @@ class Publication(Struct, frozen=True):
     marker_names: tuple[Annotated[str, Meta(pattern=r"^[\w.-]+\.rolled-back\Z")], ...]
     results: tuple[PublishedResult, ...]  # The models that the output has had.
     change_ids: tuple[Annotated[str, Meta(pattern=r"^\w+\Z")], ...] = ("initial",)
+    # The markers that a change has removed, sorted. A file with such a name is outdated.
+    revoked_marker_names: tuple[str, ...] = ()
 
 
 class FormatHeader(Struct, frozen=True):

@@ -9,6 +9,8 @@ import msgspec
 
 from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
+from shardembed.config.redaction import redact_exported_job
+from shardembed.data.listing import get_patterns
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import OutputState, read_index_copies, read_output_state
@@ -18,9 +20,10 @@ from shardembed.export.model_identity import (
     get_job_marker_name,
     get_legacy_marker_name,
     get_marker_name,
-    hash_definition,
+    has_same_definition,
     identify_export,
     identify_model,
+    is_same_model,
 )
 from shardembed.export.provenance import Ancestor, Provenance
 from shardembed.models.layout import DenseLayout
@@ -72,6 +75,8 @@ def add_predecessors(
     for index in predecessors:
         if index and index.provenance:
             provenance = provenance.order_after(index.provenance)
+    if warm_start and warm_start.provenance and provenance.overlaps_files(warm_start.provenance):
+        provenance = msgspec.structs.replace(provenance, is_sliding_window=True)
     return provenance.add_ancestors(list_lineage(warm_start) if warm_start else ())
 
 
@@ -109,11 +114,25 @@ def has_replaced_own_warm_start(job: Job, warm_start: ExportIndex) -> bool:
     return any(path == stored_path for path, stored_path in paths)
 
 
+def has_moved_window(job: Job, warm_start: ExportIndex) -> bool:
+    """Return whether `data.train` is the next position of a sliding window, and not a retry.
+
+    The files cannot show it if the period that has left the window had no samples.
+    """
+    jobs = (redact_exported_job(job), warm_start.job)
+    patterns, stored_patterns = (set(get_patterns(each, "train")) for each in jobs)
+    if warm_start.provenance and warm_start.provenance.is_sliding_window:
+        return patterns != stored_patterns
+    return set() < patterns & stored_patterns < stored_patterns
+
+
 def check_new_files(
     job: Job, provenance: Provenance, warm_start: ExportIndex, output_url: str | None
 ) -> None:
     """Refuse the retry of a job with added files, which would train the others a second time."""
     if not (warm_start.provenance and provenance.repeats_files(warm_start.provenance)):
+        return
+    if has_moved_window(job, warm_start):
         return
     if has_replaced_own_warm_start(job, warm_start) or find_in_output(warm_start, output_url):
         raise InvalidJobError(
@@ -136,9 +155,8 @@ def find_earlier_result(
     lineage = list_lineage(warm_start)
     result = next((a for a in lineage if a.training_hash == provenance.training_hash), None)
     is_result = result is lineage[0]
-    has_same_definition = hash_definition(job, dense_layout) == lineage[0].definition_hash
     # A job without steps applies no sample twice. It may return to the code of an earlier one.
-    if not step_count and not (is_result and has_same_definition):
+    if not step_count and not (is_result and has_same_definition(job, dense_layout, warm_start)):
         return None
     if result is None:
         check_new_files(job, provenance, warm_start, output_url)
@@ -197,9 +215,16 @@ def describe_replacement(url: str, model_digest: str | None, commit_time: float)
 
 
 def is_result_replaced(
-    published: ExportIndex, provenance: Provenance, identity: ModelIdentity, was_published: bool
+    published: ExportIndex,
+    provenance: Provenance,
+    identity: ModelIdentity,
+    was_published: bool,
+    has_known_digest: bool,
 ) -> bool:
-    """Return whether `published` follows the result of the job with `provenance`."""
+    """Return whether `published` follows the result of the job with `provenance`.
+
+    `was_published` refers to a run with this job's state, and `has_known_digest` to any job.
+    """
     other = published.provenance
     if other and other.start_time == provenance.start_time:  # An export of the same job.
         return False
@@ -208,6 +233,9 @@ def is_result_replaced(
     if contains_model(provenance.ancestors, identify_export(published)):
         return False
     if other and contains_model(other.ancestors, identity):
+        return True
+    # A retry without its state. On the files of `published`, it is a return to earlier settings.
+    if has_known_digest and not (other and other.file_hashes == provenance.file_hashes):
         return True
     # The jobs are unrelated, and the output has never had this result. Only clocks remain.
     is_later_job = other is None or other.get_order() > provenance.get_order()
@@ -224,7 +252,7 @@ def describe_outdated_result(
 ) -> str | None:
     """Return why the job's result was withdrawn or replaced in the output `url`, or None."""
     identity, publication = identify_model(digest, job, dense_layout), state.publication
-    if state.published and identify_export(state.published) == identity:
+    if state.published and is_same_model(digest, job, dense_layout, state.published):
         return None
     # A job that its deadline has ended gets a new digest from the steps of each rerun.
     result_key = provenance.get_result_key(job)
@@ -236,7 +264,15 @@ def describe_outdated_result(
     )
     if state.is_withdrawn(identity) or set(marker_names) & set(publication.marker_names):
         return format_refusal(url, is_withdrawn=True)
-    if state.published and is_result_replaced(state.published, provenance, identity, bool(digests)):
+    if state.published is None:
+        return None
+    # A job without steps, or with a corrected `model.raw_outputs`, repeats a digest on purpose.
+    has_known_digest = (
+        job.training.max_steps != 0
+        and digest != state.published.model_digest
+        and any(each.model_digest == digest for each in publication.results)
+    )
+    if is_result_replaced(state.published, provenance, identity, bool(digests), has_known_digest):
         return format_refusal(url, is_withdrawn=False)
     return None
 

@@ -3,13 +3,14 @@
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from shardembed.config.identity import describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_exported_job
 from shardembed.export.index import ExportIndex, compute_checksum
 from shardembed.export.provenance import Provenance, hash_document
-from shardembed.models.layout import DenseLayout
+from shardembed.models.layout import DenseLayout, ModelConstants
 
 # These change a score only through the weights. Every other setting counts, so a new one is safe.
 TRAINING_ONLY_SETTINGS = (
@@ -23,6 +24,8 @@ TRAINING_ONLY_SETTINGS = (
     "training.portable_arithmetic",
     "training.warmup_steps",
 )
+# The length of `ModelConstants.probe_logits` identifies a record of release 0.4.0.
+LEGACY_PROBE_COUNT = 2
 
 
 class ModelIdentity(NamedTuple):
@@ -55,8 +58,36 @@ def hash_definition(job: Job, dense_layout: DenseLayout) -> str:
     if code := dense_layout.code:  # Comments and formatting change no score.
         layout["code"]["sources"] = {name: each.syntax_hash for name, each in code.sources.items()}
     scoring = {k: text for k, text in settings.items() if not k.startswith(TRAINING_ONLY_SETTINGS)}
-    # `settings` lacks these two, because a resumed job may change them or take them over.
-    return hash_document((scoring, job.model.raw_outputs, job.data.id_notations, layout))
+    # `settings` lacks `raw_outputs`, because a resumed job may change it. `data.id_notations` does
+    # not count: a warm start inherits it, so only a retry has equal weights and another value.
+    return hash_document((scoring, job.model.raw_outputs, layout))
+
+
+def has_same_constants(layout: DenseLayout, stored: DenseLayout) -> bool:
+    """A constant that only one record has counts as changed, unless 0.4.0 did not record it."""
+
+    def get_paths(record: ModelConstants) -> set[str]:
+        return {*record.numbers, *record.arrays, *record.nested}
+
+    constants, stored_constants = (each.code and each.code.constants for each in (layout, stored))
+    if not (constants and stored_constants):
+        return False
+    paths, stored_paths = get_paths(constants), get_paths(stored_constants)
+    if len(stored_constants.probe_logits) == LEGACY_PROBE_COUNT:
+        paths &= stored_paths
+    return paths == stored_paths and stored_constants.find_difference(constants) is None
+
+
+def has_same_definition(job: Job, dense_layout: DenseLayout, index: ExportIndex) -> bool:
+    """Unlike their hashes, records of equal constants match between releases and CPU types."""
+    code, stored = dense_layout.code, index.dense_layout
+    if code and stored.code and has_same_constants(dense_layout, stored):
+        dense_layout = replace(dense_layout, code=replace(code, constants=stored.code.constants))
+    return hash_definition(job, dense_layout) == hash_definition(index.job, stored)
+
+
+def is_same_model(digest: str, job: Job, dense_layout: DenseLayout, index: ExportIndex) -> bool:
+    return digest == index.model_digest and has_same_definition(job, dense_layout, index)
 
 
 def identify_model(digest: str, job: Job, dense_layout: DenseLayout) -> ModelIdentity:

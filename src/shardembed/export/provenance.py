@@ -33,12 +33,14 @@ class Provenance(Struct, frozen=True):
     ancestors: tuple[Ancestor, ...] = ()
     # Exceeds the order of each job whose model existed at the start, whatever their clocks showed.
     min_order_time: float = 0.0
-    # If a run began with no step left, the Unix time at which the last step was first committed.
+    # The Unix time at which the last step was first committed. None until a run has no step left.
     finish_time: float | None = None
     # The parts of `training_hash`: all but the files, and FILE_HASH_BYTES for each training file.
     settings_hash: str | None = None
     file_hashes: bytes = b""
     loss_values: bytes = b""  # See `LossProbe`. Empty before release 0.4.1.
+    # Whether the job has both training files of its warm start's job and new ones.
+    is_sliding_window: bool = False
 
     def get_order(self) -> tuple[float, float]:
         """Return a key that sorts jobs by their start. Clocks decide only if the jobs overlap."""
@@ -55,11 +57,21 @@ class Provenance(Struct, frozen=True):
 
     def repeats_files(self, other: "Provenance") -> bool:
         """Return whether this job has the settings and all the training files of `other`."""
-        files, other_files = (
-            Counter(hashes[i : i + FILE_HASH_BYTES] for i in range(0, len(hashes), FILE_HASH_BYTES))
-            for hashes in (self.file_hashes, other.file_hashes)
-        )
+        files, other_files = self.count_files(), other.count_files()
         return self.settings_hash == other.settings_hash and Counter() < other_files <= files
+
+    def overlaps_files(self, other: "Provenance") -> bool:
+        """Return whether `other` has some, but not all, of the training files of this job."""
+        files = self.count_files()
+        return Counter() < files & other.count_files() < files
+
+    def count_files(self) -> Counter[bytes]:
+        offsets = range(0, len(self.file_hashes), FILE_HASH_BYTES)
+        return Counter(self.file_hashes[offset : offset + FILE_HASH_BYTES] for offset in offsets)
+
+    def set_finish_time(self, finish_time: float) -> "Provenance":
+        """An earlier run's time stays, because a rerun may commit the last step again."""
+        return msgspec.structs.replace(self, finish_time=self.finish_time or finish_time)
 
     def add_ancestors(self, ancestors: tuple[Ancestor, ...]) -> "Provenance":
         return msgspec.structs.replace(self, ancestors=ancestors[:MAX_ANCESTOR_COUNT])

@@ -12,6 +12,7 @@ To publish attempt A:
 """
 
 import contextlib
+import itertools
 import secrets
 import time
 from collections.abc import Callable
@@ -21,12 +22,12 @@ from msgspec.structs import replace
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.file_names import get_export_id, get_file_name
 from shardembed.export.history import (
-    MARKER_SUFFIX,
     PREVIOUS_SUFFIX,
     OutputState,
     describe_result,
     describe_stored_export,
     read_output_state,
+    select_marker_files,
 )
 from shardembed.export.index import (
     INDEX_FILE_NAME,
@@ -37,7 +38,7 @@ from shardembed.export.index import (
     encode_index,
     replace_publication,
 )
-from shardembed.export.model_identity import identify_export
+from shardembed.export.model_identity import has_same_definition, identify_export
 
 PENDING_INDEX_SUFFIX = "index.pending"
 MAX_CHANGE_ID_COUNT = 32
@@ -78,7 +79,12 @@ def swap_index(
     After False or an error, the change may still have been applied: look for `change_id`.
     """
     change_ids = state.publication.change_ids
-    publication = replace(publication, change_ids=(change_id, *change_ids)[:MAX_CHANGE_ID_COUNT])
+    known_names = {*state.publication.marker_names, *state.publication.revoked_marker_names}
+    publication = replace(
+        publication,
+        change_ids=(change_id, *change_ids)[:MAX_CHANGE_ID_COUNT],
+        revoked_marker_names=tuple(sorted(known_names.difference(publication.marker_names))),
+    )
     content = replace_publication(content, publication)
     suffix = f"{change_ids[0]}-{secrets.token_hex(8)}-{PENDING_INDEX_SUFFIX}"
     directory.write_file(pending_name := get_file_name(export_id, suffix), content)
@@ -122,14 +128,14 @@ def wait_after_conflict(directory: ExportDirectory, swap_count: int) -> None:
 
 
 def write_marker_files(directory: ExportDirectory) -> None:
-    """Copy `marker_names` to empty files. They count only if `model.json` has no record."""
-    file_names = {name for name in directory.list_files() if name.endswith(MARKER_SUFFIX)}
+    """Copy `marker_names` to empty files. They outlast a deleted or restored `model.json`."""
+    file_names = select_marker_files(directory.list_files())
     if not (state := read_output_state(directory)).is_recorded:
         return
     marker_names = set(state.publication.marker_names)
     for name in marker_names - file_names:
         directory.create_empty_file(name)
-    for name in file_names - marker_names:
+    for name in file_names.intersection(state.publication.revoked_marker_names):
         directory.delete(name)
 
 
@@ -145,10 +151,27 @@ def link_previous_export(
         return previous
     name = get_file_name(export_id, PREVIOUS_SUFFIX)
     # After a conflict. A delayed request of the first write could overwrite a second one.
-    if directory.has_file(name):
+    # Other writers may also link a stored export at the same time.
+    is_stored = any(export.export_id == export_id for export in state.publication.exports)
+    if is_stored or directory.has_file(name):
         name = get_file_name(export_id, f"{secrets.token_hex(4)}-{PREVIOUS_SUFFIX}")
     write_index_copy(directory, name, content)
     return replace(previous, index_name=name)
+
+
+def link_kept_exports(
+    directory: ExportDirectory, state: OutputState, export_id: str, kept: list[StoredExport]
+) -> list[StoredExport]:
+    """Link each of `kept` to its new successor. The links of withdrawn exports will be deleted."""
+    links = set(itertools.pairwise(export.export_id for export in state.publication.exports))
+    linked, successor_id = list(kept), export_id
+    for position, export in enumerate(kept):
+        if (successor_id, export.export_id) not in links:
+            # If another change has evicted the successor and its files, the swap fails too.
+            with contextlib.suppress(*(FileNotFoundError,) if position else ()):
+                linked[position] = link_previous_export(directory, state, successor_id, export)
+        successor_id = export.export_id
+    return linked
 
 
 def add_export(directory: ExportDirectory, state: OutputState, index: ExportIndex) -> Publication:
@@ -162,18 +185,20 @@ def add_export(directory: ExportDirectory, state: OutputState, index: ExportInde
     # Under a deadline, the job may have trained a few more steps since its first export.
     published = describe_result(state.published) if state.published else None
     is_same_result = published and result.result_key and result.result_key == published.result_key
+    is_same_definition = state.published and has_same_definition(
+        index.job, index.dense_layout, state.published
+    )
     if (
         kept
-        and kept[0].definition_hash == identity.definition_hash
+        and (is_same_definition or kept[0].definition_hash == identity.definition_hash)
         and (is_same_result or kept[0].model_digest == identity.digest)
     ):
         del kept[0]
-    if kept:
-        kept[0] = link_previous_export(directory, state, index.export_id, kept[0])
+    kept = link_kept_exports(directory, state, index.export_id, kept[: keep_count - 1])
     restored_names = identity.get_marker_names()
     return Publication(
         keep_count=keep_count,
-        exports=(describe_stored_export(index, None), *kept)[:keep_count],
+        exports=(describe_stored_export(index, None), *kept),
         marker_names=tuple(name for name in current.marker_names if name not in restored_names),
         results=tuple(dict.fromkeys((result, *current.results)))[:MAX_RESULT_COUNT],
     )

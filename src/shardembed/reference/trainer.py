@@ -20,6 +20,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from shardembed.config.id_rules import inherit_id_notations
 from shardembed.config.job import Job
 from shardembed.config.progress import TrainingProgress
 from shardembed.config.tables import build_table_layouts
@@ -132,6 +133,7 @@ class ReferenceTrainer:
         self.warm_start_index: ExportIndex | None = None
         if job.warm_start is not None:
             self.warm_start_index = index = read_warm_start_index(job)
+            self.job = inherit_id_notations(job, index.job)
             try:
                 self._load_warm_start(WarmStart(job, self.layouts, dense_layout, index))
             except InvalidExportError:
@@ -406,7 +408,8 @@ def run_reference(
     with isolate_torch_state():
         step_count = StepSchedule(job, train_listing, "train").step_count
         trainer = ReferenceTrainer(job, step_count)
-        layout, index, baseline = trainer.dense_layout, trainer.warm_start_index, None
+        job, layout, index = trainer.job, trainer.dense_layout, trainer.warm_start_index
+        baseline = None
         provenance = build_provenance(
             job, layout, (train_listing, eval_listing), time.time(), trainer.loss_probe.values
         )
@@ -435,6 +438,7 @@ def run_reference(
             if on_step is not None:
                 on_step(trainer)
             step_times.append(time.monotonic())
+        provenance = provenance.set_finish_time(time.time())
         skipped = skipped.add_samples(queue.take_samples(), job)
         eval_loader = SampleLoader(
             job, eval_listing, "eval", host_index=0, host_count=1, start_step=0

@@ -24,6 +24,7 @@ from shardembed.cluster.common.messages import (
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.config.deadline import Deadline, check_deadline
+from shardembed.config.id_rules import inherit_id_notations
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.overlap import check_held_out
 from shardembed.errors import InvalidJobError, ShardembedError
@@ -43,7 +44,7 @@ from shardembed.export.lineage import (
     find_earlier_result,
     recover_ancestors,
 )
-from shardembed.export.model_identity import identify_export, identify_model
+from shardembed.export.model_identity import is_same_model
 from shardembed.export.provenance import Provenance, build_provenance, hash_document
 from shardembed.export.publication import Precondition
 from shardembed.export.quality_gate import find_data_shift
@@ -100,6 +101,7 @@ class ModelPublisher:
         output = host.settings.output
         if host.job.warm_start:
             self._warm_start = index = read_warm_start_index(host.job)
+            host.job = inherit_id_notations(host.job, index.job)
             model = (host.job, prepared.dense_layout, prepared.step_count, self.provenance)
             if result := find_earlier_result(*model, index, output):
                 return result
@@ -126,6 +128,7 @@ class ModelPublisher:
             start_time=stored.start_time,
             ancestors=stored.ancestors,
             min_order_time=stored.min_order_time,
+            is_sliding_window=stored.is_sliding_window,
             # A rerun may commit the same step again, with a later `head.time`.
             finish_time=(stored.finish_time or head.time) if is_finished else None,
         )
@@ -138,9 +141,7 @@ class ModelPublisher:
         job, layout = self._host.job, self._host.get_prepared_job().dense_layout
         state, digest = read_output_state(ExportDirectory(output)), head.model_digest
         message = "Nothing was trained, because training.deadline has passed."
-        if state.published and identify_export(state.published) == identify_model(
-            digest, job, layout
-        ):
+        if state.published and is_same_model(digest, job, layout, state.published):
             message += " The last commit is already published."
             return build_earlier_result(state.published, message)
         if refusal := describe_outdated_result(job, layout, self.provenance, digest, output, state):
@@ -200,11 +201,11 @@ class ModelPublisher:
         job, output = self._host.job, self._host.settings.output
         prepared, progress = self._host.get_prepared_job(), state.progress
         generation = state.generation
-        assert progress and generation
+        assert progress and generation and commits.head
         candidate = Candidate(
             job,
             prepared.dense_layout,
-            self.provenance,
+            self.provenance.set_finish_time(commits.head.time),
             summary,
             evaluation,
             state.baseline,

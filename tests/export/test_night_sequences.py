@@ -1,0 +1,78 @@
+"""Sliding windows, and nights without a warm start, in one output."""
+
+import json
+
+import pyarrow.parquet as pq
+import pytest
+
+from shardembed.config.loader import load_job
+from shardembed.errors import InvalidJobError
+from shardembed.reference.trainer import run_reference
+from tests.support.nights import Nights
+
+
+@pytest.fixture
+def nights(tmp_path):
+    return Nights(tmp_path, export={"max_log_loss_increase": "off"})
+
+
+def run_window(nights, night_index, *patterns):
+    job_path = nights.directory / f"night-{night_index}.toml"
+    names = [f"night-{pattern}-train.parquet" for pattern in patterns]
+    digest = nights.run_job(job_path, f"data.train={json.dumps(names)}")["model_digest"]
+    assert digest == nights.read_published_digest()
+
+
+@pytest.mark.parametrize(
+    "windows",
+    [
+        [(0, 1, 2), (1, 2, 3), (2, 3, 4)],
+        [(0,), (1, 2, 3), (2, 3, 4)],
+        [(0, 2), (2, 3), (2, 3, 4)],
+        [("[0-2]",), ("[1-3]",), ("[2-4]",)],
+    ],
+)
+def test_sliding_window_passes_a_day_without_samples(nights, windows):
+    for _ in range(5):
+        nights.write_job(sample_count=256)
+    empty_path = nights.directory / "night-1-train.parquet"
+    pq.write_table(pq.read_table(empty_path).slice(0, 0), empty_path)
+    for night_index, window in enumerate(windows):
+        run_window(nights, night_index, *window)
+
+
+def test_retry_of_a_sliding_window_with_a_late_file_is_refused(nights):
+    for _ in range(3):
+        nights.write_job(sample_count=256)
+    run_window(nights, 0, "[01]")
+    run_window(nights, 1, "[1-3]")
+    nights.write_job(sample_count=256)
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        run_window(nights, 1, "[1-3]")
+
+
+def test_retry_without_state_does_not_replace_a_later_night(nights, caplog):
+    nights.run_job(job_path := nights.write_job(sample_count=256))
+    expected = nights.run_night(sample_count=256, warm_start=None)["model_digest"]
+    nights.run_job(job_path)
+    assert nights.read_published_digest() == expected and "was not published" in caplog.text
+
+
+def test_job_on_the_same_files_may_return_to_earlier_settings(nights):
+    job_path = nights.write_job(sample_count=256)
+    for seed in (1, 2, 1):
+        digest = nights.run_job(job_path, f"seed={seed}")["model_digest"]
+        assert nights.read_published_digest() == digest
+
+
+def test_slow_export_does_not_replace_a_night_that_started_later(nights, fault_handlers):
+    older_job, digests = load_job(nights.write_job(sample_count=256)), []
+
+    def run_later_night(name, file_name="", **context):
+        if name == "export.write" and file_name.endswith("dense.safetensors"):
+            fault_handlers.clear()
+            digests.append(nights.run_night(sample_count=256, warm_start=None)["model_digest"])
+
+    fault_handlers.append(run_later_night)
+    run_reference(older_job, nights.output_directory)
+    assert digests == [nights.read_published_digest()]

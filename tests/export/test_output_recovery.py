@@ -1,0 +1,111 @@
+"""An output whose `model.json` is read truncated, restored from a backup, or deleted."""
+
+import itertools
+import shutil
+
+import pytest
+
+from shardembed.config.loader import load_job
+from shardembed.errors import QualityGateError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.rollback import describe_history, restore_previous_export
+from shardembed.reference.trainer import run_reference
+from tests.support.exports import write_sharded_export
+from tests.support.jobs import create_job
+from tests.support.nights import Nights
+
+
+@pytest.fixture
+def nights(tmp_path):
+    nights = Nights(tmp_path)
+    nights.run_night()
+    return nights
+
+
+def run_job_with_truncated_read(job, output, read_index):
+    """Roll back within the read `read_index` after training. Return whether that read happened.
+
+    As on S3, the reader gets the new `model.json` with the size of the old one.
+    """
+    read_file, read_indexes = ExportDirectory.read_file, itertools.count()
+    initial_content, truncated_sizes = (output / "model.json").read_bytes(), []
+
+    def read_during_rollback(directory, name):
+        content = read_file(directory, name)
+        if content != initial_content or next(read_indexes) != read_index:
+            return content
+        restore_previous_export(output)
+        new_content = read_file(directory, name)
+        truncated_sizes.append(len(new_content) - len(content))
+        return new_content[: len(content)]
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        try:
+            run_reference(
+                job,
+                output,
+                lambda _: monkeypatch.setattr(ExportDirectory, "read_file", read_during_rollback),
+            )
+        except QualityGateError as error:
+            assert "rolled back" in str(error) and truncated_sizes[0] > 0
+            return True
+    assert not truncated_sizes, "the job published the descendant of a withdrawn model"
+    return False
+
+
+def test_rollback_that_truncates_any_read_of_the_index_withholds_the_descendant(tmp_path):
+    nights, original = Nights(tmp_path), tmp_path / "original"
+    # The first index is the longer one, because its training file has a longer name.
+    job_path, long_name = nights.write_job(sample_count=256), "x" * 200 + ".parquet"
+    (tmp_path / "night-0-train.parquet").rename(tmp_path / long_name)
+    patterns = ("data.train=" + long_name, "data.eval=" + long_name)
+    expected = nights.run_job(job_path, *patterns)["model_digest"]
+    options = {"sample_count": 256, "export": {"max_log_loss_increase": "off"}}
+    withdrawn = nights.run_night(**options)["model_digest"]
+    job, output = load_job(nights.write_job(**options)), nights.output_directory
+    shutil.copytree(output, original)
+    for read_index in itertools.count():
+        if not run_job_with_truncated_read(job, output, read_index):
+            break
+        states = {each["model_digest"]: each["state"] for each in describe_history(output)}
+        assert states == {expected: "published", withdrawn: "withdrawn"}
+        shutil.rmtree(output)
+        shutil.copytree(original, output)
+    assert read_index >= 3  # The check before the upload, the check before the swap, and the swap.
+
+
+def test_restored_index_keeps_a_later_withdrawal(nights, caplog):
+    index_path, expected = nights.output_directory / "model.json", nights.read_published_digest()
+    backup = index_path.read_bytes()
+    nights.run_job(job_path := nights.write_job())
+    restore_previous_export(nights.output_directory)
+    marker_paths = set(nights.output_directory.glob("*.rolled-back"))
+    index_path.write_bytes(backup)
+    nights.run_job(job_path)
+    assert nights.read_published_digest() == expected and "it was rolled back" in caplog.text
+    assert nights.run_night()["model_digest"] == nights.read_published_digest()
+    assert set(nights.output_directory.glob("*.rolled-back")) == marker_paths != set()
+
+
+def test_outdated_marker_file_does_not_withdraw_a_restored_model(nights):
+    digest = nights.run_night()["model_digest"]
+    restore_previous_export(nights.output_directory)
+    marker_paths = list(nights.output_directory.glob("*.rolled-back"))
+    restore_previous_export(nights.output_directory, digest)
+    nights.run_night()
+    for path in marker_paths:  # As written by a delayed request of the first rollback.
+        path.touch()
+    assert restore_previous_export(nights.output_directory)["model_digest"] == digest
+
+
+@pytest.mark.parametrize("target_indexes", [(2, 5), (1, 4), (0, 3, 5)])
+def test_deleted_index_keeps_the_order_around_evicted_withdrawn_exports(tmp_path, target_indexes):
+    job, output = create_job(tmp_path, export={"keep_count": 7}), tmp_path / "model"
+    digests = [write_sharded_export(output, job, seed).get_digest() for seed in range(6)]
+    for target_index in target_indexes:
+        restore_previous_export(output, digests[target_index])
+    write_sharded_export(output, job, 6)
+    (output / "model.json").unlink()
+    kept_indexes = sorted({*target_indexes, *range(target_indexes[0])}, reverse=True)
+    for kept_index in kept_indexes:
+        assert restore_previous_export(output)["model_digest"] == digests[kept_index]
