@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -70,13 +71,13 @@ def test_host_with_a_full_disk_is_left_out_until_it_has_space(harness, etcd, is_
             command_prefix=(*UNSHARE_COMMAND, "sh", "-c", script, disk),
         )
     )
-    start = harness.wait_for_event("training_started", host_count=len(names))
+    harness.wait_for_event("training_started", host_count=len(names))
     root = Path(f"/proc/{agents[-1].process.pid}/root") / disk.relative_to("/")
     (harness.state_directory / "full").mkdir()
     (harness.state_directory / "full/events.jsonl").symlink_to(root / "state/events.jsonl")
     exclusion = wait_for_exclusion(harness, "full", "space on the disk")
     harness.wait_for_event("step_committed", lambda event: event["time"] > exclusion["time"] + 1)
-    assert harness.read_events("training_started")[-1]["generation"] == start["generation"]
+    assert not harness.read_events("stop_requested", reason="full can join")
     (root / "filler").unlink()
     finish_with_all_hosts(harness, agents, exclusion["time"])
 
@@ -112,6 +113,8 @@ def test_member_that_loses_its_input_is_left_out_until_it_returns(harness, etcd)
             agents.append(harness.start_agent("b", etcd, 2, *options))
             harness.wait_for_event("step_committed", step=4)
             failing_server.alter_reply = lambda reply: reply.set_error(503, "SlowDown")
+            # A new generation discards the hundreds of steps that the host has read ahead.
+            os.kill(harness.read_events("worker_started", host="b")[-1]["pid"], signal.SIGKILL)
             exclusion = wait_for_exclusion(harness, "b", "cannot reach data.train")
             start = wait_for_commit_without(harness, "b", exclusion["time"])
             failing_server.alter_reply = lambda reply: None
