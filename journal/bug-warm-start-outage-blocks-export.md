@@ -12,4 +12,5 @@ exclude each other: that location is the only record of a rollback, so a job tha
 [can publish a withdrawn model's descendant](bug-unreadable-warm-start-skips-rollback-check.md). Waiting loses
 nothing, and `shardembed export` publishes at once. The manual now says so.
 
-**Test.** `test_outage_of_the_warm_start_delays_the_publication` in `tests/export/test_model_order.py`.
+**Test.** `test_outage_of_the_warm_start_delays_the_publication` in `tests/export/test_model_order.py`. The test
+after it shows the unmet promise, as an expected failure.

@@ -93,8 +93,8 @@ def test_warm_start_must_be_readable_or_absent_at_the_end(nights, is_deleted):
             run_reference(*arguments)
 
 
-def test_outage_of_the_warm_start_delays_the_publication(nights, monkeypatch):
-    read_file, output = ExportDirectory.read_file, nights.directory / "other"
+def train_through_outage_of_the_warm_start(nights, monkeypatch, output):
+    read_file = ExportDirectory.read_file
 
     def fail_at_warm_start(directory, name):
         if directory.url == str(nights.output_directory):
@@ -104,9 +104,22 @@ def test_outage_of_the_warm_start_delays_the_publication(nights, monkeypatch):
     def begin_outage(trainer):
         monkeypatch.setattr(ExportDirectory, "read_file", fail_at_warm_start)
 
+    run_reference(load_job(nights.write_job()), output, begin_outage)
+
+
+def test_outage_of_the_warm_start_delays_the_publication(nights, monkeypatch):
+    output = nights.directory / "other"
     with pytest.raises(ShardembedError, match=r"cannot read .*/model/model\.json") as raised:
-        run_reference(load_job(nights.write_job()), output, begin_outage)
+        train_through_outage_of_the_warm_start(nights, monkeypatch, output)
     assert get_exit_status(raised.value) == 75 and not (output / "model.json").exists()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ShardembedError, reason="only the warm start's location records a rollback"
+)
+def test_publication_does_not_need_the_storage_of_the_warm_start(nights, monkeypatch):
+    train_through_outage_of_the_warm_start(nights, monkeypatch, nights.directory / "other")
+    assert (nights.directory / "other/model.json").exists()
 
 
 def test_eviction_of_the_warm_start_during_its_load_is_resumable(nights, monkeypatch):
