@@ -15,14 +15,15 @@ are absent. The chain with more commits then won, at any step, and deleted the o
 
 ## The rule
 
-`select_restored_head` is the only place that chooses the head of a generation.
+`select_restored_head` is the only place that chooses the head of a generation. Before it,
+`exclude_unrelated_histories` removes the heads and reported steps of [other jobs](bug-stale-disk-replaces-warm-start.md).
 
 1. The bound is the highest step that an agent, the metadata store or a head at `commit.url` shows as reported.
 2. Among the heads at or above it, sequences order those with one `history_id`, and steps order the IDs. If there is
    no such head, the job waits and names the agent.
 3. A head is of another history if it has another ID, or a higher sequence with fewer steps. A host with such a head
    moves its files to a subdirectory, logs that, and takes part like an empty one. That happens only after the chosen
-   commit has proved complete and of the same job. Training is deterministic, so the chosen commit has all steps of the other.
+   commit has proved complete and resumable. Training is deterministic, so it has all steps of another history of the same job.
 4. Objects cannot be moved, so a URL with another history is refused.
 
 An agent's bound is the last step in its `events.jsonl`, but no more than its own head's step: in a copy of a running

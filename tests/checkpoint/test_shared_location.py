@@ -170,7 +170,7 @@ def test_copy_of_a_commit_needs_no_file_of_the_original(shared_cluster, url):
     shared_cluster.destroy_hosts(0, 1, 2)
     original_names = os.listdir(url)
     with open_commit([str(url)]) as commit:
-        copy_commit(commit, open_store(str(url)), "copy")
+        copy_commit(commit, open_store(str(url)), "copy", commit.manifest.job)
     assert read_latest_head(url, JOB_ID) == shared_cluster.head
     for name in original_names:
         (url / name).unlink()
@@ -185,7 +185,7 @@ def test_copy_of_a_corrupt_commit_fails_and_leaves_no_file(shared_cluster, url):
     flip_byte(next(url.glob("*-h1-*")), 100)
     names = sorted(os.listdir(url))
     with open_commit([str(url)]) as commit, pytest.raises(CommitUnavailableError, match="checksum"):
-        copy_commit(commit, open_store(str(url)), "copy")
+        copy_commit(commit, open_store(str(url)), "copy", commit.manifest.job)
     assert sorted(os.listdir(url)) == names
 
 

@@ -141,6 +141,19 @@ def test_jobs_that_end_at_other_steps_keep_their_own_commits(harness, other, url
     assert chosen_ids[:2] == expected_ids and read_latest_head(url, chosen_ids[2]) is None
 
 
+def test_copy_without_later_commits_is_resumed_only_by_its_own_job(harness, url):
+    harness.write_job(12, commit={"url": str(url)})
+    harness.start_train(1, "--set=training.max_steps=8").wait_for_exit()
+
+    def choose_job_id(max_steps):
+        job = load_job(harness.job_path, [f"training.max_steps={max_steps}"])
+        return job_ids.choose_job_id(job, str(url), url / "new", None)
+
+    expected_ids = [read_job_id(harness.state_directory), choose_job_id(9), choose_job_id(10)]
+    assert len(set(expected_ids)) == 3
+    assert [choose_job_id(max_steps) for max_steps in (8, 9, 10)] == expected_ids
+
+
 def test_job_is_resumed_only_while_its_warm_start_or_result_is_at_the_path(harness, url):
     harness.write_job(8, commit={"url": str(url)})
     base = str(harness.directory / "base")

@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import secrets
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -11,17 +10,22 @@ from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileErro
 from shardembed.checkpoint.files import ManagedFileStore, PieceWriter
 from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_job_tag
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile, encode_record
+from shardembed.checkpoint.histories import create_history_id, get_origin_hash
 from shardembed.checkpoint.reader import StoredCommit, check_readable
 from shardembed.checkpoint.redundancy.retention import select_job_files, write_head
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
+from shardembed.config.job import Job
 from shardembed.errors import RecoverableError
 
 
-def copy_commit(commit: StoredCommit, store: ManagedFileStore, job_id: str) -> None:
-    """Store `commit`, which the caller has pinned, in `store` as the only one of `job_id`."""
+def copy_commit(commit: StoredCommit, store: ManagedFileStore, job_id: str, job: Job) -> None:
+    """Store `commit`, which the caller has pinned, in `store` as the only one of `job_id`.
+
+    The copy has the last step of `job`, which distinguishes it from the original.
+    """
     check_readable(commit.head, commit.files)
     try:
-        write_copy(commit, store, job_id)
+        write_copy(commit, store, job_id, job)
     except (OSError, RecoverableError) as error:
         with contextlib.suppress(OSError):
             for name in select_job_files(store.list_files(), get_job_tag(job_id)):
@@ -31,7 +35,7 @@ def copy_commit(commit: StoredCommit, store: ManagedFileStore, job_id: str) -> N
         ) from error
 
 
-def write_copy(commit: StoredCommit, store: ManagedFileStore, job_id: str) -> None:
+def write_copy(commit: StoredCommit, store: ManagedFileStore, job_id: str, job: Job) -> None:
     def write_file(label: str, append_contents: Callable[[PieceWriter], object]) -> StoredFile:
         # With sequence 0, the files of an interrupted copy do not show that a commit was made.
         name = FileName(get_job_tag(job_id), 0, commit.head.generation, label)
@@ -56,7 +60,12 @@ def write_copy(commit: StoredCommit, store: ManagedFileStore, job_id: str) -> No
     for segment in commit.manifest.segments:
         file = write_file(f"h{segment.host_index}", functools.partial(append_file, segment.file))
         segments.append(replace(segment, file=file, slot_map=None))  # It has the earlier names.
-    content = encode_record(replace(commit.manifest, segments=tuple(segments)))
+    stored_job = commit.manifest.job
+    training = replace(
+        stored_job.training, epochs=job.training.epochs, max_steps=job.training.max_steps
+    )
+    stored_job = replace(stored_job, training=training)
+    content = encode_record(replace(commit.manifest, job=stored_job, segments=tuple(segments)))
     manifest = write_file(MANIFEST_LABEL, lambda writer: writer.append(content))
-    history_id = secrets.token_hex(8)
+    history_id = create_history_id(get_origin_hash(commit.head))
     write_head(store, replace(commit.head, job_id=job_id, manifest=manifest, history_id=history_id))

@@ -1,7 +1,6 @@
 """The coordinator's side of commits and restores, for one generation."""
 
 import contextlib
-import secrets
 import time
 from collections.abc import Callable, Sequence
 
@@ -33,7 +32,7 @@ from shardembed.checkpoint.format.records import (
     encode_record,
     get_next_sequence,
 )
-from shardembed.checkpoint.histories import is_other_history
+from shardembed.checkpoint.histories import create_history_id, is_other_history
 from shardembed.checkpoint.host import HEAD_METHOD, START_METHOD, VIEW_METHOD, HostCheckpointer
 from shardembed.checkpoint.reader import check_readable, read_manifest
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT, list_candidates
@@ -137,6 +136,7 @@ class CommitCoordinator:
                 instance_id=self._inventories[address].instance_id,
                 generation=generation,
                 head=self.head,
+                is_unrelated=self._inventories[address].is_unrelated,
             ),
         )
         if self._shared_store:
@@ -187,6 +187,7 @@ class CommitCoordinator:
         job: Job,
         dense_layout: DenseLayout,
         cluster_state: bytes,
+        origin_hash: str = "",
     ) -> CommitHead:
         """Store the manifest of the members' `commits`. Return the head to compare and swap."""
         sequence, progress = get_next_sequence(self.head), commits[0].progress
@@ -223,7 +224,7 @@ class CommitCoordinator:
             time=time.time(),
             manifest=self._write_manifest_file(sequence, encode_record(manifest)),
             host_count=len(self._members),
-            history_id=self.head.history_id if self.head else secrets.token_hex(8),
+            history_id=self.head.history_id if self.head else create_history_id(origin_hash),
             shared_mount=find_mount(self._shared_store),
         )
         self._proposal = head, manifest, assignments

@@ -5,6 +5,7 @@ one if it starts, or resumes an old commit, while no copy of its latest head is 
 """
 
 import os
+import secrets
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -15,6 +16,15 @@ from shardembed.checkpoint.format.records import CommitHead, Inventory, select_l
 from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.errors import InvalidJobError
 from shardembed.system.durability import create_directory
+
+
+def create_history_id(origin_hash: str = "") -> str:
+    """`origin_hash` covers the settings, input, model and warm start of the first commit."""
+    return "-".join(filter(None, [secrets.token_hex(8), origin_hash]))
+
+
+def get_origin_hash(head: CommitHead) -> str:
+    return head.history_id.partition("-")[2]
 
 
 def is_other_history(other: CommitHead | None, head: CommitHead | None) -> bool:

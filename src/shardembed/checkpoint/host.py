@@ -587,8 +587,12 @@ class HostCheckpointer:
         self._service.set_generation(start.generation)
         self._all_to_all.set_generation(start.generation)
         own_head = self.get_inventory().head
-        if own_head and is_other_history(own_head, start.head):
+        if own_head and (start.is_unrelated or is_other_history(own_head, start.head)):
             self._archive_history(own_head)
+            # The steps of another job are no lower bound for this one.
+            step = start.head.step if start.head else -1
+            self.reported_step = min(self.reported_step, step)
+            self.logged_step = -1
         with contextlib.suppress(OSError):  # The next confirmed commit deletes them too.
             sequence = get_next_sequence(start.head)
             delete_abandoned_files(self._directory, self.job_tag, sequence, start.generation)

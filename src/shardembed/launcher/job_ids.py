@@ -49,7 +49,7 @@ def list_latest_heads(stores: list[ManagedFileStore]) -> dict[str, CommitHead]:
     job_ids = {head.job_id for head in heads if re.fullmatch(r"local(-[0-9a-f]{12})?", head.job_id)}
     return {
         job_id: latest
-        for job_id in job_ids
+        for job_id in sorted(job_ids)
         if (latest := select_latest_head(head for head in heads if head.job_id == job_id))
     }
 
@@ -148,7 +148,7 @@ def choose_job_id(job: Job, url: str, state_directory: Path, stored_job_id: str 
             check_heads_exist(shared_store, names)
             job_id = f"{LOCAL_JOB_ID}-{secrets.token_hex(6)}"
             if commit:
-                copy_commit(commit, shared_store, job_id)
+                copy_commit(commit, shared_store, job_id, job)
         elif job_id in heads and (
             difference := find_difference(job, StoredCommit(stores, heads[job_id]).manifest)
         ):

@@ -125,7 +125,7 @@ class CommitHead(Struct, frozen=True, kw_only=True):
     time: float
     manifest: StoredFile
     host_count: Count = 0  # The members that made the commit. 0 before release 0.4.0.
-    # Random for a job's first commit, and inherited. Empty if that was made before release 0.4.1.
+    # From `create_history_id` for a job's first commit, and inherited. Empty before release 0.4.1.
     history_id: str = ""
     # If `commit.url` is a directory: its path, and the mount point that it had on the coordinator.
     shared_mount: tuple[str, str] | None = None
@@ -144,6 +144,8 @@ class Inventory(Struct, frozen=True, kw_only=True):
     # The highest step that the agent has seen reported, and that it has logged itself, or -1.
     reported_step: int = -1
     logged_step: int = -1
+    # Set by the coordinator, which has then removed the head and files: they are another job's.
+    is_unrelated: bool = False
 
 
 class HostCommit(Struct, frozen=True, kw_only=True):
@@ -164,6 +166,7 @@ class GenerationStart(Struct, frozen=True, kw_only=True):
     instance_id: str
     generation: int
     head: CommitHead | None
+    is_unrelated: bool = False  # See `Inventory`. The agent must archive its files.
 
 
 class HostView(Struct, frozen=True, kw_only=True):

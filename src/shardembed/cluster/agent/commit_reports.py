@@ -23,7 +23,10 @@ def load_reported_commit(host: Host) -> StepCommittedEvent | None:
         if status and status.committed_step is not None:
             checkpointer.reported_step = status.committed_step
         return None
-    event = max(host.events.read_events(StepCommittedEvent), key=lambda e: e.step, default=None)
+    # The commits that were logged before an archive are of another history.
+    archive_time = max((e.time for e in host.events.read_events(HistoryArchivedEvent)), default=0)
+    events = [e for e in host.events.read_events(StepCommittedEvent) if e.time >= archive_time]
+    event = max(events, key=lambda e: e.step, default=None)
     if event and event.step > head.step:  # In a copy of a running job's directory.
         event = StepCommittedEvent(head.step, head.model_digest, time=head.time)
     checkpointer.logged_step = event.step if event else -1
@@ -33,8 +36,8 @@ def load_reported_commit(host: Host) -> StepCommittedEvent | None:
 def report_archive(events: EventLog, head: CommitHead, path: Path) -> None:
     events.append(HistoryArchivedEvent(step=head.step, path=str(path)))
     logger.warning(
-        "The state directory had step %d of another run of this job, and the job continues from a "
-        "commit with at least as many steps. The unused files are now in %s.",
+        "The state directory had step %d of another run with this job ID, which has no more steps "
+        "than the job, or other settings, input or warm start. The unused files are now in %s.",
         head.step,
         path,
     )

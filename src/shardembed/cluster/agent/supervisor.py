@@ -1,14 +1,15 @@
 """The main loop of an agent. It connects the host, its membership and its coordinator."""
 
-import functools
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, wait
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.commit_reports import load_reported_commit, report_archive
 from shardembed.cluster.agent.departure import Departure
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
@@ -93,7 +94,7 @@ class Supervisor:
         )
         self._checks: dict[str, Future[None]] = {}
         commit = load_reported_commit(host)
-        host.checkpointer.on_archived = functools.partial(report_archive, host.events)
+        host.checkpointer.on_archived = self._handle_archive
         self._status = JobStatus(
             job_id=host.settings.job_id,
             time=0,
@@ -347,6 +348,11 @@ class Supervisor:
         is_stuck = host.clock.get_time() - coordinator.tick_time > host.timeouts.progress_seconds
         if is_stuck or self._reporter.is_disk_blocked:
             coordinator.end_term()
+
+    def _handle_archive(self, head: CommitHead, path: Path) -> None:
+        """The status keeps its highest committed step, which was that of the archived history."""
+        report_archive(self._host.events, head, path)
+        self._status = JobStatus(job_id=self._status.job_id, time=self._status.time)
 
     def _build_signal_outcome(self) -> Outcome:
         head = self._host.checkpointer.confirmed_head

@@ -66,7 +66,7 @@ class AdoptingDriver(GenerationDriver):
         """Locate the files of the head on the agents that take part in the generation."""
         stored, head = self._read_records(), self._state.head
         number = self._get_generation().number
-        inventories = self._collect_inventories()
+        inventories = self._exclude_unrelated(stored, self._collect_inventories())
         latest_head = self._select_head(stored, inventories)
         if latest_head != head or any(each.generation > number for each in inventories):
             raise FencedError("the hosts have a newer head or generation than the metadata store")

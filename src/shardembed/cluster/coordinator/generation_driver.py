@@ -49,6 +49,10 @@ from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.model_publisher import ModelPublisher
 from shardembed.cluster.coordinator.planning import Hardware, MemberPlacement, Planning
 from shardembed.cluster.coordinator.result_collector import ResultCollector
+from shardembed.cluster.coordinator.unrelated_histories import (
+    exclude_unrelated_histories,
+    hash_origin,
+)
 from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedRows
@@ -60,6 +64,7 @@ from shardembed.planner.search import InfeasiblePlanError
 from shardembed.storage.plan import Plan
 from shardembed.storage.shards import has_same_placement
 from shardembed.system.cancellation import Cancellation
+from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import PhaseStartedEvent, PlanChosenEvent, RowSkippedEvent
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.status import Phase
@@ -394,6 +399,7 @@ class GenerationDriver:
             results: list[BeginResult] = self._run_command(begin, BeginResult)
             inventories = self._collect_inventories()
             stored = self._read_records()
+            inventories = self._exclude_unrelated(stored, inventories)
             self._register_generation(stored, inventories)
             # Hosts know only heads and generations that were stored, so a newer one means that
             # the store was emptied or restored from a backup.
@@ -404,7 +410,8 @@ class GenerationDriver:
             if generation.number >= min_number:
                 break
         known_heads = [self._state.head, *(inventory.head for inventory in inventories)]
-        if any(is_other_history(each, head) for each in known_heads):
+        has_unrelated = any(inventory.is_unrelated for inventory in inventories)
+        if has_unrelated or any(is_other_history(each, head) for each in known_heads):
             results = [BeginResult(None, ())] * len(results)  # They may build on another history.
         elif head and head != self._state.head:
             self._publish_head(head)
@@ -436,6 +443,13 @@ class GenerationDriver:
         state = self._metadata.check_generation(self._get_generation(), self._cancellation.canceled)
         self._update_state(store_call_time=None)
         return state
+
+    def _exclude_unrelated(self, stored: JobState, inventories: list[Inventory]) -> list[Inventory]:
+        future = start_thread(
+            "commit-histories",
+            lambda: exclude_unrelated_histories(self._host, stored.head, inventories),
+        )
+        return self._cancellation.get_result(future)
 
     def _select_head(self, stored: JobState, inventories: Sequence[Inventory]) -> CommitHead | None:
         with self._track_call("url_call_time"):
@@ -545,7 +559,10 @@ class GenerationDriver:
         content = msgspec.msgpack.encode(
             msgspec.structs.replace(cluster_state, skipped_rows=skipped_rows)
         )
-        head = commits.write_manifest(host_commits, self._host.job, dense_layout, content)
+        origin_hash = hash_origin(cluster_state)
+        head = commits.write_manifest(
+            host_commits, self._host.job, dense_layout, content, origin_hash
+        )
         self._publish_head(head)
         self._update_state(skipped_rows=skipped_rows)
         commits.confirm_commit(head)
