@@ -40,7 +40,7 @@ def test_host_of_another_job_joins_and_keeps_its_files(harness, etcd, difference
     ]
 
     delete_records(etcd)
-    harness.add_step_barrier(6)
+    harness.faults.add_rule("barrier", "cluster.step", "block", step=6, is_repeated=True)
     member = harness.start_agent("member", etcd, 1, *options)
     harness.wait_for_event("step_committed", host="member", step=4)
     member.kill()
