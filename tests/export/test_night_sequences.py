@@ -76,3 +76,17 @@ def test_slow_export_does_not_replace_a_night_that_started_later(nights, fault_h
     fault_handlers.append(run_later_night)
     run_reference(older_job, nights.output_directory)
     assert digests == [nights.read_published_digest()]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=InvalidJobError,
+    reason="The job cannot be told from a retry with a late file",
+)
+def test_sliding_window_with_an_unchanged_pattern_passes_a_missing_day(nights):
+    for night_index in range(5):
+        nights.write_job(sample_count=256)
+        for deleted_index in (1, night_index - 3):
+            (nights.directory / f"night-{deleted_index}-train.parquet").unlink(missing_ok=True)
+        if night_index >= 2:
+            run_window(nights, night_index if night_index > 2 else 0, "*")
