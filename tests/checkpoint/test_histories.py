@@ -1,6 +1,7 @@
 """Heads of runs that did not know each other are never ordered by their sequence."""
 
 import pytest
+from msgspec.structs import replace
 
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.format.records import CommitHead, Inventory, Piece, StoredFile
@@ -116,9 +117,26 @@ def test_interrupted_move_of_another_history_is_completed(cluster, other_head):
     check_archives(cluster, other_head)
 
 
-def test_host_of_another_history_takes_no_copies(cluster, other_head):
-    cluster.hosts[3] = host = Host(cluster.job, cluster.layouts, cluster.directory / "host-3")
-    request = CopyRequest([], [], cluster.head, cluster.head.sequence)
-    result = call_method(host.client, host.server.address, COPY_METHOD, request, CopyResult, 60)
-    assert "another history" in result.error_message
-    assert host.checkpointer.get_inventory().head == other_head
+def send_copy_request(host, head):
+    request = CopyRequest([], [], head, head.sequence)
+    return call_method(host.client, host.server.address, COPY_METHOD, request, CopyResult, 60)
+
+
+def test_host_of_a_longer_or_running_history_takes_no_copies(cluster, other_head):
+    cluster.hosts[3] = idle = Host(cluster.job, cluster.layouts, cluster.directory / "host-3")
+    for host, head in (
+        (idle, replace(cluster.head, step=other_head.step - 1)),
+        (cluster.hosts[0], replace(other_head, step=cluster.head.step + 1)),
+    ):
+        assert "another history" in send_copy_request(host, head).error_message
+    assert idle.checkpointer.get_inventory().head == other_head
+    assert cluster.hosts[0].checkpointer.get_inventory().head == cluster.head
+
+
+def test_idle_host_archives_a_shorter_history_and_takes_copies(cluster, other_head):
+    for index in (3, 4, 5):
+        directory = cluster.directory / f"host-{index}"
+        cluster.hosts[index] = host = Host(cluster.job, cluster.layouts, directory)
+        assert send_copy_request(host, cluster.head).error_message is None
+        assert host.checkpointer.get_inventory().head == cluster.head
+    check_archives(cluster, other_head)

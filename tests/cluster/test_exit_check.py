@@ -83,6 +83,31 @@ def test_leaving_hosts_wait_for_a_silent_agent(
     assert is_end(decide_after(expected_seconds))
 
 
+@pytest.mark.parametrize("end", [*ENDS, "signal"])
+@pytest.mark.parametrize(
+    ("is_port_open", "expected_seconds"), [(True, 120), (None, 120), (False, 20)]
+)
+def test_wait_for_an_agent_that_is_silent_long_after_the_signal(
+    end, is_port_open, expected_seconds
+):
+    def decide_after(seconds):
+        silent = (SilentAgent("spare", seconds, is_port_open),)
+        return decide("abcde", 500 + seconds, silent_agents=silent, **ENDS.get(end, {}))
+
+    assert "the silent host spare" in decide_after(expected_seconds - 1).reason
+    assert is_end(decide_after(expected_seconds))
+
+
+@pytest.mark.parametrize("leaving_names", ["abcde", "a"])
+def test_last_commit_waits_for_the_metadata_store_until_the_progress_timeout(leaving_names):
+    def decide_after(seconds):
+        generation = GenerationView(tuple("abcde"), is_stopping=True, store_seconds=seconds)
+        return decide(leaving_names, seconds, generation=generation)
+
+    assert decide_after(119) == decisions.Continue()
+    assert isinstance(decide_after(121), decisions.Pause) == (leaving_names == "abcde")
+
+
 def test_stop_waits_for_a_leaving_host_that_is_briefly_silent():
     for is_port_open, expected_type in ((True, decisions.Wait), (False, decisions.End)):
         silent = (SilentAgent("f", 10, is_port_open, is_leaving=True),)
@@ -153,6 +178,41 @@ def test_successor_inherits_the_agents_that_it_has_not_heard(monkeypatch):
     for _ in range(2):
         silent, receivers = observe_term(receivers, dict.fromkeys("abcdefg", 100), "abcdefg")
         assert silent == (SilentAgent("s", 10, True),)
+
+
+def create_tracker(monkeypatch, inherited, leaving_names, now):
+    """The agents `a` and `b` send heartbeats at the time 100. All ports are open at first."""
+    probes = SimpleNamespace(result=True, advance=lambda now: None)
+    monkeypatch.setattr(silent_agents, "PortProbes", lambda *_: probes)
+    registry = AgentRegistry(None)
+    for name in "ab":
+        member = MemberRecord(name, f"{name}:1", name, name)
+        beat = Heartbeat(member=member, worker_count=1, is_leaving=name in leaving_names)
+        registry.record_heartbeat(beat, 100)
+    observation = Observation("a", registry.build_views((), {}, 100))
+    return silent_agents.SilentAgentTracker(registry, inherited, now), observation, probes
+
+
+def test_wait_for_a_restart_begins_at_the_exit_of_a_hung_agent(monkeypatch):
+    hung = AgedMember(MemberRecord("s", "s:1", "s", "s"), 900)
+    tracker, observation, probes = create_tracker(monkeypatch, [hung], "ab", 100)
+    assert tracker.list_silent_agents(observation, POLICY, 125) == (SilentAgent("s", 925, True),)
+    probes.result = False
+    assert tracker.list_silent_agents(observation, POLICY, 128) == (SilentAgent("s", 3, False),)
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_successor_waits_for_silent_leaving_hosts_without_a_release(monkeypatch, is_released):
+    tracker, observation, _ = create_tracker(monkeypatch, [], "b", 100)
+    tracker.record_releases("b" if is_released else "")
+    inherited = tracker.select_shared_receivers(observation, POLICY, 100)
+    registry = AgentRegistry(None)
+    registry.record_heartbeat(Heartbeat(member=inherited[0].member, worker_count=1), 110)
+    successor = silent_agents.SilentAgentTracker(registry, inherited, 100)
+    observation = Observation("a", registry.build_views((), {}, 110))
+    silent = successor.list_silent_agents(observation, POLICY, 110)
+    assert silent == (() if is_released else (SilentAgent("b", 10, True, is_leaving=True),))
+    assert is_end(decide("", silent_agents=silent, is_stop_requested=True)) == is_released
 
 
 def create_departure(**changes):

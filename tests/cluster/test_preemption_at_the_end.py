@@ -31,12 +31,12 @@ def start_receiver(harness, etcd, *options):
     return agent
 
 
-def check_receiver_has_commit(harness, leaving, exit_status):
+def check_receiver_has_commit(harness, leaving, exit_status, receiver_name="receiver"):
     for name, agent in leaving.items():
         agent.wait_for_exit(exit_status)
         shutil.rmtree(harness.state_directory / name / "commits")
     step = harness.read_events("step_committed")[-1]["step"]
-    with open_commit([str(harness.state_directory / "receiver")]) as commit:
+    with open_commit([str(harness.state_directory / receiver_name)]) as commit:
         assert verify_commit(commit)["model_digest"] == harness.reference[1][step]
     return step
 
@@ -72,6 +72,21 @@ def test_stop_does_not_end_a_failed_hand_over(harness, etcd):
     assert stop.process.wait() != 0 and leaving["a"].process.poll() is None
     harness.faults.release("full")
     check_receiver_has_commit(harness, leaving, 75)
+
+
+def test_agent_that_starts_after_a_stop_takes_the_files_of_leaving_hosts(harness, etcd):
+    path = "state/receiver/commits"
+    harness.faults.add_rule("full", "commit.create", "fill_disk", path=path, is_repeated=True)
+    agents = start_job(harness, etcd, "a")
+    start_receiver(harness, etcd)
+    leaving = send_notice(agents, "a")
+    wait_for_reason(harness, "No space left", leaving)
+    harness.start_command(
+        "stop", "--etcd", ",".join(etcd.urls), "--job-id", JOB_ID, "--timeout", 2
+    ).process.wait()
+    added = start_agent(harness, etcd, "added", "--workers", 0)
+    assert "shardembed resume" in added.wait_for_exit(4).stderr
+    check_receiver_has_commit(harness, leaving, 75, "added")
 
 
 @pytest.mark.parametrize("operation", ["head", "outcome"])

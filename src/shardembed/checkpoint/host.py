@@ -612,9 +612,14 @@ class HostCheckpointer:
             raise PeerError(f"cannot move the commit files of another history: {error}") from error
 
     def _handle_copy(self, request: CopyRequest) -> CopyResult:
-        if is_other_history(self.get_inventory().head, request.head):
-            message = f"{self.locations.address} has the commits of another history of this job"
-            return CopyResult(error_message=message)
+        own_head, head = self.get_inventory().head, request.head
+        if own_head and head and is_other_history(own_head, head):
+            # No generation may start before a hand-over ends, so it cannot be left to archive.
+            # The history of a generation that has included this host is not an abandoned one.
+            if own_head.step > head.step or self._generation >= 0:
+                message = f"{self.locations.address} has the commits of another history of this job"
+                return CopyResult(error_message=message)
+            self._archive_history(own_head)
         return self.piece_copier.handle_request(request)
 
     def _handle_head(self, head: CommitHead) -> DiskResult:

@@ -15,6 +15,7 @@ from shardembed.cluster.agent.departure import Departure
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
 from shardembed.cluster.agent.status_reporter import StatusReporter
+from shardembed.cluster.agent.stopped_job import DeferredRefusal
 from shardembed.cluster.agent.superseded_records import load_nonces, store_nonces
 from shardembed.cluster.agent.watchdog import Watchdog
 from shardembed.cluster.common.host import Host
@@ -33,7 +34,6 @@ from shardembed.cluster.common.late_agents import (
 from shardembed.cluster.common.membership import Membership
 from shardembed.cluster.common.messages import (
     AgedHeartbeat,
-    AgedMember,
     Failure,
     HeartbeatResponse,
     ResultHeader,
@@ -42,11 +42,11 @@ from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.common.workers import Workers
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
-from shardembed.errors import RESUMABLE_EXIT_STATUS, JobStoppedError, PeerError
+from shardembed.errors import RESUMABLE_EXIT_STATUS, PeerError
 from shardembed.metadata.store import MetadataUnavailableError
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import ProgressEvent
-from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome, build_error_outcome
+from shardembed.telemetry.outcome import Outcome, build_error_outcome
 from shardembed.telemetry.status import JobStatus
 
 PASS_SECONDS = 0.25
@@ -89,6 +89,7 @@ class Supervisor:
             host, self._membership, self._set_outcome, self._reporter.describe_blocked_disk
         )
         self._departure = Departure(host, self._heartbeat_client, leave_requested)
+        self._refusal = DeferredRefusal(host, metadata)
         self._watchdog = (
             Watchdog(host, workers, self._heartbeat_client.is_peer_heard) if workers else None
         )
@@ -130,7 +131,7 @@ class Supervisor:
         assert self._outcome
         wait([reports])
         self._reporter.publish_status(self._build_final_status(self._outcome))
-        return self._outcome
+        return self._refusal.convert_outcome(self._outcome)
 
     def get_status(self) -> JobStatus:
         self._status = status = self._build_status().keep_latest_commit(self._status)
@@ -218,7 +219,10 @@ class Supervisor:
         # The end of a stopped job waits for the files of leaving hosts, so these still join it.
         is_refusable = not (host.settings.local_agent_count or self._leave_requested.is_set())
         if state.is_stop_requested and is_refusable:
-            raise JobStoppedError(f"The job {host.settings.job_id!r} is stopped. {RESUME_ADVICE}")
+            self._refusal.admit_agent(state)
+            start_thread(
+                "stop-request", self._refusal.watch_request, self._heartbeat_client, self._ended
+            ).add_done_callback(self._check_task)
         self._membership.start(state.outcome)
         store_nonces(host.directory, state.superseded_nonces)
         if preparation is None:
@@ -284,7 +288,7 @@ class Supervisor:
                 self._settings_hash,
                 self.get_status().stragglers,
                 response.coordinator_cost if response else None,
-                [AgedMember(each.member, each.age_seconds + seconds) for each in receivers],
+                [each.add_age(seconds) for each in receivers],
             )
         self._heartbeat_client.follow_coordinator(member)
 

@@ -99,6 +99,10 @@ class AgedHeartbeat(NamedTuple):
 class AgedMember(NamedTuple):
     member: MemberRecord
     age_seconds: float  # Since its last heartbeat.
+    is_leaving: bool = False  # Whether it has yet to hand over its files.
+
+    def add_age(self, seconds: float) -> "AgedMember":
+        return self._replace(age_seconds=self.age_seconds + seconds)
 
 
 class RecipientState(Struct, frozen=True, kw_only=True):
@@ -126,7 +130,7 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     silent_addresses: tuple[str, ...] = ()
     # For a successor, if the coordinator is a member: its address and the cost of replacing it.
     coordinator_cost: tuple[str, float] | None = None
-    # For a successor too: some of the agents that can take the files of leaving hosts.
+    # For a successor too: some of the leaving hosts, and of the agents that can take their files.
     receivers: tuple[AgedMember, ...] = ()
     # These agents stand for the next election first.
     standby_ids: tuple[str, ...] = ()

@@ -130,7 +130,7 @@ class SilentAgent:
     """One that could take the files of leaving hosts, or that `is_leaving` without a release."""
 
     name: str
-    silent_seconds: float
+    silent_seconds: float  # Since its last heartbeat, or its exit if a probe saw that later.
     is_port_open: bool | None = None  # See `AgentView`.
     is_leaving: bool = False
 

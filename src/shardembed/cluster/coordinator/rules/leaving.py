@@ -85,7 +85,11 @@ def handle_leaving_hosts(
     # The last steps are worth less than the earlier ones, which one leaving host cannot endanger.
     is_endangered = len(leaving) > 1 or not generation.is_redundant
     has_receiver = not all(agent.is_leaving for agent in connected)
-    if is_endangered and has_receiver and generation.store_seconds > policy.timeouts.host_seconds:
+    if has_receiver:
+        is_overdue = is_endangered and generation.store_seconds > policy.timeouts.host_seconds
+    else:  # No hand-over is delayed, but the agents must exit long before the wait timeout.
+        is_overdue = generation.store_seconds > policy.timeouts.progress_seconds
+    if is_overdue:
         return Pause(Failure(kind="peer", message=f"{description}, and the metadata store is down"))
     return interrupt_evaluation(generation) or Continue()
 
@@ -143,16 +147,17 @@ def find_exit_delay(observation: Observation, policy: Policy) -> HandOverFiles |
 
 
 def is_return_expected(agent: SilentAgent, signal_seconds: float, policy: Policy) -> bool:
-    """`signal_seconds` is the time for which the leaving hosts have waited for `agent`."""
+    """The wait starts at the later of the signal, `signal_seconds` ago, and the silence."""
     timeout = get_silence_timeout(policy)
+    waited_seconds = min(signal_seconds, agent.silent_seconds)
     if agent.is_port_open:
-        return signal_seconds < timeout
+        return waited_seconds < timeout
     if agent.is_leaving:  # Its notice has probably ended.
-        return agent.is_port_open is None and signal_seconds < MAX_OPTIONAL_STAY_SECONDS
+        return agent.is_port_open is None and waited_seconds < MAX_OPTIONAL_STAY_SECONDS
     was_recently_heard = agent.silent_seconds - signal_seconds < timeout
     # A refused connection shows that the agent has exited. It may restart.
     wait_seconds = timeout if agent.is_port_open is None else MAX_OPTIONAL_STAY_SECONDS
-    return was_recently_heard and signal_seconds < wait_seconds
+    return was_recently_heard and waited_seconds < wait_seconds
 
 
 def describe_expected_receiver(observation: Observation, policy: Policy) -> str | None:
