@@ -87,3 +87,23 @@ def test_running_statistics_are_those_of_the_valid_rows(tmp_path):
     torch.testing.assert_close(actual.state_dict()["running_mean"], expected.running_mean)
     with ThreadCluster(job, [1, 1]) as cluster:
         assert cluster.train(build_plan(cluster.layouts, 2))[0] == digest
+
+
+def test_micro_batch_without_valid_rows_does_not_slow_a_step_counter(tmp_path):
+    positions = np.arange(160)
+    # Step i has i % 4 micro-batches without a valid row.
+    is_invalid = positions % 16 < positions // 16 % 4 * 4
+    columns = {"dense_0": positions / 160, "dense_1": positions / 80, "item": positions % 9}
+    options = {
+        "tables": [{"name": "item", "num_embeddings": 9, "embedding_dim": 4}],
+        "train_data": [columns | {"label": pa.array(positions % 2, mask=is_invalid)}],
+        "data": {"max_invalid_rows": 100},
+        "training": {"batch_size": 16, "micro_batch_size": 4},
+        "eval_sample_count": 0,
+    }
+    statements = "self.register_buffer('count', torch.tensor(0))", "self.count += self.training"
+    job = create_model_job(tmp_path, *statements, job_options=options)
+    digest = run_reference(job, tmp_path / "model")["model_digest"]
+    assert shardembed.load_model(tmp_path / "model").dense_module.count == 10
+    with ThreadCluster(job, [1, 1]) as cluster:
+        assert cluster.train(build_plan(cluster.layouts, 2))[0] == digest

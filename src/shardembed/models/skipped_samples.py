@@ -16,6 +16,14 @@ def find_placeholders(batch: SampleBatch) -> NDArray[np.bool_]:
     return is_placeholder
 
 
+def count_empty_micro_batches(batch: SampleBatch, micro_batch_size: int) -> int:
+    """Count those that have only placeholders. The mean of the buffers' changes omits them."""
+    if not (is_placeholder := find_placeholders(batch)).any():
+        return 0
+    starts = np.arange(0, batch.sample_count, micro_batch_size)
+    return int(np.logical_and.reduceat(is_placeholder, starts).sum())
+
+
 def remove_samples(batch: SampleBatch, is_removed: NDArray[np.bool_]) -> SampleBatch:
     """The removed samples have no IDs, so the vectors of `batch` are also those of the result."""
     is_kept = ~is_removed

@@ -54,6 +54,7 @@ from shardembed.models.element_scales import can_need_scales, count_scales, drop
 from shardembed.models.environment import apply_arithmetic_environment
 from shardembed.models.grouped_auc import GroupedScores
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
+from shardembed.models.skipped_samples import count_empty_micro_batches
 from shardembed.models.step_decision import (
     AttemptBounds,
     decide_attempt,
@@ -172,7 +173,8 @@ class ReferenceTrainer:
                 scales = self._measure_element_scales(batch, lookups, exponents)
         progress = advance_progress(self.progress, batch.sample_count, loss_sum, exponents)
         self._update_tables(lookups, batch.sample_count)
-        self._update_dense_rows(batch.sample_count, micro_batch_count)
+        micro_batch_count -= count_empty_micro_batches(batch, self.job.training.micro_batch_size)
+        self._update_dense_rows(batch.sample_count, max(micro_batch_count, 1))
         self.progress = progress
 
     def evaluate(

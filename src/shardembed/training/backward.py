@@ -19,6 +19,7 @@ from shardembed.errors import NumericError
 from shardembed.exchange.graph import Dependencies, ExchangeGraph, Transfer
 from shardembed.models.element_scales import drop_needless_scales, merge_scales
 from shardembed.models.layout import DenseLayout
+from shardembed.models.skipped_samples import count_empty_micro_batches
 from shardembed.models.step_decision import (
     AttemptBounds,
     decide_attempt,
@@ -70,6 +71,7 @@ class StepOutcome(NamedTuple):
     is_snapshot_due: bool
     is_local_snapshot_due: bool
     commit_flags: CommitFlags
+    empty_micro_batch_count: int = 0
 
 
 class AttemptNodes:
@@ -174,6 +176,9 @@ class AttemptNodes:
                 find_max_input(batch) if len(state.element_scales) else 0.0,
                 entries,
             ),
+            empty_micro_batch_count=count_empty_micro_batches(batch, state.micro_batch_size)
+            if state.dense_layout.buffer_value_count
+            else 0,
         )
         sums.magnitudes.fill(0)
         sums.loss_sums.fill(0)
@@ -228,6 +233,7 @@ class AttemptNodes:
             is_snapshot_due,
             is_local_due,
             flags,
+            summary.empty_micro_batch_count,
         )
 
     def _decide_snapshot(self, step_input: StepInput, summary: StepSummary) -> bool:

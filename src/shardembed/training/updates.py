@@ -62,6 +62,7 @@ class UpdateNodes:
     ) -> None:
         routing = self._routing = graph.routing
         self._training, self._first_step, self._input = job.training, progress.step, index.input
+        self._decided = attempt.decided
         rules = build_update_rules(
             routing, dense_layout.buffer_row_start, progress.adam_step_offsets
         )
@@ -109,7 +110,8 @@ class UpdateNodes:
         self._routing.store.pre_images.begin_step(step_input.step)
         optimizers.set_step_sizes(self._state.rules, step_input.step, step_input.rate_factor)
         micro_batch_count = -(-step_input.sample_count // training.micro_batch_size)
-        self._state.scales[:] = 1 / step_input.sample_count, 1 / micro_batch_count
+        micro_batch_count -= task.get_result(self._decided).empty_micro_batch_count
+        self._state.scales[:] = 1 / step_input.sample_count, 1 / max(micro_batch_count, 1)
 
     def _build_error(self, iteration: int, shard_index: int) -> Exception:
         local = self._routing.held_shards[shard_index]
