@@ -10,7 +10,7 @@ from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.state_directory import describe_full_disk
 from shardembed.cluster.common.job_metadata import JobMetadata, JobState
 from shardembed.cluster.common.rpc import call_control_method
-from shardembed.cluster.coordinator.port_probes import is_port_open
+from shardembed.cluster.coordinator.port_probes import SILENT_AGENT_SECONDS, is_port_open
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.launcher.local_cluster import METADATA_FILE_NAME, list_host_directories, read_job_id
 from shardembed.metadata.embedded import EmbeddedStore
@@ -23,8 +23,6 @@ from shardembed.transport.rpc import RpcClient
 STALE_STATUS_SECONDS = 15.0
 STATUS_TIMEOUT_SECONDS = 10.0
 POLL_SECONDS = 1.0
-# `stop` waits this long for agents that are not registered, if their machine does not answer.
-SILENT_AGENT_SECONDS = 30.0
 PORT_TIMEOUT_SECONDS = 2.0
 
 

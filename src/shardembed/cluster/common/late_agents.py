@@ -74,10 +74,17 @@ def recall_failure(outcome: Outcome, previous: Outcome | None, settings_hash: st
     )
 
 
+def may_have_same_settings(outcome: Outcome, settings_hash: str) -> bool:
+    """Releases up to 0.4.0 store no `settings_hash`."""
+    return outcome.settings_hash in ("", settings_hash)
+
+
 def keeps_stored_outcome(
     outcome: Outcome, stored: Outcome | None, settings_hash: str, has_ready_agent: bool
 ) -> bool:
     """Return whether `stored` describes the job better. An agent is ready if it found work."""
     if stored is None or stored.phase == "stopped" or outcome.phase != "stopped":
+        return False
+    if not may_have_same_settings(stored, settings_hash):
         return False
     return not has_ready_agent or is_failure_unresolved(stored, settings_hash)

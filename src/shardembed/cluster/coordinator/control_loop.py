@@ -67,6 +67,7 @@ from shardembed.cluster.coordinator.state import (
     ProbeFinished,
     ResultReceived,
 )
+from shardembed.cluster.coordinator.stop_confirmation import StopConfirmation
 from shardembed.cluster.coordinator.store_watcher import StoreWatcher
 from shardembed.cluster.coordinator.straggler_monitor import StragglerMonitor
 from shardembed.cluster.coordinator.straggler_tracker import StragglerTracker
@@ -136,6 +137,7 @@ class Coordinator:
         self._responses = ResponseTable(
             HeartbeatResponse(status=self.status, receivers=tuple(receivers))
         )
+        self._stop_confirmation = StopConfirmation(self._state.registry, settings_hash)
         self._early_repair = EarlyRepair(host)
         self._watcher = StoreWatcher(metadata, self._events.put)
         shorten_switch_interval()
@@ -238,6 +240,11 @@ class Coordinator:
         decision: decisions.Decision | None
         decision = decide_adoption(observation, policy, generation, connected)
         decision = decision or decide_action(observation, policy)
+        if isinstance(decision, decisions.End) and decision.stop_reason == "stopped":
+            has_ready_agent = bool(state.ready_time or state.last_monitor)
+            decision = self._stop_confirmation.confirm_end(
+                decision, state.snapshot.state, observation, policy, has_ready_agent, self.tick_time
+            )
         if self._is_store_unreadable(policy):
             decision = decisions.Resign("it cannot read the metadata store")
         if isinstance(decision, decisions.Resign) and may_others_have_commit(

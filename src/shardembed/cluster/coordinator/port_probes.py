@@ -7,6 +7,9 @@ from shardembed.transport.event_loop import start_coroutine
 from shardembed.transport.sockets import resolve_in_event_loop
 from shardembed.transport.streams import Stream
 
+# `stop` waits this long for agents that are not registered, if their machine does not answer.
+SILENT_AGENT_SECONDS = 30.0
+
 
 async def is_port_open(address: str, timeout: float) -> bool | None:
     """Return None if the machine neither accepts nor refuses a connection."""
