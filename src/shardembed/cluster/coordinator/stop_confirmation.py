@@ -27,7 +27,7 @@ class StopConfirmation:
         self._registry, self._settings_hash = registry, settings_hash
         self._probed_generation: GenerationRecord | None = None
         self._probes: PortProbes | None = None
-        self._start_time = 0.0
+        self._start_time = self._absence_time = 0.0
 
     def confirm_end(
         self,
@@ -53,7 +53,12 @@ class StopConfirmation:
         if not (generation and generation.member_address):
             return end
         if self._has_ending_member(generation, observation, policy):
+            # Members return one by one, and only all together can commit their finished steps.
+            is_returning = self._probed_generation == generation
+            if is_returning and now - self._absence_time < 2 * timeouts.host_seconds:
+                return Wait("the members of the running generation")
             return end
+        self._absence_time = now
         if self._probes is None or self._probed_generation != generation:
             self._probes = PortProbes(generation.member_address, timeouts.probe_seconds)
             self._probed_generation, self._start_time = generation, now
