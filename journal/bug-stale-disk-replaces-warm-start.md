@@ -21,5 +21,7 @@ would archive pieces that the later ones need.
 - With an empty etcd, the job's own history is the one with the most recent head, by the coordinators' clocks.
 - A former spare with only a status file and no head cannot be attributed to a job. The job waits and names it.
 - The generation that archives a history restores the last commit, not the rows in memory.
+- Hand-overs and early repairs still take the head with the most steps. By the code, a spare that has another job's longer
+  history and has been in no generation makes them work on that history. This was not reproduced.
 
 **Test.** `test_host_of_another_job_joins_and_keeps_its_files`, cases `warm_start` and `no_manifest`.
