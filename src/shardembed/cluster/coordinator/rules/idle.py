@@ -72,9 +72,12 @@ def find_restart_delay(
 def confirm_refusal(
     observation: Observation, policy: Policy, ready: Sequence[AgentView], refusal: Refuse
 ) -> Refuse | Wait:
-    """Hosts that are too few to train would refuse each of the others as it arrives."""
+    """A single host, or a few without the commit, would refuse each other host as it arrives."""
     accepted = [agent for agent in ready if agent.agent_id not in refusal.agent_ids]
     is_defined = any(defines_job(agent, observation) for agent in accepted)
+    is_majority = 2 * len(accepted) > max(len(ready), policy.required_host_count)
+    lacks_head = observation.has_head and not any(agent.has_head for agent in accepted)
+    is_defined |= is_majority and not lacks_head
     if is_defined or len(accepted) >= policy.required_host_count:
         return refusal
     refused = [agent for agent in ready if agent.agent_id in refusal.agent_ids]

@@ -25,7 +25,9 @@ def can_continue_in_minority(
     has_commit &= policy.has_shared_storage or host_count - member_count < REDUNDANT_HOST_COUNT
     has_hosts = len(select_ready(connected)) >= policy.required_host_count
     has_hosts |= observation.idle_seconds < policy.timeouts.restart_seconds
-    return has_commit and has_hosts and not (retry_state and retry_state.exit_status)
+    # The partition may also separate them from a storage that the other hosts reach.
+    is_blocked = observation.is_failing_repeatedly or bool(retry_state and retry_state.exit_status)
+    return has_commit and has_hosts and not is_blocked
 
 
 def count_unconnected_agents(observation: Observation, connected: Sequence[AgentView]) -> int:

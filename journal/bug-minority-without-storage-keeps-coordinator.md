@@ -1,0 +1,18 @@
+# A minority without storage kept the coordinator
+
+**Found by** an independent model-run review of the fixes to the choice of members. With `commit.url`, two of three
+members were cut off from the other three hosts and from the input in S3. They restarted a failing generation every
+17 s, while the other side could have trained, as it does in 0.4.0.
+
+**Cause.** The fix for [cut-off spares](bug-cut-off-spares-depose-coordinator.md) let a minority keep the role unless
+the commit was unavailable. Storage failures and stalls did not count, and no connected host had a working storage
+check to compare with.
+
+**Fix** (`can_continue_in_minority`). A coordinator in a minority also resigns after three failed generations of any
+kind without a commit of a new step.
+
+**Cost.** The majority takes over only after those three failures, later than in 0.4.0. A minority with the commit
+also resigns in a storage outage that affects both sides, and then needs another election.
+
+**Test.** `test_coordinator_of_a_minority_resigns_after_three_failures_without_a_commit` in
+`tests/cluster/test_minority_coordinator.py`.
