@@ -7,7 +7,7 @@ is lost.
 **Cause.** With `commit.url` one host may train, so the new agent is elected and starts a generation alone.
 `check_commit` fails, and that fatal failure becomes the job's outcome in etcd.
 
-**Not fixed,** for lack of time; no change was tried. The same failure must still end a job whose hosts were all
+**Not fixed;** no change was tried. The same failure must still end a job whose hosts were all
 restarted with other settings. A fix has to tell that case from this one, and then end only the new agent.
 
 **Test.** `test_new_host_with_other_settings_does_not_end_the_job_of_absent_members` in
