@@ -14,5 +14,6 @@ without a coordinator.
 **Test.** `test_agent_that_starts_after_a_stop_takes_the_files_of_leaving_hosts` in
 `tests/cluster/test_preemption_at_the_end.py`.
 
-**Notes.** The refusal takes longer while a stop is in progress. An agent is still refused at once if all
-leaving hosts have lost their leases.
+**Notes.** The refusal takes longer while a stop is in progress. The first fix looked only at leases, which
+paused hosts lose, so an open port of the last generation's member admits the agent too
+(`tests/cluster/test_stopped_job.py`).
