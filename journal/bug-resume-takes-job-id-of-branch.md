@@ -11,5 +11,5 @@ commit. A resumed with a new state directory and trained under B's ID, and B was
 finds its copy, and makes no second one. Job IDs are sorted, so no choice depends on string hashes.
 
 **Test.** `test_copy_without_later_commits_is_resumed_only_by_its_own_job`.
-The original script reads B's commit before B's rerun and expects B's last step, which a job that was killed before its
+The reproduction that found it reads B's commit before B's rerun and expects B's last step, which a job that was killed before its
 first commit cannot have. It passes with that read after the rerun.

@@ -16,7 +16,7 @@ timeout. If the machine does not answer for 30 s, the run ends without a summary
 `test_stop_is_unconfirmed_unless_the_member_port_is_closed` in `tests/cluster/test_stop_confirmation.py`.
 
 **Notes.** The first attempt ended the job when the first member returned, which still discarded the steps. The
-coordinator now waits two host timeouts for the others; only the tester's script shows that part.
+coordinator now waits two host timeouts for the others; only the reproduction that found it shows that part, and no test here.
 A port check in `stop` after the outcome was rejected: the steps would still be discarded, and every
 `stop` from behind a firewall would fail. Cost: if all members' machines have vanished, `stop` takes 30 s and
 exits with 75 although a spare runs. Another program on the member's port delays the end until the wait timeout.
