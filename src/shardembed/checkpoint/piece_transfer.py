@@ -7,6 +7,7 @@ from typing import Any
 
 from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, StoredFile
+from shardembed.checkpoint.histories import is_other_history
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, get_piece_key
 from shardembed.checkpoint.redundancy.piece_copier import (
@@ -89,7 +90,7 @@ class PieceTransfer:
         The copies precede the checks, since the notice may end. See `CopyPlanner.protect_files`.
         """
         while True:
-            planner = self._create_planner()
+            planner = self._create_planner(head)
             is_readable = planner.protect_files(files, tolerates_loss)
             if self._send_copies(planner, head, sequence):
                 continue
@@ -102,7 +103,7 @@ class PieceTransfer:
     def copy_all_pieces(self, head: CommitHead | None, sequence: int) -> bool:
         """Return whether the remaining hosts have every intact piece of the leaving ones."""
         while True:
-            planner = self._create_planner()
+            planner = self._create_planner(head)
             is_complete = planner.protect_all_pieces()
             if not self._send_copies(planner, head, sequence):
                 sources = self.inventories.keys() - self._source_errors.keys()
@@ -114,7 +115,7 @@ class PieceTransfer:
         """Make `files` survive two lost hosts, as far as possible. Return them, located again."""
         while True:
             self._send_checks(self._list_suspects(files, corrupt_names), head.sequence)
-            planner = self._create_planner()
+            planner = self._create_planner(head)
             for file in sorted(files, key=lambda file: -file.byte_count):
                 planner.repair_file(file)
             if not self._send_copies(planner, head, head.sequence):
@@ -123,7 +124,7 @@ class PieceTransfer:
         keys = list_piece_keys(files)  # A truncated piece has another size.
         index = PieceIndex(
             (address, dict(sizes.items() & keys))
-            for address, sizes in self._list_intact_pieces().items()
+            for address, sizes in self._list_intact_pieces(head).items()
         )
         return list(map(index.locate_file, files))
 
@@ -145,8 +146,8 @@ class PieceTransfer:
     def _receivers(self) -> list[str]:
         return [a for a in self._remaining_addresses if a not in self.receiver_errors]
 
-    def _create_planner(self) -> CopyPlanner:
-        return CopyPlanner(self._list_intact_pieces(), self._leaving_addresses, self._receivers)
+    def _create_planner(self, head: CommitHead | None) -> CopyPlanner:
+        return CopyPlanner(self._list_intact_pieces(head), self._leaving_addresses, self._receivers)
 
     def _send_copies(self, planner: CopyPlanner, head: CommitHead | None, sequence: int) -> bool:
         """Return whether anything was to be done. `inventories` then show the result.
@@ -215,7 +216,8 @@ class PieceTransfer:
         }
         return list(pieces - self._verified_copies - self._unreadable_copies)
 
-    def _list_intact_pieces(self) -> dict[str, dict[str, int]]:
+    def _list_intact_pieces(self, head: CommitHead | None) -> dict[str, dict[str, int]]:
+        """Omit other histories: on a receiver, their sequences would make `head` look outdated."""
         listings = {
             address: {
                 name: size
@@ -223,7 +225,7 @@ class PieceTransfer:
                 if PieceCopy(name, size, address) not in self._unreadable_copies
             }
             for address, inventory in self.inventories.items()
-            if address not in self._source_errors
+            if address not in self._source_errors and not is_other_history(inventory.head, head)
         }
         return listings | {SHARED_ADDRESS: self._checkpointer.list_shared_files()}
 

@@ -9,10 +9,12 @@ from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.format.records import (
     CommitHead,
+    Inventory,
     StoredFile,
     get_next_sequence,
     select_latest_head,
 )
+from shardembed.checkpoint.histories import get_origin_hash, is_other_history
 from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
@@ -23,6 +25,34 @@ from shardembed.metadata.store import MetadataUnavailableError
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import FilesHandedOverEvent
+
+
+def select_protected_head(
+    job_head: CommitHead | None,
+    leaving_heads: Sequence[CommitHead],
+    inventories: Sequence[Inventory],
+    shared_head: CommitHead | None,
+) -> CommitHead | None:
+    """Return the latest head of one history, which is that of `job_head` or of a leaving host.
+
+    A history that only remaining hosts have may be of another job, whatever its step.
+    """
+    heads = [shared_head, *(each.head for each in inventories)]
+    own_head = select_latest_head([job_head, *leaving_heads])
+    if job_head is None or own_head is None:
+        return select_latest_head(heads)
+    is_job_leaving = any(each.history_id == job_head.history_id for each in leaving_heads)
+    is_same_origin = get_origin_hash(own_head) == get_origin_hash(job_head) != ""
+    if own_head.history_id == job_head.history_id or (is_job_leaving and not is_same_origin):
+        own_head = job_head
+    # Two histories that continue one commit have its ID. See `select_restored_head`.
+    history = (i for i in inventories if i.head and i.head.history_id == own_head.history_id)
+    min_step = min(own_head.step, max((each.reported_step for each in history), default=-1))
+    return select_latest_head(
+        each
+        for each in (own_head, *heads)
+        if each and each.history_id == own_head.history_id and each.step >= min_step
+    )
 
 
 class HandOver:
@@ -108,8 +138,18 @@ class HandOver:
         """Make the commits readable first, in case the notice ends, and then redundant."""
         transfer = self._transfer
         transfer.collect_inventories()
-        known_head = self._host.checkpointer.find_latest_head(transfer.inventories.values())
-        head = select_latest_head([stored_head, known_head])
+        leaving_heads = self._list_heads(self._leaving)
+        job_head = stored_head or max(leaving_heads, key=lambda head: head.time, default=None)
+        shared_head = self._host.checkpointer.read_shared_head()
+        inventories = list(transfer.inventories.values())
+        head = select_protected_head(job_head, leaving_heads, inventories, shared_head)
+        # A receiver holds one history. Only an abandoned one with fewer steps needs no copy.
+        has_unprotected_history = any(
+            each.history_id != head.history_id
+            and (each.step > head.step or each.history_id == job_head.history_id)
+            for each in leaving_heads
+            if head and job_head
+        )
         sequence = max(0, get_next_sequence(select_latest_head([head, proposed_head])) - 1)
         transfer.retain_files(sequence)
         try:
@@ -127,8 +167,18 @@ class HandOver:
         except CommitUnavailableError:
             # The absent hosts may return, and their pieces may then suffice only with these.
             is_complete = transfer.copy_all_pieces(head, sequence)
+            is_complete &= not has_unprotected_history
             self._has_copied_all = is_complete and (not head or self._has_remaining_head(head))
             raise
+        if has_unprotected_history:
+            raise CommitUnavailableError(
+                "a leaving host has the commits of another history of this job, which were not "
+                "copied to the remaining hosts"
+            )
+
+    def _list_heads(self, members: Sequence[MemberRecord]) -> list[CommitHead]:
+        inventories = (self._transfer.inventories.get(each.address) for each in members)
+        return [each.head for each in inventories if each and each.head]
 
     def _list_files(self, head: CommitHead | None) -> list[StoredFile]:
         checkpointer, inventories = self._host.checkpointer, [*self._transfer.inventories.values()]
@@ -136,5 +186,6 @@ class HandOver:
         return commits.list_files()
 
     def _has_remaining_head(self, head: CommitHead) -> bool:
-        inventories = (self._transfer.inventories.get(each.address) for each in self._remaining)
-        return self._host.checkpointer.find_latest_head(filter(None, inventories)) == head
+        heads = [*self._list_heads(self._remaining), self._host.checkpointer.read_shared_head()]
+        own_heads = (each for each in heads if not is_other_history(each, head))
+        return select_latest_head(own_heads) == head

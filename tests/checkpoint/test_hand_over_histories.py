@@ -1,0 +1,81 @@
+"""Another history with the same job ID never stands in for the commit of the leaving hosts."""
+
+import pytest
+from msgspec.structs import replace
+
+from shardembed.checkpoint.inspection import verify_commit
+from shardembed.checkpoint.reader import open_commit
+from tests.checkpoint.test_hand_over import check_restore_without, hand_over_files
+from tests.support.checkpoints import CheckpointCluster, Host
+
+
+def add_other_history(cluster, step_count, commit_count=1):
+    """Start host 9, which has been in no generation, on the directory of another run."""
+    with CheckpointCluster(cluster.directory, seed=1) as other:
+        other.begin_generation([9])
+        for _ in range(step_count):
+            other.update_rows(1.0)
+        for _ in range(commit_count):
+            other.commit()
+    cluster.hosts[9] = Host(cluster.job, cluster.layouts, cluster.directory / "host-9")
+    return other.head
+
+
+def check_other_history(cluster, head):
+    with open_commit([str(cluster.hosts[9].directory)]) as commit:
+        assert (commit.head, verify_commit(commit)["problems"]) == (head, [])
+
+
+@pytest.mark.parametrize("has_stored_head", [True, False])
+@pytest.mark.parametrize("host_count", [1, 3])
+def test_spare_with_a_longer_history_releases_no_member(cluster, host_count, has_stored_head):
+    cluster.begin_generation(range(host_count))
+    cluster.train(fraction=1.0)
+    other_head = add_other_history(cluster, 10)
+    if not has_stored_head:
+        cluster.head = None
+    view = hand_over_files(cluster, range(host_count), [9])
+    assert "another history" in (view.error_message or "") and not view.has_copied_all
+    check_other_history(cluster, other_head)
+
+
+@pytest.mark.parametrize(("host_count", "commit_count"), [(1, 1), (3, 2)])
+def test_commit_goes_to_the_spare_without_another_history(cluster, host_count, commit_count):
+    cluster.begin_generation(range(host_count), spares=[5])
+    cluster.train(commit_count, fraction=1.0)
+    other_head = add_other_history(cluster, 10)
+    assert hand_over_files(cluster, range(host_count), [9, 5]).error_message is None
+    check_other_history(cluster, other_head)
+    cluster.stop_hosts(9)
+    check_restore_without(cluster, range(host_count))
+
+
+def test_leaving_host_with_a_longer_history_does_not_displace_the_commit(cluster):
+    cluster.begin_generation([0], spares=[5])
+    cluster.train(fraction=1.0)
+    other_head = add_other_history(cluster, 10)
+    view = hand_over_files(cluster, [0, 9], [5])
+    assert "another history" in (view.error_message or "") and not view.has_copied_all
+    check_other_history(cluster, other_head)
+    check_restore_without(cluster, [0, 9])
+
+
+def test_incomplete_commit_is_copied_without_the_pieces_of_another_history(cluster):
+    cluster.begin_generation(range(5), spares=[5])
+    cluster.train(fraction=1.0)
+    cluster.stop_hosts(2, 3, 4)
+    add_other_history(cluster, 10, commit_count=4)
+    view = hand_over_files(cluster, [0, 1, 9], [5])
+    assert "cannot be restored" in view.error_message and not view.has_copied_all
+    cluster.destroy_hosts(0, 1, 3, 4, 9)
+    cluster.begin_generation([2, 5])
+
+
+def test_longer_history_of_the_only_leaving_host_is_handed_over(cluster):
+    cluster.begin_generation([0])
+    cluster.train()
+    cluster.head = replace(cluster.head, history_id="shorter", step=0)
+    cluster.hosts[5] = Host(cluster.job, cluster.layouts, cluster.directory / "host-5")
+    assert hand_over_files(cluster, [0], [5]).error_message is None
+    cluster.head = cluster.coordinator.head
+    check_restore_without(cluster, [0])
