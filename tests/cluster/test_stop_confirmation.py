@@ -2,15 +2,25 @@
 
 import contextlib
 import socket
+from types import SimpleNamespace
 
 import pytest
 
-from shardembed.cluster.common.job_metadata import JobMetadata
+from shardembed.cluster.common.job_metadata import (
+    GenerationRecord,
+    JobMetadata,
+    JobState,
+    MemberRecord,
+)
 from shardembed.cluster.common.late_agents import keeps_stored_outcome
 from shardembed.cluster.coordinator.decisions import End, Wait
-from shardembed.cluster.coordinator.stop_confirmation import decide_without_members
+from shardembed.cluster.coordinator.stop_confirmation import (
+    StopConfirmation,
+    decide_without_members,
+)
 from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome
+from tests.cluster.test_decisions import POLICY, observe
 from tests.cluster.test_run_outcomes import (
     MEMBER,
     fetch_phase,
@@ -81,3 +91,19 @@ def test_stop_of_a_starting_run_after_a_finished_one(harness, etcd, change):
     stop.wait_for_exit(0 if change else 1)
     agent.wait_for_exit(75 if change else 0)
     assert fetch_phase(harness, etcd) == ("stopped" if change else "finished")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the generation's record names only one member"
+)
+def test_restarted_members_confirm_the_stop_while_the_recorded_one_hangs():
+    beats = [
+        SimpleNamespace(member=MemberRecord(name, f"{name}:1", name, name), generation=None)
+        for name in "bcd"
+    ]
+    confirmation = StopConfirmation(SimpleNamespace(get_heartbeats=lambda _: beats), "")
+    with socket.create_server(("127.0.0.1", 0)) as hung_port:
+        address = f"127.0.0.1:{hung_port.getsockname()[1]}"
+        state = JobState(None, GenerationRecord(1, "nonce", 4, 0, 0, address), None, None, {})
+        decision = confirmation.confirm_end(STOP_END, state, observe("bcd"), POLICY, True, 0.0)
+    assert decision == STOP_END

@@ -26,3 +26,15 @@ def test_member_without_a_lease_defers_the_refusal_while_its_port_is_open():
         server.listen()
         refusal.admit_agent(state)
     assert refusal.convert_outcome(Outcome(exit_status=75)).exit_status == 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=JobStoppedError, reason="the generation's record names only one member"
+)
+def test_recorded_member_is_admitted_while_the_others_may_be_leaving():
+    member, settings = MemberRecord("a", "a:1", "a", "restarted"), SimpleNamespace(job_id="job")
+    host = SimpleNamespace(member=member, settings=settings, timeouts=Timeouts())
+    generation = GenerationRecord(1, "nonce", 4, 0, member_address=member.address)
+    refusal = DeferredRefusal(host, SimpleNamespace(list_members=dict))
+    refusal.admit_agent(JobState(None, generation, None, None, {"stop": 5, "outcome": 0}))
+    assert refusal.convert_outcome(Outcome(exit_status=75)).exit_status == 4

@@ -117,3 +117,12 @@ def test_warm_start_of_a_commit_without_provenance_is_found_in_the_history(tmp_p
     (ancestor,) = recover_ancestors(job, index.export_id)
     assert ancestor.model_digest == index.model_digest
     assert recover_ancestors(job, "0" * 16) == ()
+
+
+def test_retry_keeps_the_export_with_the_earlier_id_notations(tmp_path):
+    job_path, output = extract_release("0.4.0", tmp_path), tmp_path / "model"
+    (earlier,) = describe_history(output)
+    for _ in range(2):
+        run_reference(load_job(job_path, ["training.max_steps=3"]), output)
+    assert [each["export_id"] for each in describe_history(output)][1:] == [earlier["export_id"]]
+    assert restore_previous_export(output)["export_id"] == earlier["export_id"]

@@ -86,6 +86,12 @@ def has_same_definition(job: Job, dense_layout: DenseLayout, index: ExportIndex)
     return hash_definition(job, dense_layout) == hash_definition(index.job, stored)
 
 
+def has_other_id_notations(job: Job, other: Job) -> bool:
+    """Equal weights then give other scores for some IDs, so neither export replaces the other."""
+    is_hashed = any(table.hash for table in job.tables)
+    return is_hashed and job.data.id_notations != other.data.id_notations
+
+
 def is_same_model(digest: str, job: Job, dense_layout: DenseLayout, index: ExportIndex) -> bool:
     return digest == index.model_digest and has_same_definition(job, dense_layout, index)
 

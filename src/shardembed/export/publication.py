@@ -38,7 +38,11 @@ from shardembed.export.index import (
     encode_index,
     replace_publication,
 )
-from shardembed.export.model_identity import has_same_definition, identify_export
+from shardembed.export.model_identity import (
+    has_other_id_notations,
+    has_same_definition,
+    identify_export,
+)
 
 PENDING_INDEX_SUFFIX = "index.pending"
 MAX_CHANGE_ID_COUNT = 32
@@ -190,6 +194,7 @@ def add_export(directory: ExportDirectory, state: OutputState, index: ExportInde
     )
     if (
         kept
+        and not (state.published and has_other_id_notations(index.job, state.published.job))
         and (is_same_definition or kept[0].definition_hash == identity.definition_hash)
         and (is_same_result or kept[0].model_digest == identity.digest)
     ):
