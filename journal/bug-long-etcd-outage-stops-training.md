@@ -11,3 +11,7 @@ were rolled back.
 
 **Test.** `test_etcd_outage_longer_than_the_progress_timeout_discards_no_step` in
 `tests/cluster/test_blocked_progress.py`; the scenario `lose_etcd_for_long`.
+
+**A wrong first version.** It excused every pending call to the store, so a coordinator whose own call hung was never
+replaced. `test_coordinator_without_progress_is_replaced` showed that. A call is now excused for 10 s, and beyond
+that only while calls keep failing and are repeated.

@@ -4,6 +4,7 @@ Safety rests only on the comparisons in `raise_generation`, `adopt_generation` a
 Leases decide who tries, never whose write counts.
 """
 
+import math
 import re
 import secrets
 import threading
@@ -104,6 +105,7 @@ class JobMetadata:
         self._write_failure: WriteFailure | None = None
         # All that this process has learned of. `read_state` ignores the records that have one.
         self.superseded_nonces: frozenset[str] = frozenset()
+        self.retry_time = -math.inf  # When a call last failed that its caller repeats.
 
     def get_write_failure(self) -> WriteFailure | None:
         """Return the failure of a transaction that is still being retried."""
@@ -329,6 +331,7 @@ class JobMetadata:
             try:
                 return self.read_state()
             except MetadataUnavailableError:
+                self.retry_time = time.monotonic()
                 aborted.wait(RETRY_SECONDS)
         raise AbortedError("the generation ended while it waited for the metadata store")
 
@@ -344,6 +347,7 @@ class JobMetadata:
         try:
             return self._transact(operation, state, compared, puts, deletes)
         except MetadataUnavailableError:
+            self.retry_time = time.monotonic()
             time.sleep(RETRY_SECONDS)
             return False
 

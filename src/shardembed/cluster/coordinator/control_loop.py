@@ -456,7 +456,7 @@ class Coordinator:
             lambda changed: self._events.put(GenerationChanged(driver, changed)),
         )
         state.monitor = state.last_monitor = GenerationMonitor(
-            self._host, registry, self._planning, driver
+            self._host, self._metadata, registry, self._planning, driver
         )
         task = state.monitor.task
         task.add_done_callback(lambda _: self._events.put(GenerationEnded(driver, task)))

@@ -9,6 +9,7 @@ import msgspec
 
 from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host
+from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
@@ -25,12 +26,21 @@ from shardembed.system.threads import start_thread
 from shardembed.telemetry.outcome import Outcome
 from shardembed.telemetry.summary import StopReason
 
+# A call to etcd ends within 8 s.
+MAX_STORE_CALL_SECONDS = 10.0
+
 
 class GenerationMonitor:
     def __init__(
-        self, host: Host, registry: AgentRegistry, planning: Planning, driver: GenerationDriver
+        self,
+        host: Host,
+        metadata: JobMetadata,
+        registry: AgentRegistry,
+        planning: Planning,
+        driver: GenerationDriver,
     ) -> None:
         self._host = host
+        self._metadata = metadata
         self._registry = registry
         self.planning = planning
         self._start_time = host.clock.get_time()
@@ -189,7 +199,9 @@ class GenerationMonitor:
             self._activity_time = now
         self._activity, self._commit_activity = activity, commit_activity
         interval_seconds = max((beat.commit_interval_seconds for beat in heartbeats), default=0.0)
-        if state.is_waiting_for_store:
+        # In an outage the calls fail and are repeated. One that never returns is a stall.
+        call_seconds = min(state.store_seconds, time.monotonic() - self._metadata.retry_time)
+        if state.is_waiting_for_store and call_seconds < MAX_STORE_CALL_SECONDS:
             self._store_wait_time = now
         progress_time = min(self._activity_time, self._commit_activity_time + interval_seconds)
         return now - max(progress_time, self._store_wait_time)
