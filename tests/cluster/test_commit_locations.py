@@ -22,7 +22,7 @@ from shardembed.launcher.local_cluster import read_job_id
 from shardembed.reference.trainer import run_reference
 from shardembed.telemetry.status import read_latest_status
 from tests.support.checkpoints import read_latest_head
-from tests.support.clusters import JobHarness
+from tests.support.clusters import JobHarness, wait_until
 from tests.support.etcd import start_etcd
 
 UNSHARE_COMMAND = ("unshare", "--map-root-user", "--mount")
@@ -74,11 +74,13 @@ def test_host_without_the_mount_is_named_and_joins_once_it_has_it(harness, etcd,
     second = harness.start_agent("b", etcd, 1, command_prefix=prefix)
     event = harness.wait_for_event("waiting", lambda event: "b: commit.url" in event["reason"])
     harness.wait_for_event("step_committed", lambda commit: commit["time"] > event["time"])
-    hosts = read_latest_status([harness.state_directory / "a"]).hosts
-    assert [(host.host_index, "commit.url" in host.waiting_for) for host in hosts] == [
-        (0, False),
-        (None, True),
-    ]
+
+    def is_host_named():
+        hosts = read_latest_status([harness.state_directory / "a"]).hosts
+        states = [(host.host_index, "commit.url" in host.waiting_for) for host in hosts]
+        return states == [(0, False), (None, True)]
+
+    wait_until(is_host_named, "the status file, which is written after the events")
     trigger_path.touch()
     harness.wait_for_event("training_started", host_count=2)
     harness.faults.release("delay")
