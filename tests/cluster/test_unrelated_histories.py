@@ -53,7 +53,9 @@ def test_host_of_another_job_joins_and_keeps_its_files(harness, etcd, difference
     harness.wait_for_event("history_archived")
     (event,) = harness.read_events("history_archived")
     assert (event["host"], event["step"]) == ("stale", stale_head.step)
-    wait_until(lambda: read_latest_status([stale_directory]).committed_step == 4, "the status")
+    # The commit that adds the new host's redundancy can have any step up to the barrier.
+    own_steps = (4, 5, 6)
+    wait_until(lambda: read_latest_status([stale_directory]).committed_step in own_steps, "status")
 
     # The step that the other job has reported is no lower bound, in any later generation.
     agents[1].kill()
