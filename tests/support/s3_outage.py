@@ -15,6 +15,10 @@ UNAVAILABLE_RESPONSE = (
 
 
 class ProxyHandler(socketserver.BaseRequestHandler):
+    def get_outage_response(self, content):
+        """Return None to forward `content`, or the last bytes of the connection."""
+        return UNAVAILABLE_RESPONSE if self.server.outage.is_set() else None
+
     def handle(self):
         address = self.server.upstream_address
         with contextlib.suppress(OSError), socket.create_connection(address) as upstream:
@@ -24,8 +28,8 @@ class ProxyHandler(socketserver.BaseRequestHandler):
                     return
                 if source is upstream:
                     self.request.sendall(content)
-                elif self.server.outage.is_set():
-                    self.request.sendall(UNAVAILABLE_RESPONSE)
+                elif (response := self.get_outage_response(content)) is not None:
+                    self.request.sendall(response)
                     return
                 else:
                     upstream.sendall(content)

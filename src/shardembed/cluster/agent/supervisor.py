@@ -43,6 +43,7 @@ from shardembed.cluster.common.workers import Workers
 from shardembed.cluster.coordinator.control_loop import Coordinator
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.errors import RESUMABLE_EXIT_STATUS, PeerError
+from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataUnavailableError
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import ProgressEvent
@@ -350,6 +351,8 @@ class Supervisor:
         if coordinator is None or coordinator.is_closed:
             return
         is_stuck = host.clock.get_time() - coordinator.tick_time > host.timeouts.progress_seconds
+        if is_stuck:
+            reach_fault_point("cluster.pause", reason="no progress in the control loop")
         if is_stuck or self._reporter.is_disk_blocked:
             coordinator.end_term()
 

@@ -187,6 +187,7 @@ class Coordinator:
                     # Replies to heartbeats would keep the agents from their wait timeout.
                     term_seconds = self.tick_time - state.election_time
                     if not state.snapshot and term_seconds > self._host.timeouts.progress_seconds:
+                        reach_fault_point("cluster.pause", reason="no progress in the first read")
                         self.close()
             if state.outcome:
                 self._deliver_outcome(state.outcome)
@@ -468,6 +469,7 @@ class Coordinator:
         monitor, state.monitor, state.probe = state.monitor, None, None
         driver, failure = monitor.driver, decision.failure
         driver.abort()
+        reach_fault_point("cluster.pause", reason=failure.message)
         state.pause_reason = state.waiting_for = failure.message
         now = self._host.clock.get_time()
         state.history.record_failure(failure, monitor.get_step(), state.available_ids, now)

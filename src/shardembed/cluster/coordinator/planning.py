@@ -26,6 +26,7 @@ from shardembed.cluster.common.messages import (
 from shardembed.cluster.coordinator.plan_reviewer import PlanReviewer
 from shardembed.cluster.coordinator.plan_search import PlanSearch, needs_process
 from shardembed.exchange.routing import list_routes
+from shardembed.faults import reach_fault_point
 from shardembed.planner.cluster import (
     ClusterDescription,
     HostDescription,
@@ -136,6 +137,7 @@ class Planning:
         listings = self._host.listing_provider.listings
         if self._initial_statistics is None and listings:
             job = self._host.job
+            reach_fault_point("cluster.statistics")
             self._initial_statistics = start_thread(
                 "statistics", collect_statistics, job, listings.train
             )
