@@ -15,5 +15,4 @@ without a coordinator.
 `tests/cluster/test_preemption_at_the_end.py`.
 
 **Notes.** The refusal takes longer while a stop is in progress. The first fix looked only at leases, which
-paused hosts lose, so an open port of the last generation's member admits the agent too
-(`tests/cluster/test_stopped_job.py`).
+paused hosts lose, so [an agent without a lease](bug-stopped-job-refuses-probed-member.md) admits it too.

@@ -30,8 +30,8 @@ def metadata(tmp_path):
         yield metadata
 
 
-def raise_generation(metadata, member_address=""):
-    metadata.raise_generation(MEMBER, 1, 1, True, False, threading.Event(), member_address)
+def raise_generation(metadata, *member_addresses):
+    metadata.raise_generation(MEMBER, 1, 1, True, False, threading.Event(), member_addresses)
 
 
 def start_control_command(harness, etcd, *arguments):

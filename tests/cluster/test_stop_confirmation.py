@@ -93,17 +93,26 @@ def test_stop_of_a_starting_run_after_a_finished_one(harness, etcd, change):
     assert fetch_phase(harness, etcd) == ("stopped" if change else "finished")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the generation's record names only one member"
-)
-def test_restarted_members_confirm_the_stop_while_the_recorded_one_hangs():
+@pytest.mark.parametrize("names", ["bcd", "d", "e"])
+def test_restarted_member_confirms_the_stop_while_the_first_one_hangs(names):
     beats = [
         SimpleNamespace(member=MemberRecord(name, f"{name}:1", name, name), generation=None)
-        for name in "bcd"
+        for name in names
     ]
     confirmation = StopConfirmation(SimpleNamespace(get_heartbeats=lambda _: beats), "")
     with socket.create_server(("127.0.0.1", 0)) as hung_port:
         address = f"127.0.0.1:{hung_port.getsockname()[1]}"
-        state = JobState(None, GenerationRecord(1, "nonce", 4, 0, 0, address), None, None, {})
-        decision = confirmation.confirm_end(STOP_END, state, observe("bcd"), POLICY, True, 0.0)
-    assert decision == STOP_END
+        others = (address,) * 3 if names == "e" else ("b:1", "c:1", "d:1")
+        state = JobState(None, GenerationRecord(1, "n", 4, 0, 0, address, others), None, None, {})
+        decision = confirmation.confirm_end(STOP_END, state, observe(names), POLICY, True, 0.0)
+    assert (decision == STOP_END) == (names != "e")  # That one is a spare.
+
+
+def test_closed_port_of_any_member_confirms_the_stop():
+    confirmation = StopConfirmation(SimpleNamespace(get_heartbeats=lambda _: ()), "")
+    with socket.create_server(("127.0.0.1", 0)) as hung_port, socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        hung, closed = (f"127.0.0.1:{each.getsockname()[1]}" for each in (hung_port, closed_port))
+        state = JobState(None, GenerationRecord(1, "n", 2, 0, 0, hung, (closed,)), None, None, {})
+        arguments = (STOP_END, state, observe("e"), POLICY, True, 0.0)
+        wait_until(lambda: confirmation.confirm_end(*arguments) == STOP_END, "the confirmation")

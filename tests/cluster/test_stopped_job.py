@@ -1,40 +1,151 @@
-"""An agent joins a stopped job only while another agent may have files to hand over."""
+"""A stopped job admits agents, and does not end, while another may have files to hand over."""
 
+import contextlib
+import os
+import signal
 import socket
+import threading
 from types import SimpleNamespace
 
 import pytest
 
 from shardembed.cluster.agent.stopped_job import DeferredRefusal
-from shardembed.cluster.common.job_metadata import GenerationRecord, JobState, MemberRecord
+from shardembed.cluster.common.job_metadata import JobMetadata, JobState, MemberRecord
+from shardembed.cluster.common.messages import Heartbeat
 from shardembed.cluster.common.settings import Timeouts
+from shardembed.cluster.coordinator.absent_holders import AbsentHolders
+from shardembed.cluster.coordinator.store_watcher import StoreSnapshot, StoreWatcher
 from shardembed.errors import JobStoppedError
+from shardembed.metadata.embedded import EmbeddedStore
+from shardembed.metadata.etcd import EtcdStore
 from shardembed.telemetry.outcome import Outcome
+from tests.cluster.test_decisions import POLICY
+from tests.cluster.test_preemption import send_notice, start_job
+from tests.cluster.test_preemption_at_the_end import (
+    check_receiver_has_commit,
+    start_agent,
+    wait_for_reason,
+)
+from tests.cluster.test_run_outcomes import start_control_command
+from tests.support.checkpoints import CheckpointCluster
+from tests.support.clusters import JOB_ID, wait_until
+
+MEMBER = MemberRecord("a", "a:1", "a", "restarted")
 
 
-def test_member_without_a_lease_defers_the_refusal_while_its_port_is_open():
-    member, settings = MemberRecord("new", "new:1", "new", "new"), SimpleNamespace(job_id="job")
-    host = SimpleNamespace(member=member, settings=settings, timeouts=Timeouts())
-    refusal = DeferredRefusal(host, SimpleNamespace(list_members=dict))
+@pytest.fixture
+def metadata(tmp_path):
+    with contextlib.closing(EmbeddedStore(tmp_path / "metadata.sqlite")) as store:
+        metadata = JobMetadata(store, JOB_ID)
+        assert metadata.elect_coordinator(metadata.read_state(), MEMBER, store.grant_lease(600))
+        yield metadata
+
+
+def raise_generation(metadata, addresses):
+    arguments = (1, len(addresses), True, False, threading.Event(), addresses)
+    return metadata.raise_generation(MEMBER, *arguments)[0]
+
+
+def register_expired_agent(metadata, name, address):
+    lease = metadata.store.grant_lease(600)
+    metadata.register_member(MemberRecord(name, address, name, name), lease)
+    metadata.store.revoke_lease(lease)
+
+
+@pytest.mark.parametrize("role", ["first member", "second member", "spare"])
+def test_agent_without_a_lease_defers_the_refusal_while_its_port_is_open(metadata, role):
+    host = SimpleNamespace(member=MEMBER, settings=SimpleNamespace(job_id="j"), timeouts=Timeouts())
+    refusal = DeferredRefusal(host, metadata)
     with socket.socket() as server:
         server.bind(("127.0.0.1", 0))
         address = f"127.0.0.1:{server.getsockname()[1]}"
-        generation = GenerationRecord(1, "nonce", 3, 0, member_address=address)
-        state = JobState(None, generation, None, None, {"stop": 5, "outcome": 0})
+        members = {"first member": [address], "second member": [MEMBER.address, address]}
+        raise_generation(metadata, members.get(role, [MEMBER.address]))
+        if role == "spare":
+            register_expired_agent(metadata, "spare", address)
+        metadata.request_stop()
         with pytest.raises(JobStoppedError):
-            refusal.admit_agent(state)
+            refusal.admit_agent(metadata.read_state())
         server.listen()
-        refusal.admit_agent(state)
+        refusal.admit_agent(metadata.read_state())
     assert refusal.convert_outcome(Outcome(exit_status=75)).exit_status == 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=JobStoppedError, reason="the generation's record names only one member"
-)
-def test_recorded_member_is_admitted_while_the_others_may_be_leaving():
-    member, settings = MemberRecord("a", "a:1", "a", "restarted"), SimpleNamespace(job_id="job")
-    host = SimpleNamespace(member=member, settings=settings, timeouts=Timeouts())
-    generation = GenerationRecord(1, "nonce", 4, 0, member_address=member.address)
-    refusal = DeferredRefusal(host, SimpleNamespace(list_members=dict))
-    refusal.admit_agent(JobState(None, generation, None, None, {"stop": 5, "outcome": 0}))
-    assert refusal.convert_outcome(Outcome(exit_status=75)).exit_status == 4
+def test_generation_of_a_large_cluster_names_few_members(metadata):
+    addresses = [f"host-{index}:1" for index in range(1000)]
+    assert raise_generation(metadata, addresses).member_addresses == tuple(addresses[::125])
+
+
+def test_record_of_an_expired_agent_lasts_until_a_later_generation_commits(metadata, tmp_path):
+    def commit_generation():
+        cluster.begin_generation([0])
+        cluster.train()
+        generation = raise_generation(metadata, [MEMBER.address])
+        assert generation.number == cluster.head.generation
+        metadata.publish_record(generation, "reported_head", cluster.head, threading.Event())
+
+    metadata.register_member(MEMBER, metadata.store.grant_lease(600))
+    register_expired_agent(metadata, "paused", "paused:1")
+    snapshots = []
+    with CheckpointCluster(tmp_path) as cluster:
+        commit_generation()
+        with contextlib.closing(StoreWatcher(metadata, snapshots.append)):
+            wait_until(lambda: len(snapshots) > 1, "two snapshots")
+            assert len(metadata.list_recorded_agents()) == 2
+            commit_generation()
+            wait_until(lambda: list(metadata.list_recorded_agents()) == [MEMBER], "the deletion")
+
+
+@pytest.mark.parametrize(("connected_count", "is_restorable"), [(1, False), (3, True)])
+def test_stop_waits_only_for_absent_agents_with_last_copies(
+    tmp_path, connected_count, is_restorable
+):
+    with CheckpointCluster(tmp_path) as cluster:
+        cluster.begin_generation(range(5))
+        cluster.train(fraction=1.0)
+        agents = [
+            MemberRecord(str(n), host.server.address, str(n), str(n))
+            for n, host in cluster.hosts.items()
+        ]
+        connected = [Heartbeat(member=each, worker_count=1) for each in agents[:connected_count]]
+        state = JobState(None, None, cluster.head, None, {"stop": 5})
+        snapshot = StoreSnapshot(state, frozenset(), tuple(agents))
+        holders = AbsentHolders(cluster.hosts[0].checkpointer)
+
+        def find_delay(now):
+            return holders.find_delay(snapshot, connected, POLICY, now)
+
+        assert "the absent host" in find_delay(0).reason
+        if is_restorable:
+            wait_until(lambda: find_delay(0) is None, "the check of the commit")
+        else:
+            wait_until(lambda: find_delay(119), "the probes of the open ports")
+            assert holders._check.result() is False and find_delay(119)
+            assert find_delay(120) is None
+
+
+def test_restarted_agent_takes_the_files_of_paused_hosts_after_a_stop(harness, etcd):
+    agents = start_job(harness, etcd, "bc")
+    with contextlib.closing(EtcdStore(etcd.urls)) as store:
+        metadata = JobMetadata(store, JOB_ID)
+        for agent in agents.values():
+            os.kill(agent.process.pid, signal.SIGSTOP)
+        # They handle the signal when they continue, so no coordinator has heard of it.
+        leaving = send_notice(agents, "bc")
+        wait_until(lambda: not metadata.list_members(), "the expiry of the leases")
+        # A member that has exited proves that no step runs.
+        assert metadata.elect_coordinator(metadata.read_state(), MEMBER, store.grant_lease(600))
+        with socket.socket() as closed_port:
+            closed_port.bind(("127.0.0.1", 0))
+            raise_generation(metadata, [f"127.0.0.1:{closed_port.getsockname()[1]}"])
+            metadata.resign_coordinator(metadata.read_state())
+            metadata.request_stop()
+            receiver = start_agent(harness, etcd, "receiver")
+            wait_for_reason(harness, "the absent host", leaving | {"receiver": receiver})
+            stop = start_control_command(harness, etcd, "stop")
+            for agent in leaving.values():
+                os.kill(agent.process.pid, signal.SIGCONT)
+            receiver.wait_for_exit(4)
+        check_receiver_has_commit(harness, leaving, 75)
+        stop.wait_for_exit()
+        assert not metadata.list_members()

@@ -10,14 +10,17 @@ from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.agent.state_directory import describe_full_disk
 from shardembed.cluster.common.job_metadata import JobMetadata, JobState
 from shardembed.cluster.common.rpc import call_control_method
-from shardembed.cluster.coordinator.port_probes import SILENT_AGENT_SECONDS, is_port_open
+from shardembed.cluster.coordinator.port_probes import (
+    SILENT_AGENT_SECONDS,
+    combine_member_ports,
+    probe_ports,
+)
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.launcher.local_cluster import METADATA_FILE_NAME, list_host_directories, read_job_id
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.store import MetadataStore
 from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome
 from shardembed.telemetry.status import STATUS_FILE_NAME, JobStatus, Phase, read_latest_status
-from shardembed.transport.event_loop import start_coroutine
 from shardembed.transport.rpc import RpcClient
 
 STALE_STATUS_SECONDS = 15.0
@@ -125,11 +128,12 @@ def stop_job(
             check_stopped(state.outcome, is_new=state.outcome != previous_outcome)
             return state.reported_head
         is_running = True if members else is_generation_running(state)
-        if is_running is False:
-            return state.reported_head
         now = time.monotonic()
         contact_time = now if is_running else contact_time
-        if now - start_time >= timeout or now - contact_time >= SILENT_AGENT_SECONDS:
+        is_overdue = now - start_time >= timeout or now - contact_time >= SILENT_AGENT_SECONDS
+        if is_running is False and (is_overdue or not is_agent_listening(metadata)):
+            return state.reported_head
+        if is_overdue:
             if members:
                 raise ShardembedError(f"The job {job_id!r} has not stopped after {timeout:g} s.")
             raise RecoverableError(
@@ -143,9 +147,14 @@ def is_generation_running(state: JobState) -> bool | None:
     """Agents train without etcd, so expired leases prove nothing. Return None if it is unknown."""
     if state.generation is None:
         return False
-    if not (address := state.generation.member_address):
-        return None
-    return start_coroutine(is_port_open(address, PORT_TIMEOUT_SECONDS)).result()
+    results = probe_ports(state.generation.member_addresses, PORT_TIMEOUT_SECONDS)
+    return combine_member_ports(list(results))
+
+
+def is_agent_listening(metadata: JobMetadata) -> bool:
+    """An agent without a lease may be paused, and have yet to hand over its files."""
+    addresses = [agent.address for agent in metadata.list_recorded_agents()]
+    return any(probe_ports(addresses, PORT_TIMEOUT_SECONDS))
 
 
 def check_stopped(outcome: Outcome, is_new: bool) -> None:

@@ -5,12 +5,11 @@ import threading
 
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.common.host import Host
-from shardembed.cluster.common.job_metadata import JobMetadata, JobState
-from shardembed.cluster.coordinator.port_probes import is_port_open
+from shardembed.cluster.common.job_metadata import JobMetadata, JobState, list_agent_addresses
+from shardembed.cluster.coordinator.port_probes import probe_ports
 from shardembed.errors import JobStoppedError
 from shardembed.metadata.store import MetadataUnavailableError
 from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome, build_error_outcome
-from shardembed.transport.event_loop import start_coroutine
 
 POLL_SECONDS = 2.0
 
@@ -30,16 +29,17 @@ class DeferredRefusal:
             raise self._error
         with contextlib.suppress(MetadataUnavailableError):  # Then they may be running.
             disk_ids = {member.disk_id for member in self._metadata.list_members()}
-            if disk_ids <= {self._host.member.disk_id} and not self._is_member_listening(state):
+            if disk_ids <= {self._host.member.disk_id} and not self._may_agent_run(state):
                 raise self._error
         self._is_pending = True
 
-    def _is_member_listening(self, state: JobState) -> bool:
-        """A leaving host that is paused or cut off from the store has no lease."""
-        host, address = self._host, state.generation.member_address if state.generation else ""
-        if state.outcome or address in ("", host.member.address):
-            return False
-        return bool(start_coroutine(is_port_open(address, host.timeouts.probe_seconds)).result())
+    def _may_agent_run(self, state: JobState) -> bool:
+        """A paused or cut-off leaving host has no lease. Only a closed port rules it out."""
+        host, agents = self._host, self._metadata.list_recorded_agents()
+        addresses = list_agent_addresses(agents, state).keys() - {host.member.address}
+        addresses -= {agent.address for agent in agents if agent.disk_id == host.member.disk_id}
+        results = probe_ports(sorted(addresses), host.timeouts.probe_seconds)
+        return any(is_open is not False for is_open in results)
 
     def watch_request(self, client: HeartbeatClient, ended: threading.Event) -> None:
         """Return at `resume`. Raise JobStoppedError if no coordinator is left to end the job."""

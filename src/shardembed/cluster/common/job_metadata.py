@@ -9,7 +9,7 @@ import re
 import secrets
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, TypeVar
 
@@ -30,6 +30,8 @@ WRITE_FAILURE_EXPIRY_SECONDS = 10.0
 # The records that end a run. A restored backup must not end a later run with them.
 ENDING_RECORD_NAMES = ("outcome", "stop")
 MAX_SUPERSEDED_COUNT = 256
+# Every heartbeat has the generation's record, so it names at most this many members.
+MAX_MEMBER_ADDRESS_COUNT = 8
 
 Record = TypeVar("Record")
 
@@ -54,8 +56,13 @@ class GenerationRecord(Struct, frozen=True):
     recovery_count: int
     # Each coordinator that adopts the running generation increments it.
     term: int = 0
-    # Of one member. No step runs without it, which `stop` can check if no agent is registered.
+    # Of some members. No step runs without one, which `stop` can check if no agent is registered.
     member_address: str = ""
+    other_member_addresses: tuple[str, ...] = ()
+
+    @property
+    def member_addresses(self) -> tuple[str, ...]:
+        return (self.member_address, *self.other_member_addresses) if self.member_address else ()
 
     @property
     def generation_id(self) -> str:
@@ -102,6 +109,7 @@ class JobMetadata:
         self.prefix = f"/shardembed/{job_id}/"
         self.state_prefix = f"{self.prefix}state/"
         self.member_prefix = f"{self.prefix}members/"
+        self.agent_prefix = f"{self.prefix}agents/"
         self._write_failure: WriteFailure | None = None
         # All that this process has learned of. `read_state` ignores the records that have one.
         self.superseded_nonces: frozenset[str] = frozenset()
@@ -157,10 +165,24 @@ class JobMetadata:
 
     def list_members(self) -> dict[MemberRecord, int]:
         """Return the agents whose lease is alive, with the revision of their registration."""
-        return {
-            msgspec.json.decode(entry.value, type=MemberRecord): entry.revision
-            for entry in self.store.list_prefix(self.member_prefix).values()
-        }
+        return self._list_records(self.member_prefix)
+
+    def list_recorded_agents(self) -> dict[MemberRecord, int]:
+        """Return the agents that have registered and are not known to have exited.
+
+        Their records have no lease, which a paused or cut-off agent would lose.
+        """
+        return self._list_records(self.agent_prefix)
+
+    def delete_agent_record(self, member: MemberRecord) -> None:
+        self.store.transact({}, {}, [self.agent_prefix + member.disk_id])
+
+    def delete_expired_agents(self) -> None:
+        """Delete the records of the agents without a lease. One that returns registers again."""
+        agents, members = self.list_recorded_agents(), self.list_members()
+        for agent in agents.keys() - members.keys():
+            key = self.agent_prefix + agent.disk_id
+            self.store.transact({key: agents[agent]}, {}, [key])
 
     def register_member(self, member: MemberRecord, lease: int) -> MemberRecord | None:
         """Register `member`, or return the agent at another address that has its disk ID."""
@@ -171,7 +193,9 @@ class JobMetadata:
             if existing.address != member.address:
                 return existing
             comparisons = {key: entry.revision if entry else 0}
-            if self.store.transact(comparisons, {key: msgspec.json.encode(member)}, lease=lease):
+            value = msgspec.json.encode(member)
+            if self.store.transact(comparisons, {key: value}, lease=lease):
+                self.store.transact({}, {self.agent_prefix + member.disk_id: value})
                 return None
 
     def remove_member(self, name: str) -> None:
@@ -203,6 +227,7 @@ class JobMetadata:
         """Delete the records that concern only a run whose agents have all exited."""
         for member in self.list_members():
             self.store.transact({}, {}, [self.member_prefix + member.disk_id])
+        self.delete_expired_agents()
         names = ("coordinator", "outcome", "stop")
         self.store.transact({}, {}, [self.state_prefix + name for name in names])
 
@@ -214,7 +239,7 @@ class JobMetadata:
         is_restart: bool,
         is_recovery: bool,
         aborted: threading.Event,
-        member_address: str = "",
+        member_addresses: Sequence[str] = (),
     ) -> tuple[GenerationRecord, CommitHead | None]:
         """Fence all earlier generations, and return the new one with the head to restore.
 
@@ -222,6 +247,9 @@ class JobMetadata:
         timed out and is still in flight, is either in the result or is never applied.
         """
         nonce = secrets.token_hex(8)
+        # Hosts with adjacent indices tend to fail together.
+        stride = math.ceil(len(member_addresses) / MAX_MEMBER_ADDRESS_COUNT)
+        first_address, *other_addresses = member_addresses[::stride] if stride else [""]
         while True:
             state = self._read_settled_state(aborted)
             previous = state.generation
@@ -234,7 +262,8 @@ class JobMetadata:
                 nonce,
                 host_count,
                 recovery_count + is_recovery,
-                member_address=member_address,
+                member_address=first_address,
+                other_member_addresses=tuple(other_addresses),
             )
             compared = ("coordinator", "generation", "head")
             puts = {"generation": generation}
@@ -326,6 +355,12 @@ class JobMetadata:
             "outcome", state, ("coordinator",), {"outcome": outcome.limit_size()}, deletes
         )
 
+    def _list_records(self, prefix: str) -> dict[MemberRecord, int]:
+        return {
+            msgspec.json.decode(entry.value, type=MemberRecord): entry.revision
+            for entry in self.store.list_prefix(prefix).values()
+        }
+
     def _read_settled_state(self, aborted: threading.Event) -> JobState:
         while not aborted.is_set():
             try:
@@ -385,6 +420,15 @@ class JobMetadata:
         self._write_failure = None
         reach_fault_point("metadata.after_write", operation=operation)
         return is_applied
+
+
+def list_agent_addresses(agents: Iterable[MemberRecord], state: JobState) -> dict[str, str]:
+    """Return, by address, the names of the recorded `agents` and of the members that may run.
+
+    A member that has never reached the store has no record.
+    """
+    addresses = state.generation.member_addresses if state.generation and not state.outcome else ()
+    return {each: each for each in addresses} | {agent.address: agent.name for agent in agents}
 
 
 def check_coordinator(state: JobState, member: MemberRecord) -> None:

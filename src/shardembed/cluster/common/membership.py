@@ -147,6 +147,7 @@ class Membership:
         if self._lease is not None and self.has_lease:
             with contextlib.suppress(RecoverableError):
                 self._metadata.store.revoke_lease(self._lease)
+                self._metadata.delete_agent_record(self._member)
 
     def _run_loop(self, iteration: Callable[[], None]) -> None:
         while not self._closed.is_set():

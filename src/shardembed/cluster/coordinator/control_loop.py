@@ -25,6 +25,7 @@ from shardembed.cluster.common.messages import (
 )
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.coordinator import decisions
+from shardembed.cluster.coordinator.absent_holders import AbsentHolders
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError
@@ -138,6 +139,7 @@ class Coordinator:
             HeartbeatResponse(status=self.status, receivers=tuple(receivers))
         )
         self._stop_confirmation = StopConfirmation(self._state.registry, settings_hash)
+        self._absent_holders = AbsentHolders(host.checkpointer)
         self._early_repair = EarlyRepair(host)
         self._watcher = StoreWatcher(metadata, self._events.put)
         shorten_switch_interval()
@@ -246,6 +248,10 @@ class Coordinator:
             decision = self._stop_confirmation.confirm_end(
                 decision, state.snapshot.state, observation, policy, has_ready_agent, self.tick_time
             )
+            delay = self._absent_holders.find_delay(
+                state.snapshot, connected, policy, self.tick_time
+            )
+            decision = delay if delay and isinstance(decision, decisions.End) else decision
         if self._is_store_unreadable(policy):
             decision = decisions.Resign("it cannot read the metadata store")
         if isinstance(decision, decisions.Resign) and may_others_have_commit(

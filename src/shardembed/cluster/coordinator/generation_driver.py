@@ -392,7 +392,7 @@ class GenerationDriver:
                 request.is_restart,
                 is_recovery,
                 self._cancellation.canceled,
-                self.addresses[0],
+                self.addresses,
             )
             self._update_state(generation=generation, head=head, store_call_time=None)
             begin = Begin(generation, host.member.address, self.addresses, request.pause_reason)

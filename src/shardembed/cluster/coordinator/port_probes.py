@@ -1,6 +1,7 @@
 """Tells a stalled agent from one that has exited: the kernel accepts connections for the first."""
 
 import socket
+from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import Future
 
 from shardembed.transport.event_loop import start_coroutine
@@ -9,6 +10,7 @@ from shardembed.transport.streams import Stream
 
 # `stop` waits this long for agents that are not registered, if their machine does not answer.
 SILENT_AGENT_SECONDS = 30.0
+MAX_CONCURRENT_PROBE_COUNT = 128
 
 
 async def is_port_open(address: str, timeout: float) -> bool | None:
@@ -24,6 +26,19 @@ async def is_port_open(address: str, timeout: float) -> bool | None:
     except OSError:
         return None
     return True
+
+
+def probe_ports(addresses: Sequence[str], timeout: float) -> Iterator[bool | None]:
+    """Yield `is_port_open` of each address. A caller that stops early saves the other probes."""
+    for start in range(0, len(addresses), MAX_CONCURRENT_PROBE_COUNT):
+        batch = addresses[start : start + MAX_CONCURRENT_PROBE_COUNT]
+        tasks = [start_coroutine(is_port_open(address, timeout)) for address in batch]
+        yield from (task.result() for task in tasks)
+
+
+def combine_member_ports(results: Collection[bool | None]) -> bool | None:
+    """Return whether the members may run a step, which needs all, or None if none answers."""
+    return False if False in results else any(results) or None
 
 
 class PortProbes:

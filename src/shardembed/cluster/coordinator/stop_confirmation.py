@@ -5,7 +5,11 @@ from shardembed.cluster.common.late_agents import may_have_same_settings
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.decisions import End, Wait
 from shardembed.cluster.coordinator.observation import Observation, Policy, select_connected
-from shardembed.cluster.coordinator.port_probes import SILENT_AGENT_SECONDS, PortProbes
+from shardembed.cluster.coordinator.port_probes import (
+    SILENT_AGENT_SECONDS,
+    PortProbes,
+    combine_member_ports,
+)
 from shardembed.cluster.coordinator.rules.leaving import MAX_OPTIONAL_STAY_SECONDS
 
 
@@ -26,7 +30,7 @@ class StopConfirmation:
     def __init__(self, registry: AgentRegistry, settings_hash: str) -> None:
         self._registry, self._settings_hash = registry, settings_hash
         self._probed_generation: GenerationRecord | None = None
-        self._probes: PortProbes | None = None
+        self._probes: list[PortProbes] = []
         self._start_time = self._absence_time = 0.0
 
     def confirm_end(
@@ -59,13 +63,16 @@ class StopConfirmation:
                 return Wait("the members of the running generation")
             return end
         self._absence_time = now
-        if self._probes is None or self._probed_generation != generation:
-            self._probes = PortProbes(generation.member_address, timeouts.probe_seconds)
+        if self._probed_generation != generation:
+            addresses = generation.member_addresses
+            self._probes = [PortProbes(address, timeouts.probe_seconds) for address in addresses]
             self._probed_generation, self._start_time = generation, now
-        self._probes.advance(now)
+        for probes in self._probes:
+            probes.advance(now)
+        is_port_open = combine_member_ports([probes.result for probes in self._probes])
         is_leaving = all(agent.is_leaving for agent in select_connected(observation, policy))
         timeout = MAX_OPTIONAL_STAY_SECONDS if is_leaving else timeouts.wait_seconds
-        return decide_without_members(end, self._probes.result, now - self._start_time, timeout)
+        return decide_without_members(end, is_port_open, now - self._start_time, timeout)
 
     def _has_ending_member(
         self, generation: GenerationRecord, observation: Observation, policy: Policy
@@ -74,7 +81,7 @@ class StopConfirmation:
         agent_ids = {agent.agent_id for agent in select_connected(observation, policy)}
         agent_ids.update(agent.agent_id for agent in observation.agents if agent.is_leaving)
         return any(
-            beat.member.address == generation.member_address
+            beat.member.address in generation.member_addresses
             or (beat.generation and beat.generation.number >= generation.number)
             for beat in self._registry.get_heartbeats(agent_ids)
         )
