@@ -13,3 +13,5 @@ finds its copy, and makes no second one. Job IDs are sorted, so no choice depend
 **Test.** `test_copy_without_later_commits_is_resumed_only_by_its_own_job`.
 The reproduction that found it reads B's commit before B's rerun and expects B's last step, which a job that was killed before its
 first commit cannot have. It passes with that read after the rerun.
+A second model confirmed this with stricter checks: A resumes under its own ID, B's copy stays at A's first stop, and B's rerun
+then commits B's last step.

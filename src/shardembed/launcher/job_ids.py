@@ -27,7 +27,12 @@ from shardembed.checkpoint.redundancy.retention import get_proven_sequence, sele
 from shardembed.cluster.agent.state_directory import LOCAL_JOB_ID
 from shardembed.cluster.common.cluster_state import decode_cluster_state
 from shardembed.cluster.common.identity import hash_value
-from shardembed.cluster.common.resume import check_same_warm_start, get_resumed_arithmetic
+from shardembed.cluster.common.resume import (
+    check_same_constants,
+    check_same_definition,
+    check_same_warm_start,
+    get_resumed_arithmetic,
+)
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
 from shardembed.data.listing import check_same_listing, list_dataset
@@ -35,6 +40,8 @@ from shardembed.data.schedule import StepSchedule
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.lineage import read_published_index
 from shardembed.outages import is_outage
+from shardembed.system.arena import Arena
+from shardembed.workers.pool import WorkerPool
 
 # The fields are the job's tag, a Unix time that differs with each renewal, and the hash of the
 # state directory. Clocks may differ, so the time is never compared.
@@ -102,6 +109,28 @@ def has_same_warm_start(job: Job, commit: StoredCommit) -> bool:
     return bool(index.export_id == cluster_state.warm_start_id or is_result)
 
 
+def select_same_model_code(job: Job, commits: list[StoredCommit]) -> list[StoredCommit]:
+    """Keep commits that differ only in rounding, as on another CPU: their refusal has a remedy."""
+    if not commits or not (job.model.factory or job.model.loss):
+        return commits
+    # Only a worker template builds the model as the hosts do, and outside the caller's process.
+    with contextlib.closing(WorkerPool(job, Arena(), 0, lambda _: None)) as pool:
+        model = pool.describe_model()
+
+    def has_same_code(manifest: Manifest) -> bool:
+        is_portable = manifest.job.training.portable_arithmetic
+        has_same_arithmetic = is_portable == job.training.portable_arithmetic
+        try:
+            if decode_cluster_state(manifest).identity.model_fingerprint != model.fingerprint:
+                check_same_definition(manifest.dense_layout, model.layout)
+            check_same_constants(manifest.dense_layout, model.layout, has_same_arithmetic)
+        except InvalidJobError:
+            return False
+        return True
+
+    return [commit for commit in commits if has_same_code(commit.manifest)]
+
+
 def find_resumable_commit(job: Job, commits: Iterable[StoredCommit]) -> StoredCommit | None:
     """Prefer the commit of the same job to that of one that ends at another step."""
     candidates = [
@@ -111,6 +140,7 @@ def find_resumable_commit(job: Job, commits: Iterable[StoredCommit]) -> StoredCo
         if commit.head.step <= count_steps(job, commit.manifest)
         if has_same_warm_start(job, commit)
     ]
+    candidates = select_same_model_code(job, candidates)
     return max(candidates, key=lambda c: (has_same_end(job, c.manifest), c.head.step), default=None)
 
 
@@ -131,7 +161,7 @@ def check_heads_exist(store: ManagedFileStore, names: Iterable[str]) -> None:
 
 
 def choose_job_id(job: Job, url: str, state_directory: Path, stored_job_id: str | None) -> str:
-    """A new state directory continues the commits of the same settings and input at `url`."""
+    """A new state directory continues the commits of the same settings, input and code."""
     local_stores, shared_store = find_stores(state_directory), open_store(url)
     stores = [*local_stores, shared_store]
     # Commit files name their job too, in case the identity files are lost.
