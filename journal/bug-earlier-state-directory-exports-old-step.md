@@ -8,12 +8,13 @@ called every file missing, and `export` wrote the old step without a word.
 **Cause.** The fix of [verify_passes_incomplete_backup](bug-verify-passes-incomplete-backup.md) kept the
 directory's own head, but still required that commit's files at the URL, which had replaced them.
 
-**Fix.** If the URL has a later commit, the directories are judged by their own copies, and the command
-names the later step and how to read it.
+**Fix.** If the URL has a later commit of the same history, the commands read that one, as 0.4.0 did and as a resume with
+those directories does. They name both steps. The directories' own commit is read only if the URL has another run or none,
+and the command then says so too.
 
-**Test.** `test_backup_of_state_directories_keeps_its_own_commit` in
-`tests/checkpoint/test_verification.py`.
+**Test.** `test_earlier_state_directories_give_the_latest_commit` and `test_state_directories_ignore_another_run_at_their_url`
+in `tests/checkpoint/test_verification.py`.
 
-**Notes.** The test that found it expected the URL's latest commit, as 0.4.0 gave, and its reproduction still fails
-on that point. Such a directory cannot be told from a backup, and the export of a backup must not be the
-live job's model. The changelog has the upgrade step.
+**Notes.** The first fix kept the directories' commit and logged a warning, because they cannot be told from a backup. So a
+script of 0.4.0 published an older model with status 0. But with `commit.url` they are no backup: they may omit files, and the
+manual says to copy the URL. A copy of the URL still gives only its own commit.

@@ -37,14 +37,30 @@ def test_backup_of_the_url_is_not_completed_from_the_original(shared_cluster, tm
         verify_location(tmp_path / "backup")
 
 
-def test_backup_of_state_directories_keeps_its_own_commit(shared_cluster, tmp_path, caplog):
+def test_earlier_state_directories_give_the_latest_commit(shared_cluster, tmp_path, caplog):
+    earlier_head = shared_cluster.head
+    shutil.copytree(tmp_path / "state", tmp_path / "earlier")
+    shared_cluster.train(fraction=1.0)
+    head, result = shared_cluster.head, verify_location(tmp_path / "earlier")
+    assert (result["step"], result["model_digest"]) == (head.step, head.model_digest)
+    assert (result["locations"], result["problems"]) == ([str(tmp_path / "shared")], [])
+    assert f"The state directories end at step {earlier_head.step}" in caplog.text
+    (tmp_path / "shared").rename(tmp_path / "unmounted")
+    assert verify_location(tmp_path / "earlier")["step"] == earlier_head.step
+    assert f"step {earlier_head.step} may not be its latest" in caplog.text
+
+
+def test_state_directories_ignore_another_run_at_their_url(shared_cluster, tmp_path, caplog):
     head = shared_cluster.head
     shutil.copytree(tmp_path / "state", tmp_path / "backup")
-    shared_cluster.train(fraction=1.0)
+    shutil.rmtree(tmp_path / "shared")
+    with CheckpointCluster(tmp_path / "other", shared_cluster.job, seed=1) as other:
+        other.begin_generation(range(2))
+        other.train(3)
     result = verify_location(tmp_path / "backup")
     assert (result["step"], result["model_digest"]) == (head.step, head.model_digest)
     assert result["problems"] == []
-    assert f"later commit of step {shared_cluster.head.step}" in caplog.text
+    assert f"step {other.head.step} of another run" in caplog.text
     next((tmp_path / "backup").glob("host-1/commits/*-h1-*")).unlink()
     with pytest.raises(ShardembedError, match="cannot be restored"):
         verify_location(tmp_path / "backup")

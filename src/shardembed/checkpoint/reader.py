@@ -157,7 +157,7 @@ class StoredCommit:
     ) -> None:
         self.head = head
         self.is_pinned = False
-        self.is_cache_only = False  # Whether `commit.url` has replaced it with a later commit.
+        self.is_cache_only = False  # Whether `commit.url` now has the commits of another run.
         self._sources = sources or stores
         self.stores = {store.location: store for store in stores}
         self.listings = {store.location: list_store(store) for store in stores}
@@ -241,8 +241,8 @@ def translate_unpinned_errors(store: ManagedFileStore) -> Iterator[None]:
 def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator[StoredCommit]:
     """Open the latest commit in `locations`, and pin its files.
 
-    State directories only cache the files of a job with `commit.url`, so that URL is read too,
-    unless the job has continued there without them.
+    State directories only cache the files of a job with `commit.url`, so that URL is read too. The
+    job may have continued there without them.
     """
 
     def find_commit() -> CommitHead:
@@ -268,17 +268,27 @@ def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator
                 url_stores = pin_stores([url_source], stack, search_stack)
                 # The hosts of a running job store each head before the URL, so they are read last.
                 url_head, head = find_head(url_stores, commit.head.job_id), find_commit()
-                if url_head and url_head.sequence > head.sequence:
+                if url_head and is_other_history(url_head, head):
                     logger.warning(
-                        "%s has the later commit of step %d. Pass it to read that one instead of "
-                        "step %d.",
-                        url,
-                        url_head.step,
-                        head.step,
+                        "%s has step %d of another run. Pass it to read that instead of step %d.",
+                        *(url, url_head.step, head.step),
                     )
                     commit = StoredCommit(stores, head, sources)
                     commit.is_cache_only = True
+                elif url_head and url_head.sequence > head.sequence:
+                    logger.warning(
+                        "Reading step %d from %s. The state directories end at step %d.",
+                        *(url_head.step, url, head.step),
+                    )
+                    sources = [url_source]
+                    head = find_latest_commit(url_stores, head.job_id) or url_head
+                    commit = StoredCommit(url_stores, head, sources)
                 else:
+                    if url_head is None:
+                        logger.warning(
+                            "%s has no commit of the job, so step %d may not be its latest.",
+                            *(url, head.step),
+                        )
                     sources.append(url_source)
                     commit = StoredCommit([*stores, *url_stores], head, sources)
             pin = stack.enter_context(contextlib.closing(CommitPin(sources, commit.head.sequence)))
