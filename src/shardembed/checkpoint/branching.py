@@ -8,7 +8,12 @@ from msgspec.structs import replace
 
 from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
 from shardembed.checkpoint.files import ManagedFileStore, PieceWriter
-from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_job_tag
+from shardembed.checkpoint.format.names import (
+    COPY_LABEL_PREFIX,
+    MANIFEST_LABEL,
+    FileName,
+    get_job_tag,
+)
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile, encode_record
 from shardembed.checkpoint.histories import create_history_id, get_origin_hash
 from shardembed.checkpoint.reader import StoredCommit, check_readable
@@ -38,7 +43,7 @@ def copy_commit(commit: StoredCommit, store: ManagedFileStore, job_id: str, job:
 def write_copy(commit: StoredCommit, store: ManagedFileStore, job_id: str, job: Job) -> None:
     def write_file(label: str, append_contents: Callable[[PieceWriter], object]) -> StoredFile:
         # With sequence 0, the files of an interrupted copy do not show that a commit was made.
-        name = FileName(get_job_tag(job_id), 0, commit.head.generation, label)
+        name = FileName(get_job_tag(job_id), 0, commit.head.generation, COPY_LABEL_PREFIX + label)
         writer = PieceWriter(store, name.extend_uniquely("1of1"))
         try:
             append_contents(writer)
@@ -67,5 +72,9 @@ def write_copy(commit: StoredCommit, store: ManagedFileStore, job_id: str, job: 
     stored_job = replace(stored_job, training=training)
     content = encode_record(replace(commit.manifest, job=stored_job, segments=tuple(segments)))
     manifest = write_file(MANIFEST_LABEL, lambda writer: writer.append(content))
+    # Another job deletes the files of a copy that is suspended until its pin has expired.
+    names = {file.pieces[-1].name for file in (manifest, *(each.file for each in segments))}
+    if deleted_names := names - store.list_files().keys():
+        raise FileNotFoundError(f"{min(deleted_names)} was deleted during the copy")
     history_id = create_history_id(get_origin_hash(commit.head))
     write_head(store, replace(commit.head, job_id=job_id, manifest=manifest, history_id=history_id))

@@ -12,7 +12,13 @@ from shardembed.checkpoint.files import (
     publish_payload,
     verify_file,
 )
-from shardembed.checkpoint.format.names import HEAD_LABEL, FileName, get_job_tag, parse_file_name
+from shardembed.checkpoint.format.names import (
+    COPY_LABEL_PREFIX,
+    HEAD_LABEL,
+    FileName,
+    get_job_tag,
+    parse_file_name,
+)
 from shardembed.checkpoint.format.records import CommitHead, decode_record, encode_record
 from shardembed.outages import is_outage
 
@@ -86,6 +92,22 @@ def delete_files(store: ManagedFileStore, names: Iterable[str]) -> None:
         raise errors[0]
 
 
+def select_unfinished_copies(names: Iterable[str]) -> set[str]:
+    """Return the files of the jobs that have nothing but a copied commit without its head."""
+    files = select_job_files(names, None)
+    job_tags = {f.job_tag for f in files.values() if not f.label.startswith(COPY_LABEL_PREFIX)}
+    return {name for name, parsed in files.items() if parsed.job_tag not in job_tags}
+
+
+def list_interrupted_copies(
+    store: ManagedFileStore, names: Iterable[str], head: CommitHead
+) -> list[str]:
+    """`names` must have no valid pin: a process holds one for as long as it copies a commit."""
+    old_names = {n for n in select_unfinished_copies(names) if is_pin_expired(store, n, head)}
+    # A listing is not atomic. It can miss both the new head of a copy and the released pin.
+    return sorted(old_names and old_names & select_unfinished_copies(store.list_files()))
+
+
 def delete_obsolete_files(
     store: ManagedFileStore,
     head: CommitHead,
@@ -111,6 +133,8 @@ def delete_obsolete_files(
         is_obsolete = not is_referenced and (candidates is None or name in candidates)
         if pinned_sequence < parsed.sequence <= head.sequence and is_obsolete:
             obsolete_names.append(name)
+    if pinned_sequence < 0 and candidates is None:
+        obsolete_names += list_interrupted_copies(store, names, head)
     delete_files(store, obsolete_names)
 
 
