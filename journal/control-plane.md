@@ -147,6 +147,4 @@ changed twice before that, at a pause of about 7 s each.
 ## Open
 
 - Nothing here has run on 1,000 machines.
-- The exchange of relocated rows in a restore needs all pairs, and waits 120 s for a broken one. A commit
-  [avoids such a link](piece-repair.md#a-broken-link).
 - The 5 s between the election and the adoption on 256 hosts were not analyzed.

@@ -1,8 +1,12 @@
 """A restore reads through another host if the direct link to a piece is broken."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from tests.checkpoint.test_redundancy import BrokenLinkClient
+from tests.checkpoint.test_relocated_rows import SHAPES, RelocatingCluster
+from tests.support.checkpoints import build_job
 
 
 def break_links(cluster, sources, targets):
@@ -36,3 +40,15 @@ def test_restore_survives_two_lost_hosts_and_a_broken_link(cluster):
     cluster.destroy_hosts(0, 1)
     break_links(cluster, [2], [5])
     cluster.begin_generation([2, 3, 4], is_full=True)
+
+
+def test_relocated_rows_are_reassigned_without_a_direct_link(tmp_path, monkeypatch):
+    with RelocatingCluster(tmp_path, build_job(SHAPES)) as cluster:
+        cluster.begin_relocation(range(4))
+        cluster.train(3, 0.2)
+        source, target, intermediary = (cluster.hosts[number] for number in range(3))
+        direct_client = SimpleNamespace(call=source.client.call)
+        broken_client = BrokenLinkClient(direct_client, target.server.address, True)
+        monkeypatch.setattr(source.client, "call", broken_client.call)
+        source.checkpointer.locations.router = intermediary.client
+        cluster.begin_relocation(range(3))  # It compares every row with the model.

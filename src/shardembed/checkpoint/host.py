@@ -151,7 +151,7 @@ class HostCheckpointer:
         self._activity_counter = 0
         self._sent_bytes = 0
         self._service = FileService(self._directory, self.job_tag, self._count_activity)
-        self._all_to_all = AllToAll(server, client)
+        self._all_to_all = AllToAll(server, self.locations)
         self.piece_copier = PieceCopier(
             self.job_tag, self.locations, self.maintainer, self._count_activity
         )

@@ -76,12 +76,15 @@ class Locations:
         return locations
 
     def find_source(self, address: str) -> FileStore:
-        """Return the store at `address`, with `router` if it does not answer a direct ping."""
+        return self.find_route(address).get_store(address)
+
+    def find_route(self, address: str) -> "Locations":
+        """Return these locations, with `router` if `address` does not answer a direct ping."""
         is_direct = (
             address in (self.address, SHARED_ADDRESS)
             or RemoteDirectory(self.client, address, PING_TIMEOUT_SECONDS).is_reachable()
         )
-        return (self if is_direct else self.route_calls()).get_store(address)
+        return self if is_direct else self.route_calls()
 
     def is_link_broken(self, address: str) -> bool:
         """Return whether `address` answers only through another host. A silent one may return."""

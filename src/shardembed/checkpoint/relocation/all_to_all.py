@@ -6,12 +6,12 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from shardembed.checkpoint.files import Bytes
+from shardembed.checkpoint.redundancy.locations import Locations
 from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS
 from shardembed.errors import PeerError
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import map_in_threads
 from shardembed.transport.methods import call_bulk_method, register_bulk_method
-from shardembed.transport.rpc import RpcClient
 from shardembed.transport.server import Server
 
 MESSAGE_METHOD = "checkpoint.message"
@@ -25,8 +25,8 @@ class MessageHeader(Struct, frozen=True):
 
 
 class AllToAll:
-    def __init__(self, server: Server, client: RpcClient) -> None:
-        self._client = client
+    def __init__(self, server: Server, locations: Locations) -> None:
+        self._locations = locations
         self._lock = threading.Lock()
         self._generation = -1
         self._messages: dict[str, dict[int, Bytes]] = {}
@@ -50,7 +50,9 @@ class AllToAll:
         def send_message(distance: int) -> None:
             index = (header.source_index + distance) % len(addresses)
             request = (addresses[index], MESSAGE_METHOD, header, messages[index])
-            call_bulk_method(self._client, *request, None, WRITE_TIMEOUT_SECONDS)
+            # The probes of a large cluster omit most pairs, and a link can break after them.
+            client = self._locations.find_route(addresses[index]).client
+            call_bulk_method(client, *request, None, WRITE_TIMEOUT_SECONDS)
 
         self._cancellation = cancellation
         received = self._store_message(header, messages[header.source_index])
