@@ -51,6 +51,8 @@ only the log can undo that. Those faults are rare, and a local snapshot now limi
 copies only below 0.5% of a step instead of 1.5%, which leaves more time for snapshots. The budget after a fault
 is deleted: it would have cost 3.7% for nine minutes after each kill.
 
+Since 0.4.1, `"auto"` [always copies](bug-default-settings-roll-back-finished-steps.md).
+
 ## Three faults on one machine
 
 [The docs](../docs/fault-testing.md#recovery-time) have the command. Revision `ff3089b`, default settings, three

@@ -30,7 +30,7 @@ class SimulatedHost:
     needs_commit = is_commit_requested = is_commit_running = is_local_snapshot_running = False
     confirmed_head = None
 
-    def __init__(self, directory, monkeypatch, cost_seconds, history, pre_image_seconds, **options):
+    def __init__(self, directory, monkeypatch, cost_seconds, history, **options):
         self.time, self.snapshot_times, self.commit_times = 0.0, [], []
         clock = SimpleNamespace(monotonic=lambda: self.time, time=lambda: self.time)
         monkeypatch.setattr(commit_scheduler, "time", clock)
@@ -52,9 +52,7 @@ class SimulatedHost:
                     progress
                 )
             counts = [0] * 8
-            hooks.report_step(
-                StepReport(progress, 1, seconds, *counts, pre_image_seconds, was_running)
-            )
+            hooks.report_step(StepReport(progress, 1, seconds, *counts, was_running))
 
     def get_dirty_bytes(self):
         return 0
@@ -71,32 +69,30 @@ class SimulatedHost:
         return [stop - start for start, stop in itertools.pairwise(self.snapshot_times)]
 
 
-@pytest.mark.parametrize(("cost_seconds", "pre_image_seconds"), [(0.5, 0), (0.5, 0.012), (2, 0)])
-def test_snapshots_and_pre_images_cost_under_2_percent_without_faults(
-    tmp_path, monkeypatch, cost_seconds, pre_image_seconds
-):
-    host = SimulatedHost(tmp_path, monkeypatch, cost_seconds, CommitHistory(), pre_image_seconds)
+@pytest.mark.parametrize("cost_seconds", [0.5, 2])
+def test_snapshots_cost_under_2_percent_without_faults(tmp_path, monkeypatch, cost_seconds):
+    host = SimulatedHost(tmp_path, monkeypatch, cost_seconds, CommitHistory())
     for seconds in host.list_intervals():
-        assert 0.016 < cost_seconds / seconds + pre_image_seconds < 0.02
+        assert 0.016 < cost_seconds / seconds < 0.02
     assert len(host.list_intervals()) > 5
 
 
 def test_snapshots_are_frequent_after_a_fault_and_become_rare_again(tmp_path, monkeypatch):
     history = CommitHistory(recovery_times=(0,), snapshot_costs=(1,))
-    intervals = SimulatedHost(tmp_path, monkeypatch, 1, history, 0.015).list_intervals()
+    intervals = SimulatedHost(tmp_path, monkeypatch, 1, history).list_intervals()
     assert intervals[0] == pytest.approx((2 * (600 + 70)) ** 0.5, abs=2)
     assert intervals[-1] == pytest.approx((2 * (600 + 1000)) ** 0.5, abs=2)
 
 
 def test_zero_disables_snapshots(tmp_path, monkeypatch):
     history = CommitHistory(recovery_times=(0,))
-    host = SimulatedHost(tmp_path, monkeypatch, 0, history, 0, local_snapshot_seconds=0)
+    host = SimulatedHost(tmp_path, monkeypatch, 0, history, local_snapshot_seconds=0)
     assert not host.snapshot_times
 
 
 def test_continuous_snapshots_do_not_prevent_commits(tmp_path, monkeypatch):
     options = {"interval_seconds": "auto", "local_snapshot_seconds": 1e-6}
-    host = SimulatedHost(tmp_path, monkeypatch, 0, CommitHistory(), 0, **options)
+    host = SimulatedHost(tmp_path, monkeypatch, 0, CommitHistory(), **options)
     assert len(host.commit_times) > 50 and len(host.snapshot_times) > 50
 
 

@@ -146,10 +146,9 @@ class CommitConfig(Section, frozen=True, kw_only=True):
     # The copy-on-write buffer, relative to a host's shards. About a fifth of the rows are updated
     # before a commit has read them. With a smaller buffer, steps wait for the commit.
     buffer_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.25
-    # Lets a recovery undo a step whose updates had begun; otherwise about half of all broken
-    # connections and stopped workers, and a few killed workers, cost a rollback. The copy costs 1%
-    # on a slow link and up to 8% on a fast one, so "auto" copies only below 0.5%. Use true if
-    # connections break every few minutes. See journal/killed-workers.md.
+    # Lets a recovery undo a step whose updates had begun. "auto" means true. False saves 1% on a
+    # slow link and up to 8% on a fast one, but about half of all broken connections and stopped
+    # workers, and a few killed workers, then cost a rollback. See journal/killed-workers.md.
     pre_images: Auto | bool = "auto"
     # The interval of snapshots to the local disk, or 0 for none. See journal/local-snapshots.md.
     local_snapshot_seconds: Auto | NonNegativeFloat = "auto"

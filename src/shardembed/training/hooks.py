@@ -37,7 +37,6 @@ class StepReport(Struct, frozen=True):
     request_count: int  # Vectors that this host requested, from itself too.
     served_row_count: int  # Rows that this host read for all requests.
     updated_row_count: int  # Distinct rows that this host updated.
-    pre_image_seconds: float = 0.0  # The predicted cost of this host's pre-images.
     is_commit_running: bool = False  # The combined field of `CommitFlags`.
 
 

@@ -33,7 +33,6 @@ from shardembed.training.evaluator import Evaluator
 from shardembed.training.hooks import StepHooks
 from shardembed.training.indexing import OPEN_STEP_COUNT
 from shardembed.training.loop import TrainingLoop
-from shardembed.training.pre_image_policy import PreImagePolicy
 from shardembed.training.replicas import ReplicaGraph
 from shardembed.training.samples import SampleForwarder
 from shardembed.training.step_history import StepHistory
@@ -126,8 +125,8 @@ class HostTrainer:
     def start_history(self, progress: TrainingProgress) -> StepHistory:
         """Return the history of the steps of `train`. Later calls return the same object."""
         if self._history is None:
-            policy = PreImagePolicy(self._job.commit.pre_images, self._pool.worker_count)
-            self._history = StepHistory(self._routing.store.pre_images, progress, policy)
+            saves_rows = bool(self._job.commit.pre_images)
+            self._history = StepHistory(self._routing.store.pre_images, progress, saves_rows)
         return self._history
 
     def train(

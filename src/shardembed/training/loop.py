@@ -145,8 +145,6 @@ class TrainingLoop:
             request_count=request_count * max(lookup_count, 1) // max(trained_count, 1),
             served_row_count=self._owner.served_row_count,
             updated_row_count=int(self._owner.shard_row_counts[self._is_counted].sum()),
-            pre_image_seconds=self._history.policy.copy_seconds,
             is_commit_running=outcome.commit_flags.is_commit_running,
         )
-        self._history.policy.record_step(report.step_seconds)
         self._hooks.report_step(report)

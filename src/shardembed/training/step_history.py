@@ -14,16 +14,15 @@ from numpy.typing import NDArray
 from shardembed.config.progress import TrainingProgress
 from shardembed.storage.pre_images import NO_SLOTS, PreImageLog
 from shardembed.storage.slots import SLOT_REUSE_STEP_COUNT, SlotChanges
-from shardembed.training.pre_image_policy import PreImagePolicy
 
 
 class StepHistory:
     """It outlives the workers. The rows must be those after `progress.step` steps."""
 
     def __init__(
-        self, pre_images: PreImageLog, progress: TrainingProgress, policy: PreImagePolicy
+        self, pre_images: PreImageLog, progress: TrainingProgress, saves_rows: bool
     ) -> None:
-        self._pre_images, self.policy = pre_images, policy
+        self._pre_images, self._saves_rows = pre_images, saves_rows
         self._progress = {progress.step: progress}
         self._moves: deque[tuple[int, SlotChanges]] = deque(maxlen=SLOT_REUSE_STEP_COUNT - 1)
         pre_images.clear_steps()
@@ -34,10 +33,7 @@ class StepHistory:
             changes = copy.deepcopy(changes)
             self._moves.append((max(self._progress), changes))
         filled_slots = changes.filled_slots if changes else NO_SLOTS
-        is_enabled = self.policy.decide_step(
-            self._pre_images.estimate_bytes(row_counts, filled_slots)
-        )
-        self._pre_images.prepare_step(is_enabled, row_counts, filled_slots)
+        self._pre_images.prepare_step(self._saves_rows, row_counts, filled_slots)
 
     def record_progress(self, progress: TrainingProgress) -> None:
         """All updates of the first `progress.step` steps have been applied on this host."""

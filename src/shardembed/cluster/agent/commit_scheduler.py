@@ -79,7 +79,6 @@ class CommitScheduler:
         self._local_meter: SnapshotCostMeter | None = None  # Of a snapshot since the last commit.
         self._is_local_snapshot_running = False  # On any host.
         self._local_snapshot_step = 0
-        self._pre_image_fraction = 0.0
         self._is_periodic = False
         self._reset_measurements()
         self._history = CommitHistory()
@@ -193,8 +192,6 @@ class CommitScheduler:
             self._local_meter.record_step(report, self._is_local_snapshot_running)
         if not self._is_local_snapshot_running:
             (self._busy if is_busy else self._idle).add(report.step_seconds)
-        if step_seconds := self._recorder.get_recent_times().step_seconds:
-            self._pre_image_fraction = report.pre_image_seconds / step_seconds
         self._blocked_seconds += report.commit_wait_seconds * is_busy
         self._update_history(report.progress.step)
         self._traffic.add(
@@ -242,7 +239,6 @@ class CommitScheduler:
         history = self._recorder.commit_history
         interval_seconds = choose_snapshot_interval(
             estimate_snapshot_cost(history.snapshot_costs, self._checkpointer.get_dirty_bytes()),
-            self._pre_image_fraction,
             estimate_seconds_between_recoveries(history, time.time()),
         )
         # A snapshot just before a commit would protect few steps. That commit protects none until

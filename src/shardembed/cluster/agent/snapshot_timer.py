@@ -7,9 +7,8 @@ from collections.abc import Sequence
 from shardembed.cluster.common.commit_interval import MIN_IDLE_STEP_COUNT, DurationStatistics
 from shardembed.training.hooks import StepReport
 
-# Without faults, for local snapshots and pre-images together. The limit is 2%.
+# Without faults. The limit is 2%.
 TARGET_COST_FRACTION = 0.018
-MIN_COST_FRACTION = 0.003
 MIN_QUIET_INTERVAL_SECONDS = 20.0
 MIN_SNAPSHOT_INTERVAL_SECONDS = 5.0
 # Predicts the cost until one has been measured.
@@ -39,12 +38,8 @@ def estimate_snapshot_cost(costs: Sequence[float], dirty_bytes: int) -> float:
     return statistics.median_low(costs) if costs else dirty_bytes / SWEPT_BYTES_PER_SECOND
 
 
-def choose_snapshot_interval(
-    cost_seconds: float, pre_image_fraction: float, seconds_between_faults: float
-) -> float:
-    """`pre_image_fraction` is the part of the training time that pre-images cost."""
-    fraction = max(TARGET_COST_FRACTION - pre_image_fraction, MIN_COST_FRACTION)
-    seconds = max(cost_seconds / fraction, MIN_QUIET_INTERVAL_SECONDS)
+def choose_snapshot_interval(cost_seconds: float, seconds_between_faults: float) -> float:
+    seconds = max(cost_seconds / TARGET_COST_FRACTION, MIN_QUIET_INTERVAL_SECONDS)
     if math.isinf(seconds_between_faults):
         return seconds
     optimal_seconds = math.sqrt(2 * cost_seconds * seconds_between_faults)  # Young's interval.
