@@ -15,7 +15,7 @@ event.
 
 That was not enough, as the new fault scenario showed. Its event logs are on another disk, so the frozen
 host kept sending heartbeats, and each generation chose it and stalled. Its heartbeats now say that it cannot
-train, and why.
+train, and why. They also [end the running generation](bug-frozen-member-stalls-generation.md).
 
 **Test.** `test_coordinator_whose_disk_blocks_is_replaced` in `tests/cluster/test_blocked_progress.py`;
 the scenario `freeze_coordinator_disk`.

@@ -33,11 +33,32 @@ from shardembed.cluster.coordinator.rules.returning import (
 from shardembed.cluster.coordinator.rules.stragglers import handle_stragglers
 
 
+def handle_blocked_member(
+    observation: Observation, generation: GenerationView, policy: Policy
+) -> Pause | None:
+    """End a stalled generation if a member reports that it cannot train, and the others suffice."""
+    # The hosts of `train` share their disk.
+    if policy.fixed_agent_count or generation.stalled_seconds < 2 * policy.timeouts.host_seconds:
+        return None
+    connected = select_connected(observation, policy)
+    # A stop or a signal commits every step, which needs that member.
+    if observation.is_stop_requested or any(agent.is_leaving for agent in connected):
+        return None
+    if sum(not a.is_backing_off for a in select_ready(connected)) < policy.required_host_count:
+        return None
+    for agent in select_starting(connected):
+        if agent.agent_id in generation.agent_ids and agent.waiting_for:
+            return Pause(Failure(kind="peer", message=f"{agent.name}: {agent.waiting_for}"))
+    return None
+
+
 def decide_during_generation(
     observation: Observation, generation: GenerationView, policy: Policy
 ) -> Decision:
     if fault := find_fault(observation, generation, policy):
         return fault
+    if pause := handle_blocked_member(observation, generation, policy):
+        return pause
     if generation.is_adopting:
         return Continue()
     connected = select_connected(observation, policy)
