@@ -22,7 +22,7 @@ inject_faults() {
 # Otherwise every agent of every job would compile the kernels at the same time.
 "$python" -m tests.support.warm_kernel_cache > "$directory/kernels.log" 2>&1 || exit
 
-# The shorter stages run one after another, beside the random jobs.
+# The shorter stages run in two sequences, beside the random jobs.
 {
     run_stage tests pytest -q tests/fault_injection
     inject_faults shared-storage --first-seed 14 --job-count 2 --fault-count 15 \
@@ -41,6 +41,22 @@ inject_faults() {
     inject_faults joins --first-seed 966 --job-count 3 --host-count 5 --features \
         --feature=join_rounds --scenario=fail_during_join{,,,,,,,}
 } &
+{
+    inject_faults storage --first-seed 1 --job-count 3 --host-count 4 --worker-count 1 --s3 \
+        --no-start --no-export --scenario=lose_storage_at_start --scenario=lose_input_in_training \
+        --scenario=lose_commit_url_in_{commit,restore} --scenario=lose_storage_on_one_host \
+        --scenario=join_without_storage --scenario=lose_storage_at_end
+    inject_faults preemptions --first-seed 2 --job-count 3 --host-count 4 --worker-count 1 \
+        --no-export --scenario=preempt_{beside_silent_host,with_broken_link,during_stop} \
+        --scenario=preempt_{beside_silent_spare,with_broken_link_to_spare,at_last_commit}
+    inject_faults single-hosts --first-seed 3 --job-count 3 --host-count 4 --worker-count 1 \
+        --scenario={empty,restore}_etcd_with_one_member \
+        --scenario={add,change,omit}_commit_url_on_one_host --scenario=restore_etcd_with_one_member
+    inject_faults members --first-seed 1 --job-count 2 --host-count 7 --worker-count 1 \
+        --scenario=join_with_{full_disk,other_token} --scenario=partition_{groups,chain} \
+        --scenario=cut_off_spares --scenario=lose_etcd_for_long \
+        --scenario=freeze_{coordinator,member}_disk
+} &
 inject_faults random --job-count 14 --fault-count 38
 inject_faults features --first-seed 21 --job-count 7 --fault-count 15 --features
 # Ten hosts are an incomplete grid. Seed 37 deduplicates at the relays, and seed 40 pools.
@@ -52,4 +68,4 @@ inject_faults killed-workers --first-seed 49 --job-count 7 --host-count 4 --no-e
     --scenario=kill_workers_rapidly{,,}
 wait
 cat "$directory/results.txt"
-[[ $(grep -c ': passed' "$directory/results.txt") == 12 ]]
+[[ $(grep -c ': passed' "$directory/results.txt") == 16 ]]

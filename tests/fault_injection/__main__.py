@@ -28,6 +28,8 @@ def run_fault_injection(
     host_count: int = 6,
     worker_count: int = 2,
     export: Annotated[bool, typer.Option(help="End each job with a restart and export.")] = True,
+    start: Annotated[bool, typer.Option(help="Train before the first scenario.")] = True,
+    s3: Annotated[bool, typer.Option(help="Input, warm start, commits and output on S3.")] = False,
     scenario: Annotated[list[str] | None, typer.Option(help="Run these in order.")] = None,
     fault_free_seconds: Annotated[float, typer.Option(help="Before the first fault.")] = 0,
     agent_argument: Annotated[
@@ -48,6 +50,8 @@ def run_fault_injection(
                 host_count,
                 worker_count,
                 ends_with_export=export,
+                starts_agents=start,
+                uses_s3=s3,
                 fault_count=fault_count,
                 scenario_names=tuple(scenario or ()),
                 fault_free_seconds=fault_free_seconds,

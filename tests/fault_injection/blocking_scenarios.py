@@ -23,11 +23,19 @@ class BlockingScenarios(Scenarios):
 
     def freeze_coordinator_disk(self):
         """Every write to the coordinator's file system blocks. This needs 4 hosts."""
+        self.testbed.wait_for_members(self.testbed.hosts)
+        self.freeze_disk("frozen_coordinator_disk", self.choose_coordinator())
+
+    def freeze_member_disk(self):
         testbed = self.testbed
         testbed.wait_for_members(testbed.hosts)
-        host = self.choose_coordinator()
+        others = [host for host in testbed.hosts if host is not testbed.get_coordinator()]
+        self.freeze_disk("frozen_member_disk", self.rng.choice(others))
+
+    def freeze_disk(self, kind, host):
+        testbed = self.testbed
         with host.disk.block_writes():
-            fault_time = self.record_fault("frozen_coordinator_disk", host)
+            fault_time = self.record_fault(kind, host)
             self.require_recovery(fault_time, [host])
             if testbed.get_coordinator() is host:
                 raise ViolationError(Violation("P5", f"{host.name} is still the coordinator"))

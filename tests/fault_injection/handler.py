@@ -7,6 +7,7 @@ the action. The first process of the host that reaches the point claims the file
 import errno
 import functools
 import inspect
+import json
 import os
 import resource
 import signal
@@ -35,6 +36,7 @@ engine_flags = {}
 
 def get_trigger_name(point, context):
     qualifier = context.get("task") or context.get("command") or context.get("operation")
+    qualifier = qualifier or context.get("phase")
     return f"{point}:{qualifier}" if qualifier else point
 
 
@@ -69,9 +71,18 @@ def select_loop_mode(directory):
     engine_flags["returns_every_task"][0] = is_armed or "task_delays" in feature_names
 
 
+def record_pause(host_directory, reason):
+    """`training_paused` omits the generations that fail before or after their steps."""
+    event = {"event": "generation_failed", "time": time.time(), "reason": reason}
+    with (host_directory / "events.jsonl").open("ab", buffering=0) as file:
+        file.write(f"{json.dumps(event)}\n".encode())
+
+
 def handle_fault(point, **context):
     directory = os.environ[TRIGGER_DIRECTORY_VARIABLE]
-    if point == "worker.engine":
+    if point == "cluster.pause":
+        record_pause(Path(directory).parent, context["reason"])
+    elif point == "worker.engine":
         engine_flags.update(context)
     elif point == TASK_POINT and context.get("is_call"):
         engine_flags.clear()  # The previous engine's memory has been freed.

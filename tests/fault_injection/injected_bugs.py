@@ -88,10 +88,18 @@ def skip_undo():
     PreImageLog.undo_step = lambda log, step: log.clear_steps()
 
 
+def disable_watchdog():
+    """Leave a hung worker to the progress timeout."""
+    from shardembed.cluster.agent.watchdog import Watchdog
+
+    Watchdog.check_executor = lambda watchdog, executor: None
+
+
 INJECTED_BUGS = {
     "no_fsync": remove_fsync,
     "no_fence": remove_worker_fence,
     "no_undo": skip_undo,
+    "no_watchdog": disable_watchdog,
     "doubled_gradient": double_gradient,
     "prefetch_position": resume_from_prefetch_position,
 }

@@ -4,18 +4,24 @@ import json
 import signal
 import time
 
+from shardembed.errors import ShardembedError
+from shardembed.export.inspection import describe_export, verify_export
 from tests.fault_injection.record import Violation
 from tests.fault_injection.testbed import ViolationError, send_signal
 
 REDUNDANT_HOST_COUNT = 3
 # A trigger that no process reaches within this time is disarmed, and is not counted as a fault.
 TRIGGER_TIMEOUT_SECONDS = 12
+FINAL_STEP_COUNT = 40
 
 
 class FaultInjector:
     def __init__(self, testbed, rng):
         self.testbed, self.rng = testbed, rng
         self.faults = []
+        # The start and end times of the hangs that only the progress timeout can detect.
+        self.hang_intervals = []
+        self.export_digest = None
 
     def record_fault(self, kind, *nodes, **details):
         """Count one fault, however many nodes it hits. Return its time."""
@@ -89,6 +95,15 @@ class FaultInjector:
         host.kill()
         return True
 
+    def require_refusal(self, host):
+        """The agent of `host`, which has just been started, must exit with status 2."""
+        host.may_exit = True
+        self.testbed.wait_until(lambda: host.process.poll() is not None, "the refusal")
+        if host.process.returncode != 2:
+            message = f"{host.name} exited with status {host.process.returncode}, not 2"
+            raise ViolationError(Violation("exit status", message))
+        host.kill()
+
     def delete_disks_at_exit(self, hosts, timeout=None):
         """Without `timeout`, the agents of all `hosts` must exit."""
 
@@ -144,3 +159,31 @@ class FaultInjector:
         testbed.start_agents([host for host in testbed.hosts if host not in missing])
         testbed.wait_for_recovery(start_time)
         testbed.start_agents(missing)
+
+    def set_last_step(self, step_count=FINAL_STEP_COUNT):
+        """No agent may run. Those that start later end the job after `step_count` more steps."""
+        record = self.testbed.record
+        record.read_new_events()
+        # A commit that was durable but not yet reported may be restored.
+        progress_steps = [event["step"] for event in record.list_events("progress")]
+        last_step = max([record.get_committed_step(), *progress_steps]) + step_count
+        self.testbed.agent_arguments += ["--set", f"training.max_steps={last_step}"]
+        return last_step
+
+    def require_finished_job(self, hosts, last_step):
+        """The agents of `hosts` have exited. Check their summaries and verify the export."""
+        record, arguments = self.testbed.record, self.testbed.agent_arguments
+        record.read_new_events()
+        for host in hosts:
+            summaries = [e["summary"] for e in record.list_events("job_finished", host=host.name)]
+            if host.process.returncode or [s["committed_step"] for s in summaries] != [last_step]:
+                message = (
+                    f"{host.name} exited with status {host.process.returncode} and {summaries}"
+                )
+                raise ViolationError(Violation("P5", message))
+        output = str(arguments[arguments.index("--output") + 1])
+        try:
+            verify_export(output)
+        except ShardembedError as error:
+            raise ViolationError(Violation("export", str(error))) from error
+        self.export_digest = describe_export(output)["model_digest"]

@@ -1,23 +1,24 @@
 """One job: train under faults, finish on another host count, check the record."""
 
 import collections
+import contextlib
 import json
 import random
+import shutil
 import signal
 import time
 import traceback
 from pathlib import Path
 from typing import NamedTuple
 
-from shardembed.errors import ShardembedError
-from shardembed.export.inspection import describe_export, verify_export
+from tests.fault_injection import storage
 from tests.fault_injection.disks import enter_private_mount_namespace
 from tests.fault_injection.handler import FEATURES_VARIABLE
 from tests.fault_injection.injected_bugs import INJECTED_BUG_VARIABLE
 from tests.fault_injection.injector import REDUNDANT_HOST_COUNT
-from tests.fault_injection.member_scenarios import MemberScenarios
-from tests.fault_injection.record import Violation, check_record
+from tests.fault_injection.record import Violation, check_progress_timeouts, check_record
 from tests.fault_injection.scenarios import SCENARIO_WEIGHTS
+from tests.fault_injection.storage_scenarios import StorageScenarios
 from tests.fault_injection.testbed import ViolationError, create_testbed
 from tests.fault_injection.workload import (
     FEATURES,
@@ -26,9 +27,9 @@ from tests.fault_injection.workload import (
     write_fault_job,
 )
 from tests.support import task_delays
+from tests.support.s3 import start_s3
 
 PROGRESS_TIMEOUT_SECONDS = 20
-FINAL_STEP_COUNT = 40
 EXPORT_POINTS = ("cluster.command:Evaluate", "export.write", "export.fsync")
 
 
@@ -47,6 +48,10 @@ class RunSettings(NamedTuple):
     # More arguments of `shardembed agent`.
     agent_arguments: tuple[str, ...] = ()
     ends_with_export: bool = True
+    # If false, the first scenario starts the agents.
+    starts_agents: bool = True
+    # The input, a warm start, `commit.url` and the output are on S3.
+    uses_s3: bool = False
 
 
 def run_scenarios(scenarios, settings):
@@ -64,15 +69,11 @@ def run_scenarios(scenarios, settings):
         getattr(scenarios, name)()
 
 
-def finish_job(scenarios, output_directory):
+def finish_job(scenarios):
     """Kill all hosts, resume on fewer with a last step, and lose one more while exporting."""
     testbed, rng = scenarios.testbed, scenarios.rng
     scenarios.kill_hosts("kill_all", testbed.hosts)
-    testbed.record.read_new_events()
-    # A commit that was durable but not yet reported may be restored.
-    progress_steps = [event["step"] for event in testbed.record.list_events("progress")]
-    last_step = max([testbed.record.get_committed_step(), *progress_steps]) + FINAL_STEP_COUNT
-    testbed.agent_arguments += ["--set", f"training.max_steps={last_step}"]
+    last_step = scenarios.set_last_step()
     hosts = rng.sample(testbed.hosts, max(len(testbed.hosts) - 1, REDUNDANT_HOST_COUNT))
     start_time = time.time()
     testbed.start_agents(hosts)
@@ -90,19 +91,7 @@ def finish_job(scenarios, output_directory):
         return all(host.process.poll() is not None for host in hosts if host.process)
 
     testbed.wait_until(have_exited, f"the end of the job at step {last_step}")
-    testbed.record.read_new_events()
-    for host in filter(lambda host: host.process, hosts):
-        summaries = [
-            e["summary"] for e in testbed.record.list_events("job_finished", host=host.name)
-        ]
-        if host.process.returncode or [s["committed_step"] for s in summaries] != [last_step]:
-            message = f"{host.name} exited with status {host.process.returncode} and {summaries}"
-            raise ViolationError(Violation("P5", message))
-    try:
-        verify_export(str(output_directory))
-    except ShardembedError as error:
-        raise ViolationError(Violation("export", str(error))) from error
-    return describe_export(str(output_directory))["model_digest"]
+    scenarios.require_finished_job([host for host in hosts if host.process], last_step)
 
 
 def find_tracebacks(testbed):
@@ -117,12 +106,23 @@ def run_job(settings):
     """Return the result of one job, and store it beside the logs in `settings.directory`."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     enter_private_mount_namespace()
+    with contextlib.ExitStack() as stack:
+        if settings.uses_s3:
+            stack.callback(shutil.rmtree, settings.directory / "s3")
+            stack.enter_context(start_s3(settings.directory / "s3"))
+        return run_and_check_job(settings)
+
+
+def run_and_check_job(settings):
     directory, start_time = settings.directory, time.time()
     options = draw_job_options(settings.seed, random.Random(settings.seed))
     job_path = write_fault_job(directory / "job", options, settings.exchange_bits)
     overrides = [override for name in settings.feature_names for override in FEATURES[name]]
+    output = storage.get_storage_url(storage.OUTPUT) if settings.uses_s3 else directory / "model"
+    if settings.uses_s3:
+        overrides += storage.upload_job(job_path.parent, options, settings.exchange_bits)
     arguments = [
-        *(job_path, "--workers", settings.worker_count, "--output", directory / "model"),
+        *(job_path, "--workers", settings.worker_count, "--output", output),
         *("--min-hosts", REDUNDANT_HOST_COUNT, "--progress-timeout", PROGRESS_TIMEOUT_SECONDS),
         *(f"--set={override}" for override in overrides),
         *(argument.format(directory=directory) for argument in settings.agent_arguments),
@@ -131,17 +131,22 @@ def run_job(settings):
         INJECTED_BUG_VARIABLE: settings.injected_bug,
         FEATURES_VARIABLE: ",".join(settings.feature_names),
         task_delays.SEED_VARIABLE: str(settings.seed),
+        **(storage.PROXY_ENVIRONMENT if settings.uses_s3 else {}),
     }
-    violations, export_digest = [], None
-    with create_testbed(directory, settings.host_count, arguments, environment) as testbed:
-        scenarios = MemberScenarios(testbed, random.Random(settings.seed))
+    violations = []
+    with (
+        create_testbed(directory, settings.host_count, arguments, environment) as testbed,
+        storage.start_proxies(testbed.hosts if settings.uses_s3 else []) as proxies,
+    ):
+        scenarios = StorageScenarios(testbed, random.Random(settings.seed), proxies)
         try:
-            testbed.start_agents(testbed.hosts)
-            testbed.wait_for_members(testbed.hosts)
-            scenarios.run_without_faults(settings.fault_free_seconds)
+            if settings.starts_agents:
+                testbed.start_agents(testbed.hosts)
+                testbed.wait_for_members(testbed.hosts)
+                scenarios.run_without_faults(settings.fault_free_seconds)
             run_scenarios(scenarios, settings)
             if settings.ends_with_export:
-                export_digest = finish_job(scenarios, directory / "model")
+                finish_job(scenarios)
         except ViolationError as error:
             violations.append(error.args[0])
         except Exception:
@@ -152,7 +157,10 @@ def run_job(settings):
     evaluated_steps = {event["step"] for event in record.list_events("evaluated")}
     reference = compute_reference(job_path, steps, overrides, evaluated_steps)
     violations += check_record(record, reference) + find_tracebacks(testbed)
-    if export_digest not in (None, reference.summary["model_digest"]):
+    violations += check_progress_timeouts(
+        record, PROGRESS_TIMEOUT_SECONDS, scenarios.hang_intervals
+    )
+    if (export_digest := scenarios.export_digest) not in (None, reference.summary["model_digest"]):
         violations.append(Violation("P4", f"the export has the digest {export_digest}"))
     if not violations:
         for path in directory.glob("*/*.img"):

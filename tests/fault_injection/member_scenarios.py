@@ -5,8 +5,6 @@ import time
 
 from tests.fault_injection.injector import REDUNDANT_HOST_COUNT
 from tests.fault_injection.location_scenarios import LocationScenarios
-from tests.fault_injection.record import Violation
-from tests.fault_injection.testbed import ViolationError
 
 # Enough for an agent's own records, but not for its share of the commits.
 FREE_BYTES = 2**19
@@ -39,12 +37,8 @@ class MemberScenarios(LocationScenarios):
         host.command_prefix = ["env", "SHARDEMBED_TOKEN=another-token"]
         fault_time = self.record_fault("join_with_other_token", host)
         testbed.start_agents([host])
-        host.may_exit, host.command_prefix = True, []
-        testbed.wait_until(lambda: host.process.poll() is not None, "the refusal")
-        if host.process.returncode != 2:
-            message = f"{host.name} exited with status {host.process.returncode}, not 2"
-            raise ViolationError(Violation("exit status", message))
-        host.kill()
+        host.command_prefix = []
+        self.require_refusal(host)
         self.require_no_recovery(fault_time)
         testbed.start_agents([host])
         testbed.wait_for_members(testbed.hosts, fault_time)

@@ -7,8 +7,10 @@ import time
 
 from shardembed.checkpoint.inspection import iterate_restored_shards, open_stored_commit
 from shardembed.errors import ShardembedError
+from shardembed.telemetry.status import read_latest_status
 from tests.fault_injection.blocking_scenarios import BlockingScenarios
 from tests.fault_injection.disks import run_command
+from tests.fault_injection.injector import REDUNDANT_HOST_COUNT
 from tests.fault_injection.record import Violation
 from tests.fault_injection.testbed import ViolationError
 
@@ -62,10 +64,7 @@ class PreemptionScenarios(BlockingScenarios):
         testbed = self.testbed
         remaining, leaving = self.choose_remaining_host()
         self.kill_hosts("kill_all", testbed.hosts)
-        testbed.record.read_new_events()
-        steps = [event["step"] for event in testbed.record.list_events("progress")]
-        last_step = max([testbed.record.get_committed_step(), *steps]) + REMAINING_STEP_COUNT
-        testbed.agent_arguments += ["--set", f"training.max_steps={last_step}"]
+        self.set_last_step(REMAINING_STEP_COUNT)
         point = self.rng.choice(LAST_POINTS)
         for host in testbed.hosts:
             host.arm_trigger(point, "block")
@@ -78,6 +77,53 @@ class PreemptionScenarios(BlockingScenarios):
             host.disarm_trigger()
         testbed.wait_until(lambda: all(h.process.poll() is not None for h in leaving), "the exits")
         self.require_commit_on(remaining)
+
+    def preempt_beside_silent_spare(self):
+        """All members leave while the only spare, which has no file, is paused or cut off."""
+        testbed = self.testbed
+        spare, members = self.create_spare()
+        if is_paused := self.rng.random() < 0.5:
+            spare.send_signal(signal.SIGSTOP)
+        else:
+            self.split_network([spare], self.list_other_nodes(spare))
+        testbed.sleep(self.rng.choice([0, 1, 5]))
+        self.terminate_hosts(f"preemption_{'paused' if is_paused else 'cut_off'}_spare", members)
+        self.delete_disks_at_exit(members, timeout=self.rng.uniform(5, 12))
+        self.set_partition([])
+        spare.send_signal(signal.SIGCONT)
+        self.delete_disks_at_exit(members)
+        self.restart_from_one_disk(spare)
+
+    def preempt_with_broken_link_to_spare(self):
+        """All members leave, and the only spare reaches just one or two of them."""
+        spare, members = self.create_spare()
+        self.split_network([spare], self.rng.sample(members, self.rng.randint(1, 2)))
+        self.terminate_hosts("preemption_broken_link_to_spare", members)
+        self.delete_disks_at_exit(members)
+        self.set_partition([])
+        self.restart_from_one_disk(spare)
+
+    def create_spare(self):
+        """Return a spare with an empty disk, and the members: all other hosts. It needs 4 hosts."""
+        testbed = self.testbed
+        assert len(testbed.hosts) > REDUNDANT_HOST_COUNT
+        testbed.wait_for_members(testbed.hosts)
+        spare, *members = self.rng.sample(testbed.hosts, len(testbed.hosts))
+        fault_time = self.kill_hosts("kill_all", testbed.hosts)
+        spare.disk.replace()
+        testbed.agent_arguments += ["--max-hosts", len(members)]
+        testbed.start_agents(members)
+        testbed.wait_for_members(members, fault_time)
+        testbed.start_agents([spare])
+        del testbed.agent_arguments[-2:]
+
+        def is_spare_connected():
+            status = read_latest_status([spare.disk.state_directory])
+            return status and status.spare_count
+
+        testbed.wait_until(is_spare_connected, "the spare's status")
+        testbed.wait_for_commit()
+        return spare, members
 
     def choose_remaining_host(self):
         testbed = self.testbed

@@ -3,6 +3,7 @@
 import collections
 import json
 import math
+import re
 from pathlib import Path
 from typing import NamedTuple
 
@@ -151,6 +152,19 @@ def check_summaries(record, reference):
             if (value := event["summary"][key]) != reference.summary[key]:
                 message = f"{key} is {value} on {event['host']}, expected {reference.summary[key]}"
                 yield Violation("P2" if "sample" in key else "P4", message)
+
+
+def check_progress_timeouts(record, progress_seconds, hang_intervals):
+    """The progress timeout may end a generation only within one of `hang_intervals`.
+
+    Each is the start and end time of an injected hang that nothing else can detect.
+    """
+    # The coordinator's rule, and the calls and the mesh connections that have the same timeout.
+    pattern = re.compile(rf"no progress in|no (progress for|handshake within) {progress_seconds} s")
+    for event in record.list_events("generation_failed"):
+        is_expected = any(start <= event["time"] <= end for start, end in hang_intervals)
+        if pattern.search(event["reason"]) and not is_expected:
+            yield Violation("detection", f"only the progress timeout detected a fault: {event}")
 
 
 def check_record(record, reference):

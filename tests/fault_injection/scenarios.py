@@ -299,6 +299,7 @@ class Scenarios(FaultInjector):
             self.testbed.wait_for_recovery(
                 self.record_fault("hang_agent_thread", host, point=point)
             )
+            self.hang_intervals.append((start_time, time.time()))
         host.disarm_trigger()
         self.testbed.wait_for_commit()
         # A host whose fsync hangs has a degraded disk, and stays out for at least 5 minutes.

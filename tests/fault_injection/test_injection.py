@@ -52,6 +52,7 @@ def test_short_fault_injection_has_no_violation(tmp_path):
         ("no_fsync", "lose_power_and_etcd", {"P1"}),
         ("no_fence", "hang_worker_in_update", {"fencing"}),
         ("no_undo", "kill_worker_after_first_update", {"P4"}),
+        ("no_watchdog", "hang_worker_in_update", {"detection"}),
         ("doubled_gradient", "kill_worker", {"P4"}),
         ("prefetch_position", "kill_worker", {"P4"}),
     ],

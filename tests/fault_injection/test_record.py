@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.fault_injection.record import SUMMARY_KEYS, Record, check_record
+from tests.fault_injection.record import SUMMARY_KEYS, Record, check_progress_timeouts, check_record
 from tests.fault_injection.workload import Reference
 
 SUMMARY = dict.fromkeys(SUMMARY_KEYS, 1)
@@ -27,12 +27,17 @@ def create_events():
     ]
 
 
-def list_violated_promises(directory, host_names, events):
+def write_record(directory, host_names, events):
     for time, event in enumerate(events, 1):
         (host_directory := directory / host_names[time - 1]).mkdir(exist_ok=True)
         with (host_directory / "events.jsonl").open("a") as file:
             print(json.dumps(event | {"time": time}), file=file)
-    return {violation.promise for violation in check_record(Record(directory), REFERENCE)}
+    return Record(directory)
+
+
+def list_violated_promises(directory, host_names, events):
+    record = write_record(directory, host_names, events)
+    return {violation.promise for violation in check_record(record, REFERENCE)}
 
 
 @pytest.mark.parametrize(
@@ -76,3 +81,27 @@ def test_superseded_generation_may_start_late_but_not_train(
     events += [{"event": "first_step_finished"}] * has_finished_step
     host_names = "aaaa" + 2 * late_host_name
     assert list_violated_promises(tmp_path, host_names, events) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("reason", "hang_intervals", "violation_count"),
+    [
+        ("no progress in training for 20 s", [], 2),
+        ("no progress in exporting for 40 s, which waits for the storage of the output", [], 2),
+        ("no progress in the control loop", [], 2),
+        ("the call of inventory on a:1 failed: no progress for 20 s", [], 2),
+        ("a: no connection to host 1 at b:1: no handshake within 20 s", [], 2),
+        ("no progress in training for 20 s", [(0.5, 1.5)], 1),
+        ("no progress in training for 20 s", [(1.5, 2.5)], 1),
+        ("no progress in training for 20 s", [(0.5, 1.5), (1.6, 2.5)], 0),
+        ("the call of command on a:1 failed: no progress for 8 s", [], 0),
+        ("a: no connection to host 1 at b:1: Connection refused", [], 0),
+        ("no heartbeat from a for 4.0 s", [], 0),
+    ],
+)
+def test_progress_timeout_is_a_violation_outside_of_injected_hangs(
+    tmp_path, reason, hang_intervals, violation_count
+):
+    record = write_record(tmp_path, "ab", [{"event": "generation_failed", "reason": reason}] * 2)
+    violations = check_progress_timeouts(record, 20, hang_intervals)
+    assert [violation.promise for violation in violations] == ["detection"] * violation_count
