@@ -1,4 +1,4 @@
-"""Faults of some hosts that stop a job although enough healthy hosts remain. See Known issues."""
+"""Faults of some hosts that must not stop a job while enough healthy hosts remain."""
 
 import errno
 from dataclasses import replace
@@ -7,31 +7,39 @@ from types import SimpleNamespace
 import pytest
 
 from shardembed.checkpoint.object_store import open_store
-from shardembed.cluster.agent.host_checks import list_storage_reads
+from shardembed.cluster.agent.host_checks import check_listed_file, list_storage_reads
 from shardembed.cluster.common.failures import classify_error
+from shardembed.cluster.common.messages import Failure, StorageCheck
 from shardembed.cluster.coordinator import decisions
+from shardembed.cluster.coordinator.exclusions import Exclusions
+from shardembed.cluster.coordinator.input_errors import InputErrors
 from shardembed.cluster.coordinator.observation import GenerationView, ProbeResult
 from shardembed.cluster.coordinator.rules.action import decide_action
-from shardembed.data.files import translate_read_errors
+from shardembed.data.extents import InputReader
 from shardembed.data.listing import list_dataset
-from shardembed.errors import ShardembedError
+from shardembed.data.read_errors import FileKey
+from shardembed.errors import InvalidInputError, ShardembedError
 from shardembed.faults import fault_handlers
 from tests.cluster.test_decisions import IDS, POLICY, observe
+from tests.cluster.test_member_choice import build_heartbeat, build_member
 from tests.support.jobs import create_job
 from tests.support.scripted_s3 import start_scripted_s3
 
 MAX_PACKET_BYTES = 1400
 LOCAL_PATTERN, BUCKET_PATTERN = "train/*.parquet", "s3://bucket/remote/*.parquet"
-
-
-def mark_open_bug(value, reason):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.param(value, marks=mark)
+INPUT_FAILURE = Failure(
+    kind="storage",
+    message="0.parquet is missing",
+    exit_status=2,
+    is_input_error=True,
+    file_key=FileKey("train", 0, "0.parquet"),
+)
 
 
 def build_storage_checks(job, shared_store=None):
     host = SimpleNamespace(
         job=job,
+        member=build_member("a"),
         checkpointer=SimpleNamespace(locations=SimpleNamespace(shared_store=shared_store)),
         settings=SimpleNamespace(output=None),
     )
@@ -73,21 +81,95 @@ def bucket_server(tmp_path):
         yield server
 
 
-@pytest.mark.parametrize(
-    "error_number",
-    [errno.ESTALE, mark_open_bug(errno.ENOENT, "ENOENT is fatal before hosts are compared")],
-    ids=errno.errorcode.get,
-)
-def test_input_mount_lost_by_one_member_pauses_the_job(error_number):
-    with pytest.raises(ShardembedError) as raised, translate_read_errors("/mnt/train/0.parquet"):
-        raise OSError(error_number, errno.errorcode[error_number])
-    generation = GenerationView(IDS, failures=(("b", classify_error(raised.value, IDS)),))
-    assert isinstance(decide_action(observe(generation=generation), POLICY), decisions.Pause)
+def prepare_listings(job):
+    return SimpleNamespace(
+        listing=list_dataset(job, "train", hashes_content=True),
+        eval_listing=list_dataset(job, "eval"),
+    )
+
+
+@pytest.mark.parametrize("fault", ["deleted", "truncated", "overwritten"])
+def test_unreadable_input_file_pauses_agents_and_fails_the_check_of_that_file(tmp_path, fault):
+    job = create_job(tmp_path, sample_counts=(100, 100))
+    prepared = prepare_listings(job)
+    first, file = prepared.listing.files
+    content = (path := tmp_path / "train" / file.name).read_bytes()
+    path.unlink()
+    if fault != "deleted":
+        path.write_bytes(content[:-1] if fault == "truncated" else bytes(len(content)))
+    with pytest.raises(InvalidInputError, match=file.name) as raised:
+        list(InputReader.create_for_listing(job, prepared.listing).read_batches(file, 0, 100))
+    failure = classify_error(raised.value, IDS)
+    observation = observe(generation=GenerationView(IDS, failures=(("b", failure),)))
+    assert decide_action(observation, POLICY) == decisions.Pause(failure, reader_id="b")
+    local_decision = decide_action(observation, replace(POLICY, fixed_agent_count=4))
+    assert local_decision == decisions.End(2, failure.message, is_input_error=True)
+    check_listed_file(job, prepared, failure.file_key._replace(name=first.name))
+    assert count_failed_checks([lambda: check_listed_file(job, prepared, failure.file_key)]) == 1
+
+
+def decide_after_input_error(input_errors, errors, seconds):
+    """`errors` has the result of each host's check, which has been the same for `seconds`."""
+    heartbeats = [
+        build_heartbeat(
+            name,
+            fingerprint="job",
+            storage_checks={}
+            if error is None
+            else {INPUT_FAILURE.file_key.describe_file(): StorageCheck(error, seconds)},
+        )
+        for name, error in zip(IDS, errors, strict=False)
+    ]
+    observation = observe(IDS[: len(errors)], probe=ProbeResult(frozenset(IDS)))
+    agents = Exclusions().mark_agents(observation.agents, heartbeats, POLICY, 0)
+    view = input_errors.compare_hosts(agents, heartbeats, POLICY.timeouts.host_seconds, seconds)
+    return decide_action(replace(observation, agents=agents, input_error=view), POLICY)
+
+
+def test_member_that_alone_cannot_read_a_file_is_left_out():
+    input_errors = InputErrors()
+    for _ in range(5):
+        input_errors.record_failure("b", INPUT_FAILURE, 0)
+        for errors, seconds in (([None] * 4, 0), (["", "ENOENT", "", ""], 7)):
+            assert "is missing" in decide_after_input_error(input_errors, errors, seconds).reason
+        decision = decide_after_input_error(input_errors, ["", "ENOENT", "", ""], 8)
+        assert decision == decisions.Start(("a", "c", "d"), False)
+
+
+def test_job_that_needs_the_member_without_the_file_continues_when_the_file_returns():
+    input_errors = InputErrors()
+    for errors in [["", "ENOENT", ""]] * 5 + [["", "", ""]]:
+        input_errors.record_failure("b", INPUT_FAILURE, 0)
+        decision = decide_after_input_error(input_errors, errors, 17)
+        assert decision == decisions.Start(("a", "b", "c"), False)
 
 
 @pytest.mark.parametrize(
-    "fault", ["unreachable", mark_open_bug("read_only", "The check of commit.url does not write")]
+    ("errors", "seconds"),
+    [
+        (["ENOENT"] * 4, 0),
+        (["ENOENT"] * 3 + [None], 17),
+        ([""] * 4, 0),  # A corrupt page that the check does not read.
+        (["", "", "", "ENOENT"], 17),
+    ],
 )
+def test_input_error_that_is_no_fault_of_its_reporter_ends_the_job(errors, seconds):
+    input_errors, decision_types = InputErrors(), []
+    for _ in range(3):
+        input_errors.record_failure("b", INPUT_FAILURE, 0)
+        decision_types.append(
+            type(decision := decide_after_input_error(input_errors, errors, seconds))
+        )
+    assert decision_types == [decisions.Start, decisions.Start, decisions.End]
+    assert decision == decisions.End(2, INPUT_FAILURE.message, is_input_error=True)
+
+
+def test_new_coordinator_requests_the_checks_that_fail_on_a_host():
+    heartbeats = [build_heartbeat("b", unreadable_files=(INPUT_FAILURE.file_key,))]
+    assert InputErrors().list_checked_files(heartbeats) == (INPUT_FAILURE.file_key,)
+
+
+@pytest.mark.parametrize("fault", ["unreachable", "read_only"])
 def test_storage_check_fails_if_commit_url_cannot_be_written(tmp_path, fault):
     def fail_creation(point, **_):
         if point == "commit.create":
@@ -96,7 +178,7 @@ def test_storage_check_fails_if_commit_url_cannot_be_written(tmp_path, fault):
     (directory := tmp_path / "commits").mkdir()
     store = open_store(str(directory))
     checks = build_storage_checks(create_job(tmp_path / "job"), store)
-    if fault == "unreachable":
+    if fault == "unreachable":  # The probe has left no file.
         directory.rmdir()
         directory.touch()  # Every access to a file in it now fails with ENOTDIR.
     else:
@@ -110,9 +192,7 @@ def test_storage_check_fails_if_commit_url_cannot_be_written(tmp_path, fault):
             fault_handlers.remove(fail_creation)
 
 
-@pytest.mark.parametrize(
-    "bucket_index", [0, mark_open_bug(1, "Only the first file of data.train is checked")]
-)
+@pytest.mark.parametrize("bucket_index", [0, 1])
 def test_storage_check_fails_if_any_input_storage_is_lost(tmp_path, bucket_server, bucket_index):
     patterns = [LOCAL_PATTERN]
     patterns.insert(bucket_index, BUCKET_PATTERN)
@@ -121,9 +201,7 @@ def test_storage_check_fails_if_any_input_storage_is_lost(tmp_path, bucket_serve
     assert count_failed_checks(checks) > 0
 
 
-@pytest.mark.parametrize(
-    "min_body_bytes", [0, mark_open_bug(MAX_PACKET_BYTES, "The check of the input reads one byte")]
-)
+@pytest.mark.parametrize("min_body_bytes", [0, MAX_PACKET_BYTES])
 def test_storage_check_fails_if_large_replies_are_lost(tmp_path, bucket_server, min_body_bytes):
     job = create_job(tmp_path / "job", data={"train": BUCKET_PATTERN})
     checks = build_storage_checks(job)
@@ -133,12 +211,38 @@ def test_storage_check_fails_if_large_replies_are_lost(tmp_path, bucket_server, 
     assert count_failed_checks(checks) > 0
 
 
-@pytest.mark.parametrize(
-    "member_count", [3, mark_open_bug(2, "A coordinator in a minority needs most members")]
-)
+@pytest.mark.parametrize("member_count", [3, 2])
 def test_hosts_with_the_commit_train_although_more_spares_are_cut_off(member_count):
     """A commit of four hosts survives the loss of two, and three connected hosts can train."""
     changes = {name: {"is_commit_member": True, "has_head": True} for name in IDS[:member_count]}
     observation = observe("abc", changes, committed_host_count=4, unconnected_agent_count=4)
     observation = replace(observation, probe=ProbeResult(frozenset("abc")), ready_seconds=100)
     assert decide_action(observation, POLICY) == decisions.Start(("a", "b", "c"), False)
+
+
+@pytest.mark.parametrize("has_shared_storage", [False, True])
+def test_coordinator_with_one_member_and_too_few_hosts_resigns_at_once(has_shared_storage):
+    changes = {"a": {"is_commit_member": True}}
+    observation = observe("ab", changes, committed_host_count=3, unconnected_agent_count=3)
+    policy = replace(POLICY, required_host_count=1, has_shared_storage=has_shared_storage)
+    assert isinstance(decide_action(observation, policy), decisions.Resign)
+
+
+@pytest.mark.parametrize(
+    ("member_count", "expected_type"), [(3, decisions.Start), (2, decisions.Resign)]
+)
+def test_failing_minority_stays_if_the_other_side_cannot_restore(member_count, expected_type):
+    changes = {name: {"is_commit_member": True} for name in IDS[:member_count]}
+    fields = {"probe": ProbeResult(frozenset("abc")), "is_failing_repeatedly": True}
+    observation = observe(
+        "abc", changes, committed_host_count=4, unconnected_agent_count=4, **fields
+    )
+    assert isinstance(decide_action(observation, POLICY), expected_type)
+
+
+@pytest.mark.parametrize(("holder_names", "refused_names"), [("abc", "defg"), ("a", "abc")])
+def test_more_new_hosts_do_not_refuse_those_with_the_commit(holder_names, refused_names):
+    changes = {name: {"fingerprint": "first", "has_head": name in holder_names} for name in "abc"}
+    fields = {"has_trained": False, "committed_host_count": 3, "ready_seconds": 100}
+    decision = decide_action(observe("abcdefg", changes, **fields), POLICY)
+    assert decision.agent_ids == tuple(refused_names)

@@ -18,6 +18,7 @@ from shardembed.data.listing import Listing, get_file_url, get_patterns
 from shardembed.data.page_decoder import PageDecoder
 from shardembed.data.parquet import ParquetFileCache, ParquetSource
 from shardembed.data.partitions import append_partition_columns, find_partition_values
+from shardembed.data.read_errors import FileKey, attach_file_key
 from shardembed.data.text import BlockIndex, TextSource
 from shardembed.data.verification import Rows, check_version, read_unchanged_rows
 from shardembed.errors import InvalidInputError
@@ -133,7 +134,9 @@ class InputReader:
             check_version(self.job, self.decoder.has_labels, handle, file)
             return handle
 
-        with translate_read_errors(url):
+        source_key = "train" if self.patterns == get_patterns(self.job, "train") else "eval"
+        file_key = FileKey(source_key, file.pattern_index, file.name)
+        with attach_file_key(file_key), translate_read_errors(url):
             yield from read_unchanged_rows(open_handle, read)
 
     def may_have_invalid_groups(self, source: ParquetSource) -> bool:

@@ -174,6 +174,7 @@ class HeartbeatClient:
                 heartbeat,
                 description=checks.description,
                 storage_checks=checks.storage_checks,
+                unreadable_files=checks.unreadable_files,
                 is_disk_fast=checks.is_disk_fast,
             )
         if executor is None:
@@ -228,6 +229,7 @@ class HeartbeatClient:
                     interval = timeouts.heartbeat_interval_seconds
                 elif heartbeat_response.has_relays:
                     interval = min(interval, 2 * timeouts.heartbeat_interval_seconds)
+                interval = min(interval, heartbeat_response.max_interval_seconds)
                 if due is self._heartbeat_due:
                     self._apply_heartbeat_response(heartbeat_response)
             except RecoverableError as error:

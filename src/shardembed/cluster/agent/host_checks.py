@@ -2,21 +2,27 @@
 
 import contextlib
 import functools
+import os
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
 
 from msgspec.structs import replace
+from pyarrow import fs
 
 from shardembed.calibration.host import describe_host
 from shardembed.checkpoint.directory import CommitDirectory
-from shardembed.checkpoint.files import BLOCK_BYTES
+from shardembed.checkpoint.files import BLOCK_BYTES, ManagedFileStore
 from shardembed.cluster.common.host import Host, PreparedJob
 from shardembed.cluster.common.messages import HeartbeatResponse, StorageCheck
+from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.data.filesystem import resolve_filesystem
-from shardembed.data.listing import get_file_url, get_patterns
+from shardembed.data.input_storage import create_handle
+from shardembed.data.listing import Listing, get_file_url, get_patterns
+from shardembed.data.read_errors import FileKey
+from shardembed.data.verification import check_version
 from shardembed.planner.cluster import HostDescription
 from shardembed.system.threads import start_thread
 
@@ -24,6 +30,10 @@ PROBE_FILE_NAME = "disk-probe"
 PROBE_BLOCK_COUNT = 4
 MAX_PROBE_SECONDS = 0.5
 MAX_ERROR_LENGTH = 300
+# It exceeds a jumbo frame, since a wrong MTU drops only large packets.
+TRANSFER_BYTES = 16 << 10
+MAX_CHECKED_PATTERN_COUNT = 8
+MAX_FILE_CHECK_COUNT = 8
 
 
 class PeriodicCheck:
@@ -57,15 +67,52 @@ class PeriodicCheck:
         self._error = redact_text(error)[:MAX_ERROR_LENGTH]
 
 
-def read_first_byte(url: str) -> None:
-    filesystem, path = resolve_filesystem(url)
-    with filesystem.open_input_file(path) as file:
-        file.read(1)
+def read_file_prefixes(*urls: str) -> None:
+    for url in urls:
+        filesystem, path = resolve_filesystem(url)
+        with filesystem.open_input_file(path) as file:
+            file.read(TRANSFER_BYTES)
 
 
-def read_file_status(url: str) -> None:
+def select_pattern_urls(job: Job, listing: Listing) -> list[str]:
+    """Return the largest file of each pattern, or of evenly spaced patterns if there are many."""
+    largest = {f.pattern_index: f for f in sorted(listing.files, key=lambda f: (f.size, f.name))}
+    indices, patterns = sorted(largest), get_patterns(job, listing.source_key)
+    interval_count = MAX_CHECKED_PATTERN_COUNT - 1
+    selected = {
+        indices[(len(indices) - 1) * step // interval_count] for step in range(interval_count + 1)
+    }
+    return [get_file_url(job, patterns[index], largest[index].name) for index in sorted(selected)]
+
+
+def check_listed_file(job: Job, prepared: PreparedJob, file_key: FileKey) -> None:
+    """Raise an error unless this host can read the file, and finds it unchanged."""
+    listing = prepared.listing if file_key.source_key == "train" else prepared.eval_listing
+    for file in listing.files:
+        if (file.pattern_index, file.name) == (file_key.pattern_index, file_key.name):
+            pattern = get_patterns(job, listing.source_key)[file.pattern_index]
+            url = get_file_url(job, pattern, file.name)
+            read_file_prefixes(url)
+            return check_version(job, True, create_handle(url), file)
+    raise FileNotFoundError(f"{file_key.name} is not in the listing of this host")
+
+
+def probe_store(store: ManagedFileStore, name: str) -> None:
+    """Write and read a file, as a commit does. Commits also succeed if deletions fail."""
+    store.publish_file(name, bytes(TRANSFER_BYTES))
+    try:
+        store.read_range(name, 0, TRANSFER_BYTES)
+    finally:
+        with contextlib.suppress(OSError):
+            store.delete_file(name)
+
+
+def check_output_access(url: str) -> None:
+    """It writes nothing, since readers and other jobs list the output."""
     filesystem, path = resolve_filesystem(url)
     filesystem.get_file_info(path)
+    if isinstance(filesystem, fs.LocalFileSystem) and not os.access(path, os.W_OK):
+        raise OSError(f"{path} is missing or read-only")
 
 
 def probe_disk(state_directory: Path) -> None:
@@ -85,18 +132,16 @@ def probe_disk(state_directory: Path) -> None:
 
 
 def list_storage_reads(host: Host, prepared: PreparedJob) -> dict[str, Callable[[], object]]:
-    """Return a small read of each storage that all members need, by the name of its setting."""
+    """Return a small transfer with each storage that all members need, by its setting's name."""
     job, reads = host.job, dict[str, Callable[[], object]]()
     for listing in (prepared.listing, prepared.eval_listing):
         if listing.files:
-            file = listing.files[0]
-            pattern = get_patterns(job, listing.source_key)[file.pattern_index]
-            url = get_file_url(job, pattern, file.name)
-            reads[f"data.{listing.source_key}"] = functools.partial(read_first_byte, url)
+            urls = select_pattern_urls(job, listing)
+            reads[f"data.{listing.source_key}"] = functools.partial(read_file_prefixes, *urls)
     if store := host.checkpointer.locations.shared_store:
-        reads["commit.url"] = functools.partial(store.get_modification_time, PROBE_FILE_NAME)
+        reads["commit.url"] = functools.partial(probe_store, store, f"probe-{host.member.disk_id}")
     if output := host.settings.output:
-        reads["--output"] = functools.partial(read_file_status, output)
+        reads["--output"] = functools.partial(check_output_access, output)
     return reads
 
 
@@ -107,8 +152,11 @@ class HostChecks:
         self._host, self._initial_description = host, prepared.description
         self.description: HostDescription = prepared.description
         self.storage_checks: dict[str, StorageCheck] = {}
+        self.unreadable_files: tuple[FileKey, ...] = ()
         self.is_disk_fast = False
-        interval = host.timeouts.get_watch_interval(host.settings.min_host_count)
+        self._check_file = functools.partial(check_listed_file, host.job, prepared)
+        self._file_checks: dict[FileKey, PeriodicCheck] = {}
+        self._interval = interval = host.timeouts.get_watch_interval(host.settings.min_host_count)
         # The hosts of `train` share one machine, so none can replace another.
         reads = {} if host.settings.local_agent_count else list_storage_reads(host, prepared)
         self._reads = {name: PeriodicCheck(read, interval) for name, read in reads.items()}
@@ -124,6 +172,7 @@ class HostChecks:
     def advance(self, response: HeartbeatResponse, is_member: bool) -> None:
         needs_reads = response.requests_storage_checks or self.has_storage_error
         results = {name: self._run_check(read, needs_reads) for name, read in self._reads.items()}
+        results |= self._check_files(response.checked_files)
         self.storage_checks = {name: result for name, result in results.items() if result}
         self._run_check(self._disk_space, not is_member)
         is_penalized = not is_member and any(
@@ -132,6 +181,18 @@ class HostChecks:
         )
         result = self._run_check(self._disk_speed, is_penalized)
         self.is_disk_fast = result is not None and not result.error
+
+    def _check_files(self, requested_keys: tuple[FileKey, ...]) -> dict[str, StorageCheck | None]:
+        """A failing check continues without a request, so that a new coordinator learns of it."""
+        keys = [*dict.fromkeys((*requested_keys, *self.unreadable_files))][:MAX_FILE_CHECK_COUNT]
+        self._file_checks = {
+            key: self._file_checks.get(key)
+            or PeriodicCheck(functools.partial(self._check_file, key), self._interval)
+            for key in keys
+        }
+        results = {key: self._run_check(check, True) for key, check in self._file_checks.items()}
+        self.unreadable_files = tuple(key for key, each in results.items() if each and each.error)
+        return {key.describe_file(): result for key, result in results.items()}
 
     def _run_check(self, check: PeriodicCheck, is_needed: bool) -> StorageCheck | None:
         if is_needed:

@@ -10,6 +10,7 @@ from shardembed.checkpoint.errors import (
 )
 from shardembed.cluster.common.messages import Failure, FailureKind
 from shardembed.data.files import InputUnavailableError
+from shardembed.data.read_errors import FileReadError, InvalidFileError
 from shardembed.errors import (
     InvalidMessageError,
     PeerError,
@@ -45,6 +46,15 @@ def classify_error(error: Exception, addresses: Sequence[str]) -> Failure:
         logger.error("Unexpected error in a generation", exc_info=error)
     if isinstance(error, OutputFullError):  # Each attempt has already freed what it could.
         return Failure(kind="fatal", message=describe_error(error), exit_status=error.exit_status)
+    if isinstance(error, FileReadError):  # The cause may be on this host alone, such as its mount.
+        is_invalid = isinstance(error, InvalidFileError)
+        return Failure(
+            kind="storage",
+            message=describe_error(error),
+            exit_status=InvalidFileError.exit_status if is_invalid else 1,
+            is_input_error=is_invalid,
+            file_key=error.file_key,
+        )
     peer_index = error.host_index if isinstance(error, PeerError) else None
     peer_address = None if peer_index is None else addresses[peer_index]
     disk_address = error.address if isinstance(error, CommitWriteError) else None

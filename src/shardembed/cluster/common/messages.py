@@ -1,5 +1,6 @@
 """The messages between the coordinator and the agents."""
 
+import math
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -11,6 +12,7 @@ from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecor
 from shardembed.config.id_rules import UnrecordedSettings
 from shardembed.config.progress import TrainingProgress
 from shardembed.data.invalid_rows import SkippedSample
+from shardembed.data.read_errors import FileKey
 from shardembed.models.metrics import EvaluationResult
 from shardembed.planner.cluster import HostDescription
 from shardembed.planner.drift import TrafficCounters
@@ -34,6 +36,8 @@ class Failure(Struct, frozen=True, kw_only=True):
     peer_address: str | None = None
     # The host on whose disk a commit failed.
     disk_address: str | None = None
+    # The listed input file whose read failed.
+    file_key: FileKey | None = None
 
 
 class StorageCheck(NamedTuple):
@@ -55,6 +59,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     description: HostDescription | None = None
     # By the name of a setting. Empty unless the coordinator requests them, or one has failed.
     storage_checks: dict[str, StorageCheck] = {}
+    unreadable_files: tuple[FileKey, ...] = ()  # Those whose check fails.
     # Whether a disk that is penalized for a stall has passed its latest probe.
     is_disk_fast: bool = False
     is_leaving: bool = False
@@ -137,6 +142,10 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     # Agents that cannot reach the coordinator may have the commit, so they stand first.
     defers_to_minority: bool = False
     requests_storage_checks: bool = False
+    # The input files that a host has failed to read. Every agent checks them.
+    checked_files: tuple[FileKey, ...] = ()
+    # Between two heartbeats. The recipient's `--host-timeout` may exceed the coordinator's.
+    max_interval_seconds: float = math.inf
     # With relays, more frequent heartbeats do not overload the coordinator.
     has_relays: bool = False
     # None in the reply of a relay.

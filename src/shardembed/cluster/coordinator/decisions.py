@@ -54,6 +54,7 @@ class Start:
 class Pause:
     failure: Failure
     failed_host_ids: tuple[str, ...] = ()
+    reader_id: str | None = None  # The agent that could not read `failure.file_key`.
 
 
 @dataclass(frozen=True)

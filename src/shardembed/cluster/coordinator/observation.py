@@ -156,6 +156,17 @@ class RetryState:
 
 
 @dataclass(frozen=True)
+class InputErrorView:
+    """A host has found a listed file missing, denied, corrupt or changed."""
+
+    failure: Failure
+    # Whether the checks have yet to show if other hosts can read the file.
+    is_comparing: bool
+    # Whether it has recurred without being a fault of the reporting host.
+    is_final: bool
+
+
+@dataclass(frozen=True)
 class Policy:
     min_host_count: int = 1
     max_host_count: int | None = None
@@ -198,6 +209,7 @@ class Observation:
     # The same after any number of attempts, if it is storage that keeps them from committing.
     uncommitted_ids: tuple[str, ...] = ()
     retry_state: RetryState | None = None
+    input_error: InputErrorView | None = None
     is_stop_requested: bool = False
     # Since the election.
     term_seconds: float = 0.0

@@ -13,6 +13,7 @@ from shardembed.cluster.coordinator.generation_driver import GenerationDriver
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor
 from shardembed.cluster.coordinator.generation_state import GenerationState
 from shardembed.cluster.coordinator.hand_over import HandOver
+from shardembed.cluster.coordinator.input_errors import InputErrors
 from shardembed.cluster.coordinator.locations import exclude_other_locations
 from shardembed.cluster.coordinator.observation import (
     AgentView,
@@ -98,6 +99,7 @@ class CoordinatorState:
     logged_wait_reason: str = ""
     storage_wait_reason: str = ""
     exclusions: Exclusions = field(default_factory=Exclusions)
+    input_errors: InputErrors = field(default_factory=InputErrors)
     # By agent ID, why a host is left out.
     exclusion_reasons: dict[str, str] = field(default_factory=dict)
     min_member_count: int = 0
@@ -227,6 +229,7 @@ class CoordinatorState:
         if monitor is self.monitor and state.confirmed_head and state.commit_count:
             if state.confirmed_head.step > self.committed_step >= 0:
                 self.history.record_commit()
+                self.input_errors = InputErrors()
                 self.registry.decrement_failure_counts(monitor.driver.agent_ids)
             self.committed_step = state.confirmed_head.step
 

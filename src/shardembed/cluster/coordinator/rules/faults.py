@@ -21,11 +21,14 @@ def find_fault(
     observation: Observation, generation: GenerationView, policy: Policy
 ) -> Pause | End | None:
     for _, failure in generation.failures:
-        if failure.kind == "fatal":
+        # The hosts of `train` share their mounts, so an input error of one is that of all.
+        if failure.kind == "fatal" or (failure.is_input_error and policy.fixed_agent_count):
             return End(failure.exit_status, failure.message, is_input_error=failure.is_input_error)
     if generation.failures:
         # The other hosts report a lost connection when one host has failed.
         agent_id, failure = min(generation.failures, key=lambda item: item[1].kind == "peer")
+        if failure.file_key:
+            return Pause(failure, reader_id=agent_id or observation.coordinator_id)
         return Pause(failure, (agent_id,) if agent_id and failure.kind == "host" else ())
     if expired := select_lost_members(observation, policy):
         age_seconds = expired[0].heartbeat_age_seconds

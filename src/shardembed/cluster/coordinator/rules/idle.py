@@ -101,6 +101,10 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     )
     if observation.unconnected_agent_count and seconds_since_change < policy.timeouts.probe_seconds:
         return Wait("hosts are connecting to the coordinator")
+    input_error = observation.input_error
+    if input_error and input_error.is_final:
+        failure = input_error.failure
+        return End(failure.exit_status, failure.message, is_input_error=True)
     is_fault_repeated = observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT
     if not is_fault_repeated and (resumption := resume_live_members(observation, policy)):
         return resumption
@@ -126,6 +130,8 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     for agent in connected:
         if agent.agent_id == observation.coordinator_id and agent.lacks_storage:
             return Resign(agent.exclusion_reason)
+    if input_error and input_error.is_comparing:
+        return Wait(f"the hosts' checks of an input file: {input_error.failure.message}")
 
     is_restart = not any(agent.has_trained for agent in observation.agents)
     if is_restart and (delay := find_restart_delay(observation, connected, policy)):

@@ -28,14 +28,18 @@ def defines_job(agent: AgentView, observation: Observation) -> bool:
 
 
 def find_refusal(observation: Observation, ready: Sequence[AgentView]) -> Refuse | None:
-    """Hosts that have trained define the job, and otherwise the largest and oldest group does."""
+    """The job is that of hosts that have trained, of most of the commit's, or of most hosts."""
     counts = Counter(agent.fingerprint for agent in ready)
     if len(counts) <= 1:
         return None
+    head_counts = Counter(agent.fingerprint for agent in ready if agent.has_head)
+    # Fewer hosts with a head may be leftovers of an earlier run.
+    min_head_count = max(observation.committed_host_count // 2 + 1, REDUNDANT_HOST_COUNT)
     reference = max(
         ready,
         key=lambda a: (
             defines_job(a, observation),
+            observation.committed_host_count > 0 and head_counts[a.fingerprint] >= min_head_count,
             counts[a.fingerprint],
             a.has_head,
             a.age_seconds,

@@ -22,11 +22,18 @@ def can_continue_in_minority(
     # Restarted agents have no host index until a generation has read the manifest.
     member_count = sum(a.is_commit_member for a in connected) or sum(a.has_head for a in connected)
     has_commit = 2 * member_count > host_count > 0
-    has_commit &= policy.has_shared_storage or host_count - member_count < REDUNDANT_HOST_COUNT
+    if not policy.has_shared_storage:
+        # Fewer members suffice for a restore, and the other side may have none.
+        ready_count = len(select_ready(connected))
+        has_commit |= member_count > 0 and host_count > 0 and ready_count >= REDUNDANT_HOST_COUNT
+        has_commit &= host_count - member_count < REDUNDANT_HOST_COUNT
     has_hosts = len(select_ready(connected)) >= policy.required_host_count
     has_hosts |= observation.idle_seconds < policy.timeouts.restart_seconds
-    # The partition may also separate them from a storage that the other hosts reach.
-    is_blocked = observation.is_failing_repeatedly or bool(retry_state and retry_state.exit_status)
+    # The partition may also separate them from a storage that the other hosts reach. That helps
+    # only if those can restore the commit.
+    is_restorable_elsewhere = policy.has_shared_storage or member_count < REDUNDANT_HOST_COUNT
+    is_blocked = observation.is_failing_repeatedly and is_restorable_elsewhere
+    is_blocked |= bool(retry_state and retry_state.exit_status)
     return has_commit and has_hosts and not is_blocked
 
 

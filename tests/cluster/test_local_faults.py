@@ -1,0 +1,53 @@
+"""Real agents: a fault or a setting of one host does not end the job of the others."""
+
+import os
+import shutil
+import signal
+
+from tests.cluster.test_host_exclusions import (
+    SHORT_TIMEOUT,
+    finish_with_all_hosts,
+    wait_for_commit_without,
+    wait_for_exclusion,
+)
+
+
+def start_with_input_copies(harness, etcd):
+    """Return the agents a and b, of which a is the coordinator, and their input directories."""
+    harness.write_job(8, eval_sample_count=0, training={"epochs": 200})
+    harness.add_step_delay()
+    agents, directories = [], []
+    for name in "ab":
+        root = shutil.copytree(harness.job_path.parent, harness.directory / f"job-{name}")
+        job_path = root / harness.job_path.name
+        agents.append(harness.start_agent(name, etcd, 2, *SHORT_TIMEOUT, job_path=job_path))
+        directories.append(root / "train")
+        harness.wait_for_event("coordinator_elected")
+    harness.wait_for_event("step_committed", step=4)
+    return agents, directories
+
+
+def discard_decoded_samples(harness):
+    """A new generation reads again the steps that the hosts have read ahead."""
+    os.kill(harness.read_events("worker_started", host="b")[-1]["pid"], signal.SIGKILL)
+
+
+def test_coordinator_without_its_input_files_is_left_out_until_they_return(harness, etcd):
+    agents, (directory, _) = start_with_input_copies(harness, etcd)
+    moved_directory = directory.rename(directory.with_name("moved"))
+    discard_decoded_samples(harness)
+    exclusion = wait_for_exclusion(harness, "a", "cannot reach data.train")
+    start = wait_for_commit_without(harness, "a", exclusion["time"])
+    moved_directory.rename(directory)
+    finish_with_all_hosts(harness, agents, start["time"])
+
+
+def test_input_that_has_changed_on_all_hosts_ends_the_job(harness, etcd):
+    agents, directories = start_with_input_copies(harness, etcd)
+    for directory in directories:
+        for path in directory.iterdir():
+            path.write_bytes(b"other content")
+    discard_decoded_samples(harness)
+    for agent in agents:
+        assert "has changed since the job started" in agent.wait_for_exit(2).stderr
+    harness.check_history()
