@@ -14,7 +14,7 @@ from tests.cluster.test_host_exclusions import (
 
 def start_with_input_copies(harness, etcd):
     """Return the agents a and b, of which a is the coordinator, and their input directories."""
-    harness.write_job(8, eval_sample_count=0, training={"epochs": 200})
+    harness.write_job(8, eval_sample_count=0, training={"epochs": 60})
     harness.add_step_delay()
     agents, directories = [], []
     for name in "ab":
@@ -51,3 +51,30 @@ def test_input_that_has_changed_on_all_hosts_ends_the_job(harness, etcd):
     for agent in agents:
         assert "has changed since the job started" in agent.wait_for_exit(2).stderr
     harness.check_history()
+
+
+def test_new_host_with_another_seed_does_not_end_the_job_of_a_paused_member(harness, etcd):
+    harness.write_job(400, commit={"url": str(harness.directory / "commits"), "interval_steps": 4})
+    harness.add_step_delay()
+    member = harness.start_agent("member", etcd, 1, *SHORT_TIMEOUT)
+    harness.wait_for_event("step_committed", step=4)
+    member.process.send_signal(signal.SIGSTOP)
+    other = harness.start_agent("other", etcd, 1, *SHORT_TIMEOUT, "--set=seed=77")
+    assert "seed is 77, but the job was started with" in other.wait_for_exit(2).stderr
+    assert harness.get_coordinator_name() == "other"
+    member.process.send_signal(signal.SIGCONT)
+    harness.faults.release("delay")
+    harness.check_result(member)
+
+
+def test_member_with_a_longer_host_timeout_is_not_lost(harness, etcd):
+    harness.write_job(400)
+    harness.add_step_delay()
+    agents = [harness.start_agent("a", etcd, 2, *SHORT_TIMEOUT)]
+    harness.wait_for_event("coordinator_elected")
+    # Its own interval between heartbeats, 7 s, exceeds the coordinator's timeout.
+    agents.append(harness.start_agent("b", etcd, 2, "--host-timeout", 140))
+    start = harness.wait_for_event("training_started", host_count=2)
+    harness.wait_for_event("step_committed", lambda event: event["time"] > start["time"] + 8)
+    assert not harness.read_events("training_paused", is_fault=True)
+    finish_with_all_hosts(harness, agents, 0)

@@ -38,6 +38,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     completed_fingerprint: str = ""
     settings_hash: str = ""  # See `cluster.common.late_agents`.
     is_input_error: bool = False  # Exit status 2 has two error types.
+    # If set, the job with this fingerprint could not start. Agents with another one continue.
+    refused_fingerprint: str = ""
     nonce: str = field(default_factory=lambda: secrets.token_hex(8))
 
     def __post_init__(self) -> None:
@@ -52,6 +54,10 @@ class Outcome(Struct, frozen=True, kw_only=True):
         if self.exit_status in (JobStoppedError.exit_status, RecoverableError.exit_status):
             return "stopped"
         return "failed" if self.exit_status else "finished"
+
+    def applies_to(self, fingerprint: str | None) -> bool:
+        """`fingerprint` is an agent's: None while it starts, and empty if it has no workers."""
+        return not self.refused_fingerprint or fingerprint in ("", self.refused_fingerprint)
 
     def limit_size(self) -> "Outcome":
         """Shorten all that grows with the job, if the outcome exceeds `MAX_OUTCOME_BYTES`."""

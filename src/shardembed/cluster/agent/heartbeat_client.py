@@ -284,8 +284,9 @@ class HeartbeatClient:
         if recipient := heartbeat_response.recipient:
             self.recipient_state = recipient
             self._membership.needs_registration = not recipient.is_registered
-        if heartbeat_response.outcome:
-            self._on_outcome(heartbeat_response.outcome)
+        if outcome := heartbeat_response.outcome:
+            if outcome.applies_to(self._membership.fingerprint):
+                self._on_outcome(outcome)
         elif recipient and recipient.conflicting_address:
             self._raise_conflict(recipient.conflicting_address)
         elif executor := self.executor:

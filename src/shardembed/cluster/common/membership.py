@@ -95,6 +95,7 @@ class Membership:
         self.defers_to_minority = False
         # Set by the agent: whether it has a head on its disk, and has been in a generation.
         self.has_head = self.has_trained = False
+        self.fingerprint: str | None = ""  # Set by the agent. See `Outcome.applies_to`.
         self.refusal: Refusal | None = None
         # Each new term restarts the wait timeout, so these happen once for each head: a
         # resignation in favor of a minority, and an election by one.
@@ -198,9 +199,12 @@ class Membership:
         state = self._metadata.read_state()
         coordinator = state.coordinator
         self._check_refusal(state)
-        if state.outcome and state.outcome != self._previous_outcome:
-            self._on_outcome(state.outcome)
+        outcome = None if state.outcome == self._previous_outcome else state.outcome
+        if outcome and outcome.applies_to(self.fingerprint):
+            self._on_outcome(outcome)
             self._closed.wait()
+        elif outcome and self.fingerprint is None:  # It may apply once the agent has started.
+            self._closed.wait(self._watch_seconds)
         elif (
             coordinator
             and coordinator != self._member
@@ -230,7 +234,9 @@ class Membership:
         if refusal is None or refusal.coordinator != state.coordinator:
             self.refusal = None
             return
-        is_running = state.revisions["generation"] > state.revisions["coordinator"]
+        # Hosts without the commit begin generations too, which fail to restore it.
+        record_name = "head" if self.has_head else "generation"
+        is_running = state.revisions[record_name] > state.revisions["coordinator"]
         seconds = time.monotonic() - refusal.first_time
         is_permanent = seconds > REFUSAL_LEASE_COUNT * self._lease_seconds
         if is_running and is_permanent and not self.has_trained:

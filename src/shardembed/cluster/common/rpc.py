@@ -6,6 +6,7 @@ from concurrent.futures import Future
 from typing import Any
 
 import msgspec
+import psutil
 
 from shardembed.cluster.common.messages import Command, CommandHeader
 from shardembed.errors import PeerError
@@ -24,8 +25,14 @@ MAX_CONCURRENT_CALLS = 128
 # More pings would wait for each other, and time out although their links work.
 MAX_CONCURRENT_PINGS = 32
 METHOD_PREFIX = "cluster."
-# A ping and its reply exceed an Ethernet frame, since a wrong MTU drops only large packets.
-PING_PAYLOAD = bytes(2048)
+MIN_PING_BYTES = 2048
+JUMBO_FRAME_BYTES = 9216
+
+
+def build_ping_payload() -> bytes:
+    """A ping and its reply fill a frame, since a wrong MTU drops only large packets."""
+    mtus = [each.mtu for name, each in psutil.net_if_stats().items() if name != "lo"]
+    return bytes(min(max([MIN_PING_BYTES, *mtus]), JUMBO_FRAME_BYTES))
 
 
 def call_control_method(
@@ -43,6 +50,7 @@ class ControlRpcClient:
     def __init__(self, server: Server, client: RpcClient) -> None:
         self._server = server
         self._client = client
+        self._ping_payload = build_ping_payload()
         self.router = Router(server.methods, client, DETOUR_DELAY_SECONDS)
         self.register_method("ping", bytes | None, self._handle_ping)
         self.register_method("probe", dict[str, float], self._handle_probe)
@@ -111,7 +119,7 @@ class ControlRpcClient:
 
     async def is_reachable(self, address: str, timeout: float) -> bool:
         """Return whether a new, direct connection to `address` works."""
-        method, content = METHOD_PREFIX + "ping", msgspec.msgpack.encode(PING_PAYLOAD)
+        method, content = METHOD_PREFIX + "ping", msgspec.msgpack.encode(self._ping_payload)
         try:
             await self._client.call_async(address, method, b"", content, timeout, is_pooled=False)
         except PeerError:

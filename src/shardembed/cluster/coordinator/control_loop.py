@@ -287,7 +287,12 @@ class Coordinator:
         assert state.snapshot
         agents = state.exclusions.mark_agents(observation.agents, connected, policy, self.tick_time)
         may_yield = self._membership.yielded_head != state.snapshot.state.head
-        observation = dataclasses.replace(observation, agents=agents, may_yield=may_yield)
+        input_error = state.input_errors.compare_hosts(
+            agents, connected, policy.timeouts.host_seconds, self.tick_time
+        )
+        observation = dataclasses.replace(
+            observation, agents=agents, may_yield=may_yield, input_error=input_error
+        )
         self._log_exclusions(agents)
         ready = select_ready(select_connected(observation, policy))
         if sum(not agent.is_backing_off for agent in ready) < policy.required_host_count:
@@ -357,12 +362,13 @@ class Coordinator:
             case decisions.Resign(reason):
                 self._host.events.append(CoordinatorResignedEvent(reason=reason))
                 self.end_term()
-            case decisions.End(exit_status, message, stop_reason, is_input_error):
+            case decisions.End(exit_status, message, stop_reason, is_input_error, fingerprint):
                 outcome = Outcome(
                     exit_status=exit_status,
                     message=message,
                     summary=self._build_stop_summary(stop_reason) if stop_reason else None,
                     is_input_error=is_input_error,
+                    refused_fingerprint=fingerprint,
                 )
                 state.pending_outcome = recall_failure(
                     outcome, state.previous_outcome, self._settings_hash
@@ -479,6 +485,8 @@ class Coordinator:
         state.pause_reason = state.waiting_for = failure.message
         now = self._host.clock.get_time()
         state.history.record_failure(failure, monitor.get_step(), state.available_ids, now)
+        if decision.reader_id:
+            state.input_errors.record_failure(decision.reader_id, failure, now)
         for agent_id in decision.failed_host_ids:
             registry.count_failure(agent_id, FREE_WORKER_FAULT_COUNT)
         if failure.kind == "unavailable" and failure.exit_status == InfeasiblePlanError.exit_status:
@@ -535,6 +543,7 @@ class Coordinator:
         )
         is_stopping = monitor and monitor.is_stopping
         relay_addresses = assign_relays(connected, member.agent_id)
+        agent_count = max(len(observation.agents), len(snapshot.registered_ids))
         shared = HeartbeatResponse(
             status=shorten_status(self.status),
             has_lease=self._membership.has_lease and snapshot.state.coordinator == member,
@@ -555,6 +564,8 @@ class Coordinator:
                 observation, select_connected(observation, policy)
             ),
             requests_storage_checks=self._needs_storage_checks(connected),
+            checked_files=state.input_errors.list_checked_files(connected),
+            max_interval_seconds=2 * policy.timeouts.get_heartbeat_interval(agent_count),
             has_relays=bool(relay_addresses),
         )
         released_ids = select_released_ids(observation, policy, decision)

@@ -14,7 +14,18 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.rules.returning import (
     select_lost_members,
 )
-from shardembed.errors import RESUMABLE_EXIT_STATUS
+from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError
+
+
+def find_refused_fingerprint(
+    observation: Observation, generation: GenerationView, failure: Failure, policy: Policy
+) -> str:
+    """Planning compares the coordinator's job with the commit, whose own hosts may be absent."""
+    is_refusal = failure.exit_status == InvalidJobError.exit_status
+    if not is_refusal or generation.phase != "planning" or policy.fixed_agent_count:
+        return ""
+    fingerprints = (a.fingerprint for a in observation.agents if a.agent_id in generation.agent_ids)
+    return next(filter(None, fingerprints), "")
 
 
 def find_fault(
@@ -23,7 +34,10 @@ def find_fault(
     for _, failure in generation.failures:
         # The hosts of `train` share their mounts, so an input error of one is that of all.
         if failure.kind == "fatal" or (failure.is_input_error and policy.fixed_agent_count):
-            return End(failure.exit_status, failure.message, is_input_error=failure.is_input_error)
+            fingerprint = find_refused_fingerprint(observation, generation, failure, policy)
+            return End(
+                failure.exit_status, failure.message, None, failure.is_input_error, fingerprint
+            )
     if generation.failures:
         # The other hosts report a lost connection when one host has failed.
         agent_id, failure = min(generation.failures, key=lambda item: item[1].kind == "peer")
