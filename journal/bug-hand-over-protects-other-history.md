@@ -12,14 +12,26 @@ generation excluded the histories of other jobs.
 hand-over also fails while a leaving host has a second history that is longer or is the job's, after it has
 copied the first. A transfer copies no piece of another history, and no history's files are deleted.
 
-**Test.** `tests/checkpoint/test_hand_over_histories.py`.
+That left a spare with a longer history unable to take copies, so the leaving hosts waited until their notice
+ended. `receiver_histories.py` now runs first:
+
+| The spare's longer history | Action |
+|---|---|
+| Has another origin, by the heads' hashes or, for 0.4.0, by both manifests | It is archived. The coordinator's own settings play no part, since they may be wrong |
+| May be this job's, and the connected hosts can restore it | It stays, and has all steps of the leaving hosts |
+| May be this job's, is incomplete, and no other receiver exists | One spare archives its part, and keeps the reported step as a lower bound until it restarts |
+
+Histories that 0.4.0 began all have the empty ID. A head with a later sequence is taken for another history if
+it is older than the job's head or has another origin, and is archived likewise or omitted from the transfer.
+
+**Test.** `tests/checkpoint/test_hand_over_histories.py` and `tests/checkpoint/test_receiver_histories.py`.
 
 **Costs and limits.**
 
-- A spare with a longer history takes no copies. If it is the only receiver, the leaving hosts wait for another
-  one, even if that history is of the same job. If their disks are deleted meanwhile, their commit is lost.
+- One more method between hosts. In the last row the longer history has lost a host, until its files are moved back.
+- Without a head in etcd, a history that is more recent than that of the leaving hosts may be the job's, so it stays.
 - Of two histories on leaving hosts, only one is copied: the job's, or the longer one if their origins are equal.
-- Histories that 0.4.0 or earlier began all have the empty ID, so a hand-over cannot tell them apart.
+- A history of 0.4.0 with a later sequence and time still counts as a successor if its manifest is unreachable.
 
 **Wrong guesses.** Pieces of two histories cannot be mistaken for each other, because their names have a random
 part. The early repair chooses its head like the old hand-over, but it asks only members and releases no host,

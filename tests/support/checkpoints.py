@@ -175,6 +175,7 @@ class CheckpointCluster:
         self.head = None
         self.generation = 0
         self.fence = None
+        self.cluster_state, self.origin_hash = b"attachment", ""
         self.step = 0
         self.model = Model(self.layouts)
         self.committed_model = self.model.copy()
@@ -273,7 +274,7 @@ class CheckpointCluster:
         """Wait for the snapshot's files, write the manifest and pass the commit point."""
         self.host_commits = [future.result() for future in self.futures]
         self.head = self.coordinator.write_manifest(
-            self.host_commits, self.job, DENSE_LAYOUT, b"attachment"
+            self.host_commits, self.job, DENSE_LAYOUT, self.cluster_state, self.origin_hash
         )
         self.committed_model = self.models[self.head] = self.snapshot_model
         assert self.head.model_digest == self.committed_model.get_digest()

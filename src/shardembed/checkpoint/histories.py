@@ -9,6 +9,8 @@ import secrets
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec import Struct
+
 from shardembed.checkpoint.directory import CommitDirectory, sync_directory
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.format.names import HEAD_LABEL, get_job_tag
@@ -16,6 +18,13 @@ from shardembed.checkpoint.format.records import CommitHead, Inventory, select_l
 from shardembed.checkpoint.redundancy.retention import select_job_files
 from shardembed.errors import InvalidJobError
 from shardembed.system.durability import create_directory
+
+
+class ArchiveRequest(Struct, frozen=True):
+    """Tells a receiver of a hand-over to archive its history, if `head` is still its latest."""
+
+    head: CommitHead
+    is_unrelated: bool  # Whether it is of another job, whose steps are no lower bound for this one.
 
 
 def create_history_id(origin_hash: str = "") -> str:
@@ -59,7 +68,8 @@ def select_restored_head(
         raise CommitUnavailableError(
             f"{source} has seen step {reported_step} reported as committed, but no reachable host "
             "has the head of that commit. Bring back a host that has it. To give up that commit, "
-            "stop that agent and delete its state directory"
+            "stop that agent and delete its state directory, or only restart it if it has taken "
+            "the files of leaving hosts"
         )
     if head and shared_head:
         is_unrelated = own_heads and all(each.history_id != head.history_id for each in own_heads)

@@ -32,7 +32,7 @@ from shardembed.checkpoint.format.records import (
     get_next_sequence,
     select_latest_head,
 )
-from shardembed.checkpoint.histories import archive_history, is_other_history
+from shardembed.checkpoint.histories import ArchiveRequest, archive_history, is_other_history
 from shardembed.checkpoint.kernel_loading import load_checkpoint_kernels
 from shardembed.checkpoint.local_snapshots import (
     SNAPSHOT_ADDRESS,
@@ -102,6 +102,7 @@ from shardembed.transport.server import Server
 START_METHOD = "checkpoint.start"
 HEAD_METHOD = "checkpoint.head"
 VIEW_METHOD = "checkpoint.view"
+ARCHIVE_METHOD = "checkpoint.archive"
 
 
 class HostCheckpointer:
@@ -156,6 +157,7 @@ class HostCheckpointer:
             self.job_tag, self.locations, self.maintainer, self._count_activity
         )
         register_method(server, COPY_METHOD, CopyRequest, self._handle_copy)
+        register_method(server, ARCHIVE_METHOD, ArchiveRequest, self._handle_archive)
         register_method(server, INVENTORY_METHOD, type(None), lambda _: self.get_inventory())
         register_bulk_method(server, FILE_METHOD, FileRequest, self._service.handle_request)
         register_method(server, START_METHOD, GenerationStart, self._handle_start)
@@ -610,6 +612,14 @@ class HostCheckpointer:
             self.on_archived(head, archive_history(self._directory, head))
         except OSError as error:
             raise PeerError(f"cannot move the commit files of another history: {error}") from error
+
+    def _handle_archive(self, request: ArchiveRequest) -> DiskResult:
+        # The history of a generation that has included this host is not an abandoned one.
+        if self._generation < 0 and self.get_inventory().head == request.head:
+            self._archive_history(request.head)
+            if request.is_unrelated:
+                self.reported_step = self.logged_step = -1
+        return DiskResult()
 
     def _handle_copy(self, request: CopyRequest) -> CopyResult:
         own_head, head = self.get_inventory().head, request.head

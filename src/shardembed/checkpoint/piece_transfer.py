@@ -2,13 +2,13 @@
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
 from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, StoredFile
-from shardembed.checkpoint.histories import is_other_history
-from shardembed.checkpoint.host import HostCheckpointer
+from shardembed.checkpoint.histories import ArchiveRequest, is_other_history
+from shardembed.checkpoint.host import ARCHIVE_METHOD, HostCheckpointer
 from shardembed.checkpoint.redundancy.copy_planning import CopyPlanner, get_piece_key
 from shardembed.checkpoint.redundancy.piece_copier import (
     COPY_METHOD,
@@ -17,6 +17,7 @@ from shardembed.checkpoint.redundancy.piece_copier import (
     CopyResult,
     PieceCopy,
 )
+from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS, DiskResult
 from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.system.cancellation import Cancellation
@@ -55,6 +56,7 @@ class PieceTransfer:
         # Why each of these leaving addresses cannot be read.
         self._source_errors: dict[str, str] = {}
         self._busy_addresses: list[str] = []
+        self._omission_reasons: list[str] = []
         self.inventories: dict[str, Inventory] = {}
         # Why each of these addresses can receive no more copies.
         self.receiver_errors: dict[str, str] = {}
@@ -71,6 +73,29 @@ class PieceTransfer:
         addresses = dict.fromkeys([*self._remaining_addresses, *sorted(self._leaving_addresses)])
         replies = map_in_threads(fetch_inventory, addresses, THREAD_COUNT, self._cancellation)
         self.inventories = {inventory.address: inventory for inventory in filter(None, replies)}
+
+    def archive_histories(self, heads: Mapping[str, CommitHead], is_unrelated: bool) -> None:
+        """Make the agents, by address, archive their `heads`. `inventories` show the result."""
+
+        def archive_history(address: str) -> None:
+            request = ArchiveRequest(heads[address], is_unrelated)
+            try:
+                self._call_agent(
+                    address, ARCHIVE_METHOD, request, DiskResult, WRITE_TIMEOUT_SECONDS
+                )
+            except PeerError as error:
+                self.receiver_errors.setdefault(address, str(error))
+
+        if heads:
+            map_in_threads(archive_history, heads, THREAD_COUNT, self._cancellation)
+            self.collect_inventories()
+
+    def omit_agent(self, address: str, reason: str) -> None:
+        """From now on, the agent is neither a source nor a receiver."""
+        self._remaining_addresses = [each for each in self._remaining_addresses if each != address]
+        self._leaving_addresses.discard(address)
+        self._omission_reasons.append(reason)
+        del self.inventories[address]
 
     def retain_files(self, sequence: int) -> None:
         """Make `inventories` show only what the remaining hosts keep until a later commit."""
@@ -130,7 +155,7 @@ class PieceTransfer:
 
     def describe_errors(self) -> str:
         errors = [*self.receiver_errors.values(), *self._source_errors.values()]
-        return "; ".join(errors) or "pieces are corrupt"
+        return "; ".join([*errors, *self._omission_reasons]) or "pieces are corrupt"
 
     def stop_receivers(self) -> None:
         """End the copies that are still running after a cancellation."""

@@ -37,7 +37,8 @@ def report_archive(events: EventLog, head: CommitHead, path: Path) -> None:
     events.append(HistoryArchivedEvent(step=head.step, path=str(path)))
     logger.warning(
         "The state directory had step %d of another run with this job ID, which has no more steps "
-        "than the job, or other settings, input or warm start. The unused files are now in %s.",
+        "than the job, or other settings, input or warm start, or is incomplete and blocked a "
+        "hand-over. The unused files are now in %s.",
         head.step,
         path,
     )

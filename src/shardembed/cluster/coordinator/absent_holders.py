@@ -7,7 +7,6 @@ the outcome, so the connected agents must stay to take its files.
 from collections.abc import Sequence
 from concurrent.futures import Future
 
-from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.piece_transfer import PieceTransfer
@@ -17,6 +16,7 @@ from shardembed.cluster.coordinator.decisions import Wait
 from shardembed.cluster.coordinator.hand_over import select_protected_head
 from shardembed.cluster.coordinator.observation import Policy, SilentAgent
 from shardembed.cluster.coordinator.port_probes import PortProbes
+from shardembed.cluster.coordinator.receiver_histories import has_all_files
 from shardembed.cluster.coordinator.rules.leaving import is_return_expected
 from shardembed.cluster.coordinator.store_watcher import StoreSnapshot
 from shardembed.errors import ShardembedError
@@ -36,10 +36,9 @@ def is_commit_restorable(
         transfer.collect_inventories()
         inventories = list(transfer.inventories.values())
         head = select_protected_head(stored_head, (), inventories, checkpointer.read_shared_head())
-        CommitCoordinator(checkpointer, head, inventories)  # It raises if a file is missing.
+        return has_all_files(checkpointer, head, inventories)
     except ShardembedError:
         return False
-    return True
 
 
 class AbsentHolders:

@@ -19,6 +19,7 @@ from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
 from shardembed.cluster.coordinator.observation import HandOverView
+from shardembed.cluster.coordinator.receiver_histories import separate_histories
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
 from shardembed.metadata.store import MetadataUnavailableError
@@ -140,11 +141,13 @@ class HandOver:
         transfer.collect_inventories()
         leaving_heads = self._list_heads(self._leaving)
         job_head = stored_head or max(leaving_heads, key=lambda head: head.time, default=None)
+        has_omitted_history = self._separate_histories(job_head, stored_head is not None)
+        leaving_heads = self._list_heads(self._leaving)
         shared_head = self._host.checkpointer.read_shared_head()
         inventories = list(transfer.inventories.values())
         head = select_protected_head(job_head, leaving_heads, inventories, shared_head)
         # A receiver holds one history. Only an abandoned one with fewer steps needs no copy.
-        has_unprotected_history = any(
+        has_unprotected_history = has_omitted_history or any(
             each.history_id != head.history_id
             and (each.step > head.step or each.history_id == job_head.history_id)
             for each in leaving_heads
@@ -175,6 +178,22 @@ class HandOver:
                 "a leaving host has the commits of another history of this job, which were not "
                 "copied to the remaining hosts"
             )
+
+    def _separate_histories(self, job_head: CommitHead | None, is_head_stored: bool) -> bool:
+        """Return whether the history of a leaving host has been omitted from the transfer."""
+        if job_head is None:
+            return False
+        heads = [h for h in self._list_heads(self._leaving) if h.history_id == job_head.history_id]
+        if not heads:
+            return False
+        # A metadata store that was restored from a backup has an earlier head than the hosts.
+        head = select_latest_head([job_head, *(h for h in heads if h.time > job_head.time)])
+        assert head
+        addresses = {member.address for member in self._remaining}
+        omitted_addresses = separate_histories(
+            self._host.checkpointer, self._transfer, head, is_head_stored, addresses
+        )
+        return not addresses.issuperset(omitted_addresses)
 
     def _list_heads(self, members: Sequence[MemberRecord]) -> list[CommitHead]:
         inventories = (self._transfer.inventories.get(each.address) for each in members)

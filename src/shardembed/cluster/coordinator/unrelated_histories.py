@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from shardembed.checkpoint.assignment import PieceIndex
-from shardembed.checkpoint.errors import CommitUnavailableError
+from shardembed.checkpoint.errors import CommitUnavailableError, CorruptFileError
 from shardembed.checkpoint.format.records import (
     SHARED_ADDRESS,
     CommitHead,
@@ -17,10 +17,11 @@ from shardembed.checkpoint.format.records import (
     select_latest_head,
 )
 from shardembed.checkpoint.histories import get_origin_hash
+from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.reader import read_manifest
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
 from shardembed.cluster.common.host import Host
-from shardembed.cluster.common.identity import hash_value
+from shardembed.cluster.common.identity import check_resumable, hash_value
 from shardembed.cluster.common.resume import check_commit, migrate_baseline
 from shardembed.config.id_rules import adopt_unrecorded_settings, list_unrecorded_settings
 from shardembed.errors import InvalidInputError, InvalidJobError
@@ -71,15 +72,11 @@ def is_same_job(
     """Raise CommitUnavailableError if neither the manifests nor the heads decide it."""
     if head.step > host.get_prepared_job().step_count:
         return False
-    checkpointer = host.checkpointer
-    listings = {each.address: each.files for each in inventories}
-    index = PieceIndex((listings | {SHARED_ADDRESS: checkpointer.list_shared_files()}).items())
-    reader = checkpointer.create_reader()
     try:
-        manifest = read_manifest(reader, head, index.locate_file(head.manifest))
+        manifest = fetch_manifest(host.checkpointer, head, inventories)
         if not is_resumable(host, manifest):
             return False
-        job_manifest = read_manifest(reader, job_head, index.locate_file(job_head.manifest))
+        job_manifest = fetch_manifest(host.checkpointer, job_head, inventories)
     except CommitUnavailableError:
         if get_origin_hash(head) and get_origin_hash(job_head):
             return get_origin_hash(head) == get_origin_hash(job_head)
@@ -88,6 +85,39 @@ def is_same_job(
         raise
     state, job_state = decode_cluster_state(manifest), decode_cluster_state(job_manifest)
     return state.warm_start_id == job_state.warm_start_id
+
+
+def has_same_origin(
+    checkpointer: HostCheckpointer,
+    head: CommitHead,
+    job_head: CommitHead,
+    inventories: Sequence[Inventory],
+) -> bool | None:
+    """Compare two commits without this host's settings. Return None if it is unknown."""
+    if get_origin_hash(head) and get_origin_hash(job_head):
+        return get_origin_hash(head) == get_origin_hash(job_head)
+    try:
+        # Only a later release's identity is compared with an earlier one's, not the reverse.
+        heads = sorted([head, job_head], key=lambda each: each.time)
+        manifests = [fetch_manifest(checkpointer, each, inventories) for each in heads]
+        earlier, later = map(decode_cluster_state, manifests)
+    except (CommitUnavailableError, CorruptFileError):
+        return None
+    if len({each.job.training.portable_arithmetic for each in manifests}) > 1:
+        return None  # A job may enable it, which changes its identity.
+    try:
+        check_resumable(earlier.identity, later.identity)
+    except (InvalidJobError, InvalidInputError):
+        return False
+    return earlier.warm_start_id == later.warm_start_id
+
+
+def fetch_manifest(
+    checkpointer: HostCheckpointer, head: CommitHead, inventories: Sequence[Inventory]
+) -> Manifest:
+    listings = {each.address: each.files for each in inventories}
+    index = PieceIndex((listings | {SHARED_ADDRESS: checkpointer.list_shared_files()}).items())
+    return read_manifest(checkpointer.create_reader(), head, index.locate_file(head.manifest))
 
 
 def is_resumable(host: Host, manifest: Manifest) -> bool:
