@@ -12,6 +12,7 @@ from shardembed.cluster.common.identity import build_identity, check_same_identi
 from shardembed.cluster.common.resume import check_same_constants
 from shardembed.data.listing import list_dataset
 from shardembed.errors import InvalidJobError
+from shardembed.export.model_identity import hash_definition
 from shardembed.models.description import describe_model
 from shardembed.models.runner import DenseRunner
 from shardembed.reference.trainer import run_reference
@@ -178,11 +179,33 @@ def test_single_number_of_the_loss_is_compared_if_it_affects_training(tmp_path):
         check_same_identity(identity, describe_host(job)[1])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=InvalidJobError,
-    reason="A number that differs only between processes is recorded as a constant",
-)
+PROCESS_DEFINITIONS = """import os, time
+CONFIG = types.SimpleNamespace(start=time.time_ns(), cap=read_setting())
+LIMITS = {'cap': read_setting(), 'process': (os.getpid(), int(time.time()))}"""
+
+
+def test_numbers_of_a_process_are_ignored_and_those_beside_them_are_not(tmp_path):
+    constructor = "self.config, self.start = CONFIG, CONFIG.start / 1e9"
+    forward = "dense = dense.clamp(max=min(self.config.cap, LIMITS['cap']))"
+    job = create_model_job(tmp_path, constructor, forward, PROCESS_DEFINITIONS, setting=TRAINED_CAP)
+    run_reference(job, tmp_path / "model")
+    rows, (layout, identity) = pq.read_table(tmp_path / "eval"), describe_host(job)
+    assert layout.code.constants.nested.keys() == {"config.cap", "stateful_ranking:LIMITS['cap']"}
+    expected = shardembed.load_model(tmp_path / "model").predict(rows)
+    change_setting(tmp_path, TRAINED_CAP)
+    model = shardembed.load_model(tmp_path / "model")
+    np.testing.assert_array_equal(model.predict(rows), expected)
+    assert model.dense_module.start == layout.code.constants.varying_numbers["start"]
+    later_layout, later_identity = describe_host(job)
+    check_same_identity(identity, later_identity)
+    check_same_constants(layout, later_layout)
+    assert hash_definition(job, layout) == hash_definition(job, later_layout)
+
+    change_setting(tmp_path, LATER_CAP)
+    with pytest.raises(InvalidJobError, match=r"constant .*cap"):
+        shardembed.load_model(tmp_path / "model").predict(rows)
+
+
 def test_export_with_an_import_time_in_a_container_scores(tmp_path):
     definitions = "import time\nCONFIG = types.SimpleNamespace(start=time.time_ns())"
     job = create_model_job(tmp_path, "self.config = CONFIG", "", definitions)
@@ -190,3 +213,32 @@ def test_export_with_an_import_time_in_a_container_scores(tmp_path):
     change_setting(tmp_path, 0)
     scores = shardembed.load_model(tmp_path / "model").predict(pq.read_table(tmp_path / "eval"))
     assert np.isfinite(scores).all()
+
+
+@pytest.mark.parametrize(
+    ("value", "cap", "path"),
+    [
+        ("types.SimpleNamespace(now=time.time())", "self.config.now", "config.now"),
+        (
+            "{'a': (1, [time.time()]), 'b': time.time()}",
+            "self.config['a'][1][0]",
+            "config['a'][1][0]",
+        ),
+        ("(lambda now: lambda: now)(time.time())", "self.config()", "config.now"),
+    ],
+)
+def test_varying_number_that_changes_scores_is_refused_before_training(tmp_path, value, cap, path):
+    forward = f"dense = dense.clamp(max={cap})"
+    job = create_model_job(tmp_path, f"self.config = {value}", forward, "import time")
+    with pytest.raises(
+        InvalidJobError, match=re.escape(f"{path!r} of the model differs each time")
+    ):
+        describe_host(job)
+
+
+def test_constant_whose_file_has_changed_since_the_import_is_still_compared(tmp_path):
+    definitions, forward = "CAPS = [read_setting()]", "if dense.max() > 1e9: extra = CAPS[0]"
+    job = create_model_job(tmp_path, "", forward, definitions, setting=1234567)
+    DenseRunner(job)
+    write_setting(tmp_path, 7654321)
+    assert "stateful_ranking:CAPS" in describe_host(job)[0].code.constants.nested

@@ -1,13 +1,16 @@
 """Finds the arrays and numbers that the user's model holds outside its `state_dict`."""
 
 import argparse
+import ast
 import contextlib
 import dataclasses
 import functools
 import inspect
+import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
 from types import CodeType, ModuleType, SimpleNamespace
+from typing import Any
 
 import numpy as np
 import torch
@@ -83,6 +86,37 @@ def iterate_leaves(
             yield from iterate_leaves(path + suffix, child, (*ancestor_ids, id(value)))
 
 
+def replace_leaves(
+    path: str, value: object, leaves: dict[str, Any], stack: contextlib.ExitStack
+) -> object:
+    """Return `value` with the given `leaves`, by path. `stack` undoes the changes in place."""
+    if path in leaves:
+        return leaves[path]
+    for suffix, child in list_children(value) or ():
+        if any(key.startswith(path + suffix) for key in leaves):
+            replacement = replace_leaves(path + suffix, child, leaves, stack)
+            if replacement is not child:
+                stack.callback(replace_child, value, suffix, child)
+                value = replace_child(value, suffix, replacement)
+    return value
+
+
+def replace_child(value: Any, suffix: str, child: object) -> object:
+    """Change the element of `list_children` in place, or for a tuple in the returned copy."""
+    if isinstance(value, tuple):
+        items = [child if key == suffix else item for key, item in list_children(value) or ()]
+        return getattr(value, "_make", tuple)(items)
+    if isinstance(value, MutableMapping | list | deque):
+        value[ast.literal_eval(suffix[1:-1])] = child
+    elif inspect.isfunction(value) and suffix[1:] in value.__code__.co_freevars:
+        cells = dict(zip(value.__code__.co_freevars, value.__closure__ or (), strict=True))
+        cells[suffix[1:]].cell_contents = child
+    elif suffix.startswith("."):
+        with contextlib.suppress(AttributeError):  # The arguments of a `functools.partial`.
+            object.__setattr__(value, suffix[1:], child)  # A dataclass may be frozen.
+    return value
+
+
 def iterate_arrays(path: str, value: object) -> Iterator[tuple[str, NDArray]]:
     for leaf_path, leaf in iterate_leaves(path, value):
         # One that requires a gradient is derived from parameters, as in weight normalization.
@@ -119,6 +153,16 @@ def collect_globals(module: nn.Module, functions: Iterable[Callable] = ()) -> di
         pending += [value for value in variables.values() if is_definition(value)]
         values |= {path: value for path, value in variables.items() if not is_definition(value)}
     return values
+
+
+def find_variable_owner(path: str) -> tuple[object, str] | None:
+    """Return the module or class and the name, or None for a class that a function defines."""
+    module_name, _, qualified_name = path.partition(":")
+    *owner_names, name = qualified_name.split(".")
+    try:
+        return functools.reduce(getattr, owner_names, sys.modules[module_name]), name
+    except (AttributeError, KeyError):
+        return None
 
 
 def is_definition(value: object) -> bool:

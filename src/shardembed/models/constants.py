@@ -5,9 +5,9 @@ when a model is loaded. Small constants are restored. Any other change that show
 """
 
 import contextlib
-import functools
 import math
 import sys
+from collections.abc import Collection
 from types import ModuleType
 from weakref import WeakKeyDictionary
 
@@ -21,6 +21,7 @@ from shardembed.errors import InvalidJobError
 from shardembed.models.attributes import (
     Number,
     collect_globals,
+    find_variable_owner,
     iterate_arrays,
     iterate_attributes,
     iterate_leaves,
@@ -35,7 +36,6 @@ from shardembed.models.determinism import (
     hash_array,
     hash_training_result,
 )
-from shardembed.models.factory import build_module
 from shardembed.models.layout import (
     PROBE_KEY,
     ArrayConstant,
@@ -44,6 +44,12 @@ from shardembed.models.layout import (
     has_same_logits,
 )
 from shardembed.models.runner import DenseRunner
+from shardembed.models.varying_numbers import (
+    classify_varying_numbers,
+    collect_numbers,
+    collect_variables,
+    format_numbers,
+)
 
 # Every manifest contains them.
 MAX_STORED_BYTES = 2**18
@@ -171,10 +177,6 @@ def hash_values(values: dict[str, object]) -> dict[str, str]:
     return hashes
 
 
-def collect_variables(runner: DenseRunner) -> dict[str, object]:
-    return collect_globals(runner.module, [runner.loss_function] if runner.loss_function else [])
-
-
 def get_initial_hashes(path: str) -> dict[str, str | None]:
     """Return the entry of `initial_variable_hashes` for the module of the variable `path`."""
     module = sys.modules.get(path.partition(":")[0])
@@ -198,21 +200,21 @@ def select_unchanged_variables(variables: dict[str, object]) -> dict[str, object
     }
 
 
-def hash_unchanged_variables(runner: DenseRunner) -> dict[str, str]:
-    """Return `hash_values` of the variables of the model and the loss that no pass changes."""
+def collect_unchanged_variables(runner: DenseRunner) -> dict[str, object]:
+    """Return the variables of the model and the loss that no pass changes."""
     if not hash_values(collect_variables(runner)):
         return {}
     synthetic = create_synthetic_input(runner.spec, get_synthetic_sample_count(runner.job), key=0)
     runner.train_micro_batch(*synthetic, 0, 0)
     runner.predict_logits(*synthetic)
     variables = select_unchanged_variables(collect_variables(runner))
-    hashes = hash_values(select_variables(variables))
+    selected = select_variables(variables)
     if runner.loss_function:
         paths = collect_globals(nn.Module(), [runner.loss_function]).keys() & variables.keys()
         for path in sorted(paths):
             if affects_training(runner, synthetic, path, variables[path]):
-                hashes |= hash_values({path: variables[path]})
-    return hashes
+                selected[path] = variables[path]
+    return selected
 
 
 def affects_training(
@@ -224,12 +226,9 @@ def affects_training(
     """
     if isinstance(value, bool | np.bool_) or not isinstance(value, Number):
         return False
-    module_name, _, qualified_name = path.partition(":")
-    *owner_names, name = qualified_name.split(".")
-    try:
-        owner = functools.reduce(getattr, owner_names, sys.modules[module_name])
-    except AttributeError:  # A class that a function defines.
+    if (found := find_variable_owner(path)) is None:
         return False
+    owner, name = found
     expected = hash_training_result(runner, synthetic)
     try:
         for replacement in (0, 1):
@@ -245,27 +244,32 @@ def affects_training(
     return False
 
 
-def collect_numbers(path: str, value: object) -> dict[str, object]:
-    return {key: leaf for key, leaf in iterate_leaves(path, value) if isinstance(leaf, Number)}
-
-
-def remove_varying_numbers(runner: DenseRunner, values: dict[str, object]) -> dict[str, object]:
-    """Replace each container that has a number such as a start time by its other leaves.
-
-    Such a number differs between two calls of the factory, so no load could reproduce it.
-    """
-    containers = {path: value for path, value in values.items() if list_children(value)}
-    numbers = {path: collect_numbers(path, value) for path, value in containers.items()}
-    if not any(numbers.values()):
-        return values
-    repeated, result = collect_values(build_module(runner.job, runner.spec)), dict(values)
-    for path, own in numbers.items():
-        others = collect_numbers(path, repeated.get(path))
-        stable = {key: each for key, each in own.items() if repr(others.get(key)) == repr(each)}
-        if len(stable) < len(own):
+def remove_numbers(values: dict[str, object], paths: set[str]) -> dict[str, object]:
+    """Replace each value that has a number at one of `paths` by its other leaves."""
+    result = dict(values)
+    for path, value in values.items() if paths else ():
+        numbers = collect_numbers(path, value)
+        stable = {key: number for key, number in numbers.items() if key not in paths}
+        if len(stable) < len(numbers):
             result |= dict(iterate_arrays(path, result.pop(path)))
             result |= stable if len(stable) <= MAX_SEPARATE_NUMBER_COUNT else {}
     return result
+
+
+def find_ignored_numbers(
+    runner: DenseRunner, attributes: dict[str, object], restored_paths: Collection[str]
+) -> set[str]:
+    """Return the paths of numbers such as a start time, which no other process could reproduce."""
+    variables = select_variables(select_unchanged_variables(collect_variables(runner)))
+    ignored_paths, effective_paths = classify_varying_numbers(runner, attributes | variables)
+    checked_paths = format_numbers(attributes | collect_globals(runner.module))
+    if paths := sorted(effective_paths.intersection(checked_paths).difference(restored_paths)):
+        raise InvalidJobError(
+            f"{describe_constant(paths[0])} differs each time that the model is built, and changes "
+            "its results, so no export could be loaded. Give it a fixed value, or pass it in "
+            "model.kwargs."
+        )
+    return ignored_paths
 
 
 def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[str, str]]:
@@ -274,21 +278,26 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
     `runner` is new: a forward pass may fill caches, which a loaded module does not have.
     """
     if not runner.job.model.factory:
-        return None, hash_unchanged_variables(runner)
+        ignored_paths = find_ignored_numbers(runner, {}, ())
+        return None, hash_values(remove_numbers(collect_unchanged_variables(runner), ignored_paths))
     numbers = {
         path: value if isinstance(value, int) else float(value)
         for path, layer, name, value in iterate_attributes(runner.module)
         if isinstance(value, int | float) and is_storable_number(layer, name, value)
     }
     attributes = collect_values(runner.module)
-    values = remove_varying_numbers(runner, attributes)
+    ignored_paths = find_ignored_numbers(runner, attributes, numbers)
+    varying_numbers = {path: numbers.pop(path) for path in sorted(ignored_paths & numbers.keys())}
+    values = remove_numbers(attributes, ignored_paths)
     hashes, arrays, byte_count = hash_values(values), {}, 0
     for path, array in sorted(collect_arrays(values).items(), key=lambda item: item[1].nbytes):
         byte_count += array.nbytes * (path in attributes)
         arrays[path] = describe_array(array, path in attributes and byte_count <= MAX_STORED_BYTES)
     nested = hash_numbers({path: values[path] for path in values if path not in numbers})
-    hashes |= hash_unchanged_variables(runner)
-    variables = {key: each for key, each in collect_globals(runner.module).items() if key in hashes}
+    variables = collect_unchanged_variables(runner)
+    hashes |= hash_values(remove_numbers(variables, ignored_paths))
+    variables = {key: variables[key] for key in collect_globals(runner.module) if key in variables}
+    variables = remove_numbers(variables, ignored_paths)
     arrays |= {path: describe_array(array) for path, array in collect_arrays(variables).items()}
     nested |= hash_numbers(variables)
     # Logits that rounding errors can change would differ on another CPU.
@@ -298,7 +307,7 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
         for logits, perturbed in probes
     )
     hashes[PROBE_KEY] = xxhash.xxh3_64_hexdigest(b"".join(probe_logits))
-    return ModelConstants(numbers, arrays, probe_logits, nested), hashes
+    return ModelConstants(numbers, arrays, probe_logits, nested, varying_numbers), hashes
 
 
 def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
@@ -306,10 +315,11 @@ def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
 
     Attributes are replaced and not overwritten, since other modules may share their values.
     """
+    numbers = constants.numbers | constants.varying_numbers
     for path, layer, name, value in list(iterate_attributes(runner.module)):
-        if path in constants.numbers and is_storable_number(layer, name, value):
-            if value != constants.numbers[path]:
-                setattr(layer, name, constants.numbers[path])
+        if path in numbers and is_storable_number(layer, name, value):
+            if value != numbers[path]:
+                setattr(layer, name, numbers[path])
         elif (stored := constants.arrays.get(path)) and stored.content is not None:
             current = dict(iterate_arrays(path, value)).get(path)
             if current is not None and describe_array(current, is_stored=True) != stored:
@@ -325,8 +335,8 @@ def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
     """
     attributes = collect_values(runner.module)
     values = attributes | select_unchanged_variables(collect_globals(runner.module))
-    for key in attributes.keys() - constants.nested.keys():  # See `remove_varying_numbers`.
-        values |= collect_numbers(key, attributes[key])
+    for key in values.keys() - constants.nested.keys():  # See `remove_numbers`.
+        values |= collect_numbers(key, values[key])
     arrays = {
         path: describe_array(array)
         for path, array in collect_arrays(values).items()

@@ -90,6 +90,8 @@ class ModelConstants(Struct, frozen=True, omit_defaults=True):
     probe_logits: tuple[bytes, ...]  # float32. Empty for a probe that gives no stable result.
     # A checksum of the numbers of each attribute or variable that `numbers` lacks.
     nested: dict[str, str] = {}
+    # Like `numbers`, but different in each process. They are restored, and never compared.
+    varying_numbers: dict[str, bool | int | float] = {}
 
     def find_difference(self, other: "ModelConstants") -> str | None:
         """Return a path or PROBE_KEY that differs beyond rounding, among those that both have."""
