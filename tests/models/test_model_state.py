@@ -27,6 +27,9 @@ elif self.cache is None:
     self.cache = 10 * self.head.weight.sum()
 extra = 10 * self.head.weight.sum() if self.cache is None else self.cache
 """
+TWO_LAYERS = "self.first, self.second = nn.Linear(2, 2), nn.Linear(2, 2)"
+TIE = "self.second.weight = self.first.weight"
+USE_LAYERS = "extra = self.second(self.first(dense)).sum(1)"
 SEQUENCE_TABLES = [
     {"name": name, "num_embeddings": 9, "embedding_dim": 4, "pooling": "none", "max_length": 5}
     for name in ("items", "categories")
@@ -121,6 +124,33 @@ def test_assignment_in_a_branch_that_the_check_misses_ends_training(tmp_path, wr
 def test_harmless_views_and_caches_are_accepted(tmp_path, constructor, forward):
     summary = run_reference(create_model_job(tmp_path, constructor, forward))
     assert summary["committed_step"] == 8
+
+
+@pytest.mark.parametrize("condition", ["True", "self.second.weight is not self.first.weight"])
+def test_tie_in_the_forward_pass_equals_a_tie_in_the_constructor(tmp_path, condition):
+    scores = []
+    for name, statements in (
+        ("constructor", (f"{TWO_LAYERS}\n{TIE}", USE_LAYERS)),
+        ("forward", (TWO_LAYERS, f"if {condition}: {TIE}\n{USE_LAYERS}")),
+    ):
+        job = create_model_job(directory := tmp_path / name, *statements)
+        run_reference(job, directory / "model")
+        scores.append(shardembed.load_model(directory / "model").predict(read_columns(directory)))
+    np.testing.assert_allclose(*scores, rtol=1e-5)
+
+
+@pytest.mark.parametrize(
+    "forward",
+    [
+        f"if self.training: {TIE}\n{USE_LAYERS}",
+        f"if not self.training: {TIE}\n{USE_LAYERS}",
+        f"if -50 < dense.min() < 0: {TIE}\n{USE_LAYERS}",
+        f"{USE_LAYERS}\n{TIE}",
+    ],
+)
+def test_tie_that_not_every_pass_sees_is_refused(tmp_path, forward):
+    with pytest.raises(InvalidJobError, match=r"'second\.weight'|not deterministic|hidden state"):
+        run_reference(create_model_job(tmp_path, TWO_LAYERS, forward))
 
 
 def test_cache_that_the_train_method_clears_follows_the_weights(tmp_path):

@@ -196,6 +196,19 @@ def check_first_draws(
         )
 
 
+def check_late_ties(runner: DenseRunner, synthetic: SyntheticInput, logits: str) -> None:
+    """A loaded model never trains, so its first prediction must tie the same parameters."""
+    loaded = DenseRunner(runner.job)
+    loaded.spec.length_pattern = runner.spec.length_pattern
+    is_equal = hash_array(loaded.run_forward(*synthetic)) == logits
+    hash_training_result(loaded, synthetic)  # Refuses a tie that only training makes.
+    if not is_equal:
+        raise InvalidJobError(
+            "the model reads a parameter before its forward pass ties it to another. Tie them in "
+            "the constructor"
+        )
+
+
 def check_initialization(runner: DenseRunner, repeated: DenseRunner) -> None:
     if repeated.layout != runner.layout or not np.array_equal(
         repeated.get_initial_values(), runner.get_initial_values()
@@ -236,6 +249,8 @@ def check_determinism(runner: DenseRunner, values: NDArray[np.float32]) -> str:
         check_initialization(runner, repeated)
         check_other_history(runner, repeated, synthetic, result_hashes, logits)
         check_first_draws(runner, synthetic, generator_state, seed)
+        if runner.state.has_late_ties:
+            check_late_ties(runner, synthetic, logits)
         functions += [type(layer) for layer in runner.module.modules()]
     sources = read_normalized_sources(functions)
     contents = (runner.layout, initial_hashes, result_hashes, logits, sources)

@@ -145,6 +145,7 @@ class ModuleState:
             for prefix, layer in module.named_modules()
             for name, parameter in layer._parameters.items()
         ]
+        self._has_run = self.has_late_ties = False
         self._copied = [
             (entry, named.tensor)
             for entry, named in zip(self.layout.tensors, self._tensors, strict=True)
@@ -180,6 +181,17 @@ class ModuleState:
         self._view_states = [get_view_state(named.tensor) for named in self._views]
         self.load_copies()
 
+    def record_first_ties(self) -> None:
+        """Call this after each pass. The first, on fixed samples, may tie existing parameters."""
+        if self._has_run:
+            return
+        self._has_run, known_ids = True, {id(named.tensor) for named in self._views}
+        for index, (path, layer, name, parameter) in enumerate(self._parameter_owners):
+            current = layer._parameters[name]
+            if current is not parameter and id(current) in known_ids:
+                self._parameter_owners[index] = (path, layer, name, current)
+                self.has_late_ties = True
+
     def check_parameters(self) -> None:
         """Raise InvalidJobError if the module has written or replaced a view of `values`."""
         for named, state in zip(self._views, self._view_states, strict=True):
@@ -202,6 +214,7 @@ class ModuleState:
             self._aligned_values[:] = self.values
         hashes = self._hash_parameters()
         yield
+        self.record_first_ties()
         self.check_parameters()
         for named, before, after in zip(self._views, hashes, self._hash_parameters(), strict=True):
             if before != after:

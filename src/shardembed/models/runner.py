@@ -271,6 +271,7 @@ class DenseRunner:
             return self._compiled.run_forward(self.state.parameter_arrays, pooled)
         with report_model_errors("the model"), torch.no_grad():
             outputs = self.module(torch.tensor(batch.dense), EmbeddingBatch(pooled))
+        self.state.record_first_ties()
         return extract_logits(outputs, self.spec.label_names, batch.sample_count).detach().numpy()
 
     def _train_module(self, pooled: PooledVectors) -> tuple[float, list[DenseGradient]]:
