@@ -15,10 +15,12 @@ from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.inspection import verify_export
 from shardembed.export.model import load_model
 from shardembed.export.torchrec import flatten_tensors, import_checkpoint
+from shardembed.models.runner import DenseRunner
 from shardembed.reference.trainer import ReferenceTrainer
 from tests.support.etcd import reserve_addresses
 from tests.support.exports import run_command
 from tests.support.jobs import create_job
+from tests.support.stateful_models import create_model_job
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "torchrec"
 ITEM_KEY = "sparse.embedding_bags.item.weight"
@@ -155,6 +157,32 @@ def test_buffer_that_float32_would_change_is_refused(tmp_path, dtype, value, is_
     else:
         assert "dense tensor" not in {kind for kind, _ in import_state(tmp_path, state, job, "")}
         assert load_model(tmp_path / "model").dense_module.scale.item() == pytest.approx(value)
+
+
+@pytest.mark.parametrize(
+    ("mean", "deviation", "is_refused"),
+    [(1234.5678, 100, False), (1.7e9 + 60, 3e7, False), (1.7e9 + 60, 1000, True)],
+)
+def test_float64_statistics_are_rounded_if_the_scores_stay(tmp_path, mean, deviation, is_refused):
+    constructor = "self.register_buffer('mean', torch.zeros(2, dtype=torch.float64))"
+    forward = f"return ((dense - self.mean) / {deviation}).float().sum(1)"
+    job = create_model_job(tmp_path, constructor, forward)
+    state = {"embedding_bags.user.weight": torch.zeros(50, 8)} | DenseRunner(
+        job
+    ).module.state_dict()
+    state["mean"] = torch.full([2], mean, dtype=torch.float64)
+    if is_refused:
+        with pytest.raises(InvalidJobError, match=r"'mean'.*float32"):
+            import_state(tmp_path, state, job, "")
+        return
+    import_state(tmp_path, state, job, "")
+    columns = pq.read_table(tmp_path / "eval").slice(0, 3).to_pydict()
+    values = np.float32(mean + deviation * np.array([-1, 0, 0.5])).tolist()
+    scores = load_model(tmp_path / "model").predict(
+        columns | {"dense_0": values, "dense_1": values}
+    )
+    expected = torch.sigmoid(2 * (torch.tensor(values, dtype=torch.float64) - mean) / deviation)
+    np.testing.assert_allclose(scores.ravel(), expected, atol=1e-5)
 
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is")
