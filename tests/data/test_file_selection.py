@@ -177,6 +177,25 @@ def test_transactional_hive_table_is_refused(tmp_path):
     assert read_items(tmp_path, "u") == [1, 2]
 
 
+@pytest.mark.parametrize(
+    ("other_path", "is_refused"),
+    [
+        ("base_2024002/part-0.parquet", False),
+        ("base_2024002/000000_0", True),
+        ("base_2024002/bucket_00000", True),
+        ("delta_2024002_2024002/part-0.parquet", True),
+    ],
+)
+def test_base_directories_are_a_table_only_with_a_sign_of_hive(tmp_path, other_path, is_refused):
+    paths = ("t/base_2024001/part-0.parquet", f"t/{other_path}")
+    write_files(tmp_path, {path: encode_items([index]) for index, path in enumerate(paths)})
+    if is_refused:
+        with pytest.raises(InvalidInputError, match="transactional Hive table"):
+            read_items(tmp_path, "t")
+    else:
+        assert read_items(tmp_path, "t") == [0, 1]
+
+
 @pytest.mark.parametrize("train", ["mount", "mount/*/*.parquet", "mou*"])
 def test_listing_is_independent_of_the_name_of_its_directory(tmp_path, train):
     stored = list_dataset(create_item_job(tmp_path, "logs"), "train", hashes_content=True)

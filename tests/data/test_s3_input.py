@@ -12,9 +12,11 @@ from shardembed.data.description import get_entry_key
 from shardembed.data.files import InputUnavailableError
 from shardembed.data.listing import find_entries, list_dataset
 from shardembed.data.reader import iterate_batches
+from shardembed.data.s3_session import create_session
 from shardembed.data.sample_loader import SampleLoader
-from shardembed.errors import InvalidInputError
+from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.directory import ExportDirectory
+from shardembed.export.writer import check_writable
 from shardembed.outages import is_outage
 from tests.support.numbered_input import create_item_job, encode_items
 from tests.support.samples import read_split
@@ -184,3 +186,13 @@ def test_unusable_aws_setting_is_ignored(server, tmp_path, monkeypatch, name, va
     monkeypatch.setenv(name, value)
     server.objects["logs/a.parquet"] = encode_items([7])
     assert read_items(tmp_path, "s3://bucket/logs") == [7]
+
+
+@pytest.mark.parametrize("profile", ["missing", ""])
+def test_unknown_profile_does_not_write_with_other_credentials(server, monkeypatch, profile):
+    monkeypatch.setenv("AWS_PROFILE", profile)
+    if profile:
+        with pytest.raises(InvalidJobError, match=r"not writable: .*profile \(missing\)"):
+            check_writable("s3://bucket/model", "output")
+    else:
+        assert create_session().get_credentials().method == "env"

@@ -29,7 +29,7 @@ from shardembed.data.filesystem import (
     get_s3_endpoint,
 )
 from shardembed.data.handles import ByteRange, InputHandle
-from shardembed.data.s3_session import create_session
+from shardembed.data.s3_session import create_reading_session
 from shardembed.data.s3_upload import split_path, translate_client_errors
 from shardembed.system.threads import map_in_threads
 
@@ -56,7 +56,7 @@ TRUNCATION_ERRORS = (
 @functools.cache
 def create_reading_client(region: str, aws_environment: frozenset[tuple[str, str]]) -> Any:
     """Like Arrow's client, it reads public buckets, trusts the system's CAs and uses no proxy."""
-    session = create_session()
+    session = create_reading_session()
     config = botocore.config.Config(
         connect_timeout=S3_CONNECT_TIMEOUT_SECONDS,
         read_timeout=S3_REQUEST_TIMEOUT_SECONDS,

@@ -1,4 +1,4 @@
-"""The settings and credentials of boto3, read as tolerantly as Arrow's client reads them."""
+"""The settings and credentials of boto3. Reads treat them as tolerantly as Arrow's client."""
 
 import logging
 import os
@@ -25,6 +25,11 @@ def remove_empty_variables() -> dict[str, Any]:
 
 
 def create_session() -> boto3.Session:
+    """An unknown profile or an invalid file raises BotoCoreError, so no other identity writes."""
+    return boto3.Session(botocore_session=botocore.session.Session(remove_empty_variables()))
+
+
+def create_reading_session() -> boto3.Session:
     """An unknown profile or an invalid file leaves the other sources of credentials in effect."""
     for overrides in ({}, WITHOUT_CONFIG_FILE, WITHOUT_PROFILES):
         session = botocore.session.Session(remove_empty_variables() | overrides)
@@ -33,5 +38,5 @@ def create_session() -> boto3.Session:
             break
         except (botocore.exceptions.ProfileNotFound, botocore.exceptions.ConfigParseError) as error:
             if not overrides:
-                logging.getLogger("shardembed").warning("%s. S3 is accessed without it.", error)
+                logging.getLogger("shardembed").warning("%s. S3 is read without it.", error)
     return boto3.Session(botocore_session=session)

@@ -22,6 +22,8 @@ LOG_FILE_PATTERNS = {
 DENIAL_PATTERN = re.compile(r"_DENIED|AccessDenied|\b403\b")
 # The log of a transactional Hive table is in the metastore. Its directories are named by write IDs.
 HIVE_DIRECTORY_PATTERN = re.compile(r"(base|(delete_)?delta_\d{7})_\d{7}(_\d{4})?(_v\d+)?")
+# The names of the files that Hive and Impala write.
+HIVE_FILE_PATTERN = re.compile(r"bucket_\d{5}|\d{6}_\d|[0-9a-f]+-[0-9a-f]+_\d+_data\.")
 
 
 class TableDetector:
@@ -38,7 +40,7 @@ class TableDetector:
     def check_files(self, files: Sequence[DirectoryEntry], pattern: str) -> None:
         """Raise InvalidInputError if one of `files`, or its target, is below a table."""
         real_directories = {posixpath.dirname(file.real_path) for file in files}
-        check_hive_directories(real_directories, pattern)
+        check_hive_directories(real_directories, [file.real_path for file in files], pattern)
         directories = real_directories | {posixpath.dirname(file.path) for file in files}
         checked: set[str] = set()
         for directory in sorted(directories):
@@ -71,11 +73,20 @@ class TableDetector:
             raise
 
 
-def check_hive_directories(directories: set[str], pattern: str) -> None:
+def is_hive_file(path: str) -> bool:
+    """A plain directory can have a name such as `base_2024001`, but not the files of Hive."""
+    directory, name = posixpath.split(path)
+    match = HIVE_DIRECTORY_PATTERN.fullmatch(posixpath.basename(directory))
+    return bool(match and (match[1] != "base" or HIVE_FILE_PATTERN.match(name)))
+
+
+def check_hive_directories(directories: set[str], paths: list[str], pattern: str) -> None:
     """A compaction copies rows to a new directory, and deletes the old ones only later."""
+    tables = {path.rsplit("/", 2)[0] for path in paths if is_hive_file(path)}
     versions: dict[str, str] = {}
     for parent, name in map(posixpath.split, sorted(directories)):
-        if HIVE_DIRECTORY_PATTERN.fullmatch(name) and versions.setdefault(parent, name) != name:
+        is_version = parent in tables and HIVE_DIRECTORY_PATTERN.fullmatch(name)
+        if is_version and versions.setdefault(parent, name) != name:
             raise InvalidInputError(
                 f"{pattern} matches both {versions[parent]} and {name} of the transactional Hive "
                 f"table in {parent}. The metastore is not read, so compacted, deleted and "
