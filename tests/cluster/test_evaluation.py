@@ -129,3 +129,12 @@ def test_finished_job_replaces_neither_a_newer_model_nor_a_rollback(harness):
     restore_previous_export(harness.output_directory)
     assert "it was rolled back" in harness.start_train(2).wait_for_exit().stderr
     assert read_published_digest(harness) != digest
+
+
+def test_summary_without_evaluation_data_equals_the_reference(harness):
+    harness.write_job(2, eval_sample_count=0)
+    summary = harness.check_result(harness.start_train(1))
+    expected = run_reference(shardembed.load_job(harness.job_path))
+    keys = {key for key in summary.keys() | expected.keys() if key.startswith("eval_")}
+    assert {key: summary[key] for key in keys} == {key: expected[key] for key in keys}
+    assert summary["eval_sample_count"] == 0 and "eval_metrics" in keys

@@ -153,7 +153,7 @@ class World:
             values = values._replace(job=job)
         warm_start = read_published_index(self.url) if is_warm else None
         provenance = Provenance(f"night {number}", None, start_time=float(number))
-        provenance = add_predecessors(provenance, warm_start, self.url)
+        provenance = add_predecessors(values.job, provenance, warm_start, self.url)
         night = Night(number, values, provenance, ancestors, values.get_digest())
         self.nights[night.digest] = night
         return Actor(self, "job", self.run_job, night)

@@ -2,6 +2,7 @@
 
 import errno
 import shutil
+import threading
 import time
 
 import pytest
@@ -9,7 +10,9 @@ from msgspec.structs import replace
 
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError, QualityGateError, RecoverableError, ShardembedError
+from shardembed.export import lineage
 from shardembed.export.directory import ExportDirectory
+from shardembed.export.index import InvalidExportError
 from shardembed.export.rollback import describe_history, restore_previous_export
 from shardembed.export.verdict import Candidate, judge_candidate
 from shardembed.outages import get_exit_status
@@ -75,6 +78,8 @@ def test_rollback_just_before_the_swap_withholds_the_descendant(nights, fault_ha
 
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_warm_start_must_be_readable_or_absent_at_the_end(nights, is_deleted):
+    nights.run_night()  # A rollback needs an earlier export.
+
     def damage_warm_start(trainer):
         if trainer.progress.step == 3:
             (nights.output_directory / "model.json").unlink()
@@ -108,18 +113,45 @@ def train_through_outage_of_the_warm_start(nights, monkeypatch, output):
 
 
 def test_outage_of_the_warm_start_delays_the_publication(nights, monkeypatch):
+    nights.run_night()  # A rollback needs an earlier export.
     output = nights.directory / "other"
     with pytest.raises(ShardembedError, match=r"cannot read .*/model/model\.json") as raised:
         train_through_outage_of_the_warm_start(nights, monkeypatch, output)
     assert get_exit_status(raised.value) == 75 and not (output / "model.json").exists()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ShardembedError, reason="only the warm start's location records a rollback"
-)
 def test_publication_does_not_need_the_storage_of_the_warm_start(nights, monkeypatch):
     train_through_outage_of_the_warm_start(nights, monkeypatch, nights.directory / "other")
     assert (nights.directory / "other/model.json").exists()
+
+
+def test_publication_does_not_await_a_silent_storage_of_an_oldest_warm_start(nights, monkeypatch):
+    read_file, release = ExportDirectory.read_file, threading.Event()
+
+    def block_at_warm_start(directory, name):
+        if directory.url == str(nights.output_directory):
+            release.wait()
+        return read_file(directory, name)
+
+    def begin_outage(trainer):
+        monkeypatch.setattr(ExportDirectory, "read_file", block_at_warm_start)
+
+    monkeypatch.setattr(lineage, "OPTIONAL_READ_TIMEOUT_SECONDS", 0.01)
+    try:
+        run_reference(load_job(nights.write_job()), nights.directory / "other", begin_outage)
+    finally:
+        release.set()
+    assert (nights.directory / "other/model.json").exists()
+
+
+def test_no_rollback_withdraws_the_oldest_export(nights):
+    digest = nights.read_published_digest()
+    with pytest.raises(InvalidExportError, match="no previous export"):
+        restore_previous_export(nights.output_directory)
+    for target in (None, nights.run_night()["model_digest"], digest):
+        restore_previous_export(nights.output_directory, target)
+        states = {each["model_digest"]: each for each in describe_history(nights.output_directory)}
+        assert states[digest]["state"] != "withdrawn"
 
 
 def test_eviction_of_the_warm_start_during_its_load_is_resumable(nights, monkeypatch):

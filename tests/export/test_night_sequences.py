@@ -1,12 +1,15 @@
 """Sliding windows, and nights without a warm start, in one output."""
 
+import itertools
 import json
+import shutil
 
 import pyarrow.parquet as pq
 import pytest
 
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
+from shardembed.export import provenance
 from shardembed.reference.trainer import run_reference
 from tests.support.nights import Nights
 
@@ -78,11 +81,6 @@ def test_slow_export_does_not_replace_a_night_that_started_later(nights, fault_h
     assert digests == [nights.read_published_digest()]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=InvalidJobError,
-    reason="The job cannot be told from a retry with a late file",
-)
 def test_sliding_window_with_an_unchanged_pattern_passes_a_missing_day(nights):
     for night_index in range(5):
         nights.write_job(sample_count=256)
@@ -90,3 +88,46 @@ def test_sliding_window_with_an_unchanged_pattern_passes_a_missing_day(nights):
             (nights.directory / f"night-{deleted_index}-train.parquet").unlink(missing_ok=True)
         if night_index >= 2:
             run_window(nights, night_index if night_index > 2 else 0, "*")
+
+
+def run_constant_pattern(nights, windows):
+    """Each night trains on a directory that has the files of the days in its window."""
+    for _ in range(7):
+        nights.write_job(sample_count=256)
+    directory, digests = nights.directory / "window", set()
+    for night_index, window in enumerate(windows):
+        shutil.rmtree(directory, ignore_errors=True)
+        directory.mkdir()
+        for day in window:
+            shutil.copy(nights.directory / f"night-{day}-train.parquet", directory)
+        summary = nights.run_job(
+            nights.directory / f"night-{night_index}.toml", "data.train=window"
+        )
+        assert summary["committed_samples"] == 256 * len(window)
+        assert summary["model_digest"] == nights.read_published_digest() not in digests
+        digests.add(summary["model_digest"])
+
+
+@pytest.mark.parametrize(
+    "windows",
+    [
+        pytest.param([(0,), (0, 1), (0, 1, 2), (0, 1, 2, 3)], id="growing"),
+        pytest.param([(0,), (0, 1), (0, 1, 2), (1, 2, 3), (2, 3, 4)], id="filling"),
+        pytest.param([(0, 2, 3), (2, 3), (2, 3, 5), (3, 5, 6)], id="two missing days"),
+    ],
+)
+def test_chain_that_repeats_its_files_may_keep_its_pattern(nights, windows):
+    run_constant_pattern(nights, windows)
+
+
+def test_growing_directory_continues_an_export_without_file_hashes(nights, monkeypatch):
+    hash_files, call_indexes = provenance.hash_files, itertools.count()
+    monkeypatch.setattr(
+        provenance, "hash_files", lambda listing: hash_files(listing) * (next(call_indexes) > 1)
+    )
+    run_constant_pattern(nights, [range(count) for count in range(1, 6)])
+
+
+def test_late_file_under_a_constant_pattern_is_refused_if_no_night_repeats_files(nights):
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        run_constant_pattern(nights, [(0,), (1,), (2,), (2, 3)])

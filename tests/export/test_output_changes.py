@@ -63,6 +63,7 @@ def publish_values(output, values, stop_reason="completed", **options):
     ("case", "is_kept"),
     [
         ("other job", True),
+        ("file with a future time", True),
         ("other machine", True),
         ("later generation", True),
         ("earlier generation", False),
@@ -85,6 +86,9 @@ def test_only_abandoned_attempts_are_deleted(job, output, case, is_kept):
         paths = list(output.iterdir())
         for path in paths * (case == "idle"):
             os.utime(path, (time.time() - 2 * ATTEMPT_TIMEOUT_SECONDS,) * 2)
+        if case == "file with a future time":
+            (output / "notes.txt").touch()
+            os.utime(output / "notes.txt", (time.time() + 2 * ATTEMPT_TIMEOUT_SECONDS,) * 2)
         with register_attempt(str(output), "second", create_owner("job", 2)):
             write_sharded_export(output, job)
         assert {path.exists() for path in paths} == {is_kept}

@@ -111,9 +111,6 @@ def test_deleted_index_keeps_the_order_around_evicted_withdrawn_exports(tmp_path
         assert restore_previous_export(output)["model_digest"] == digests[kept_index]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The backup lists the model's markers as revoked"
-)
 def test_restored_index_keeps_the_second_withdrawal_of_a_model(tmp_path):
     job, output = create_job(tmp_path), tmp_path / "model"
     digests = [write_sharded_export(output, job, seed).get_digest() for seed in range(2)]
@@ -124,3 +121,6 @@ def test_restored_index_keeps_the_second_withdrawal_of_a_model(tmp_path):
     restore_previous_export(output, digests[0])
     (output / "model.json").write_bytes(backup)
     assert restore_previous_export(output)["model_digest"] == digests[0]
+    assert restore_previous_export(output, digests[1])["model_digest"] == digests[1]
+    write_sharded_export(output, job, 3)
+    assert restore_previous_export(output)["model_digest"] == digests[1]

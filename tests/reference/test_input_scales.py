@@ -232,3 +232,28 @@ def test_long_mean_bags_have_the_same_bits_under_every_plan(tmp_path):
         for host_count in (1, 2, 3, 3):
             plan = draw_plan(rng, cluster.layouts, host_count)
             assert cluster.train(plan) == expected, plan
+
+
+def test_loss_sums_above_the_exact_range_have_the_same_bits_under_every_plan(tmp_path):
+    rng, sample_count = np.random.default_rng(0), 2048
+    columns = {
+        "item": rng.integers(ROW_COUNT, size=sample_count),
+        "label": rng.integers(2, size=sample_count),
+        # Each micro-batch has its own scale, so a float64 sum of their losses is rounded.
+        "weight": np.repeat(10.0 ** rng.uniform(-2, 12, sample_count // 16), 16),
+    }
+    job = create_job(
+        tmp_path,
+        tables=[{"name": "item", "num_embeddings": ROW_COUNT, "embedding_dim": 4}],
+        train_data=[columns],
+        eval_sample_count=0,
+        dense_feature_count=0,
+        data={"sample_weight": "weight", "shuffle": False},
+        training={"batch_size": 256, "micro_batch_size": 16},
+    )
+    with ThreadCluster(job, [1, 2, 1]) as cluster:
+        expected = train_reference(job)
+        assert expected[1].train_loss * 256 > 2**33
+        for host_count in (1, 2, 3):
+            plan = draw_plan(rng, cluster.layouts, host_count)
+            assert cluster.train(plan) == expected, plan

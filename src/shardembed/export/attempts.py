@@ -67,8 +67,13 @@ def create_owner(job_key: str | None = None, generation_number: int = 0) -> Atte
     return AttemptOwner(job_key, generation_number, get_process_namespace(), os.getpid())
 
 
-def find_live_ids(write_times: dict[str, float], own: AttemptOwner | None) -> set[str | None]:
-    """`write_times` has the modification time of each file, and the latest counts as now."""
+def find_live_ids(
+    write_times: dict[str, float], own_id: str, own: AttemptOwner | None
+) -> set[str | None]:
+    """`write_times` has the modification time of each file.
+
+    The last write of the caller's attempt `own_id` counts as now. A copied file may have any time.
+    """
     latest_times = defaultdict[str | None, float](float)
     for name, write_time in write_times.items():
         latest_times[get_export_id(name)] = max(latest_times[get_export_id(name)], write_time)
@@ -76,7 +81,7 @@ def find_live_ids(write_times: dict[str, float], own: AttemptOwner | None) -> se
     for match in filter(None, map(OWNER_PATTERN.fullmatch, write_times)):
         export_id = get_export_id(match[0])
         owner = AttemptOwner(match[1], int(match[2]), match[3], int(match[4]))
-        is_idle = max(latest_times.values()) - latest_times[export_id] > ATTEMPT_TIMEOUT_SECONDS
+        is_idle = latest_times[own_id] - latest_times[export_id] > ATTEMPT_TIMEOUT_SECONDS
         if not (is_idle or owner.has_exited() or (own and own.supersedes(owner))):
             live_ids.add(export_id)
     return live_ids
@@ -99,13 +104,16 @@ def select_unused_files(state: OutputState, names: list[str]) -> list[str]:
 
 def delete_unused_exports(
     directory: ExportDirectory,
+    own_id: str,
     own: AttemptOwner | None = None,
-    ended_id: str | None = None,
     on_progress: Callable[[], None] = lambda: None,
 ) -> None:
-    """Delete evicted exports and abandoned attempts. The caller has ended attempt `ended_id`."""
+    """Delete evicted exports and abandoned attempts.
+
+    The caller has just written a file of its attempt `own_id`. Without `own`, it has ended it.
+    """
     write_times = directory.list_write_times()
-    used_ids = find_live_ids(write_times, own) - {ended_id} | {None}
+    used_ids = find_live_ids(write_times, own_id, own) - {None if own else own_id} | {None}
     # Only files of this listing are deleted. So whoever deletes a tombstone has deleted all
     # the files that the tombstone's writer is about to delete.
     names = [name for name in write_times if get_export_id(name) not in used_ids]

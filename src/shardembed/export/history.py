@@ -101,10 +101,29 @@ def select_marker_files(file_names: Collection[str]) -> set[str]:
     return {name for name in file_names if MARKER_PATTERN.fullmatch(name)}
 
 
+def get_withdrawal_name(marker_name: str, change_id: str) -> str:
+    """Return the marker of one withdrawal. An index from before that change cannot revoke it."""
+    return marker_name.replace(".", f".{change_id}.", 1)
+
+
+def get_model_marker_name(marker_name: str) -> str:
+    """Undo `get_withdrawal_name`."""
+    return f"{marker_name.partition('.')[0]}.rolled-back"
+
+
+def add_model_markers(marker_names: set[str]) -> set[str]:
+    return marker_names.union(map(get_model_marker_name, marker_names))
+
+
+def remove_revoked_withdrawals(marker_names: Collection[str]) -> set[str]:
+    return {name for name in marker_names if get_model_marker_name(name) in marker_names}
+
+
 def add_marker_files(publication: Publication, file_names: Collection[str]) -> Publication:
     """A `model.json` that was restored from a backup lacks the rollbacks since that backup."""
     names = select_marker_files(file_names).difference(publication.revoked_marker_names)
-    return replace(publication, marker_names=tuple(sorted(names.union(publication.marker_names))))
+    names = add_model_markers(names).union(publication.marker_names)
+    return replace(publication, marker_names=tuple(sorted(names)))
 
 
 def read_index_copies(
@@ -138,7 +157,7 @@ def rebuild_publication(
     )
     copy_names = {index.export_id: name for name, index in copies.items()}
     indexes = {index.export_id: index for index in copies.values() if index.export_id in stored_ids}
-    marker_names = select_marker_files(file_names)
+    marker_names = add_model_markers(select_marker_files(file_names))
     withdrawn_ids = set()
     for index in indexes.values():
         weights_marker, definition_marker = identify_export(index).get_marker_names()
@@ -151,6 +170,7 @@ def rebuild_publication(
     if published:
         # After an interrupted rollback, or two of release 0.3.0, the published model has a marker.
         marker_names -= set(identify_export(published).get_marker_names())
+        marker_names = remove_revoked_withdrawals(marker_names)
         withdrawn_ids.discard(published.export_id)
         indexes[published.export_id] = published
 

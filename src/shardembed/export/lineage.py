@@ -28,7 +28,10 @@ from shardembed.export.model_identity import (
 from shardembed.export.provenance import Ancestor, Provenance
 from shardembed.models.layout import DenseLayout
 from shardembed.outages import is_outage
+from shardembed.system.threads import start_thread
 from shardembed.telemetry.summary import Summary
+
+OPTIONAL_READ_TIMEOUT_SECONDS = 3
 
 
 class EarlierResult(NamedTuple):
@@ -64,8 +67,38 @@ def contains_model(ancestors: tuple[Ancestor, ...], identity: ModelIdentity) -> 
     return any(identify_ancestor(ancestor).matches(identity) for ancestor in ancestors)
 
 
+def get_training_patterns(job: Job, warm_start: ExportIndex) -> tuple[set[str], set[str]]:
+    """Return `data.train` of the job, and of its warm start's job."""
+    patterns = get_patterns(redact_exported_job(job), "train")
+    return set(patterns), set(get_patterns(warm_start.job, "train"))
+
+
+def is_oldest_export(url: str, export_id: str) -> bool:
+    """A rollback withdraws only the exports after the one that it publishes."""
+    with contextlib.suppress(OSError, ShardembedError):
+        exports = read_output_state(ExportDirectory(url)).publication.exports
+        return bool(exports) and exports[-1].export_id == export_id
+    return False
+
+
+def record_warm_start(job: Job, provenance: Provenance, warm_start: ExportIndex) -> Provenance:
+    patterns, stored_patterns = get_training_patterns(job, warm_start)
+    stored = warm_start.provenance
+    # Before release 0.4.1, exports did not list their training files.
+    has_overlap = bool(patterns & stored_patterns)
+    if stored and stored.file_hashes:
+        has_overlap = provenance.overlaps_files(stored)
+    is_oldest = job.warm_start and is_oldest_export(job.warm_start.path, warm_start.export_id)
+    return msgspec.structs.replace(
+        provenance.add_ancestors(list_lineage(warm_start)),
+        is_sliding_window=has_overlap,
+        has_constant_patterns=patterns == stored_patterns,
+        has_oldest_warm_start=bool(is_oldest),
+    )
+
+
 def add_predecessors(
-    provenance: Provenance, warm_start: ExportIndex | None, output_url: str | None
+    job: Job, provenance: Provenance, warm_start: ExportIndex | None, output_url: str | None
 ) -> Provenance:
     """Record the ancestors of a new job, and order it after the jobs whose models it can see."""
     predecessors = [warm_start]
@@ -75,9 +108,7 @@ def add_predecessors(
     for index in predecessors:
         if index and index.provenance:
             provenance = provenance.order_after(index.provenance)
-    if warm_start and warm_start.provenance and provenance.overlaps_files(warm_start.provenance):
-        provenance = msgspec.structs.replace(provenance, is_sliding_window=True)
-    return provenance.add_ancestors(list_lineage(warm_start) if warm_start else ())
+    return record_warm_start(job, provenance, warm_start) if warm_start else provenance
 
 
 def check_warm_start_unchanged(job: Job, index: ExportIndex | None) -> None:
@@ -115,14 +146,13 @@ def has_replaced_own_warm_start(job: Job, warm_start: ExportIndex) -> bool:
 
 
 def has_moved_window(job: Job, warm_start: ExportIndex) -> bool:
-    """Return whether `data.train` is the next position of a sliding window, and not a retry.
+    """Return whether `data.train` is the next position of a window, and not a retry.
 
-    The files cannot show it if the period that has left the window had no samples.
+    The files cannot show it if the window grows, or if the period that has left it had no samples.
     """
-    jobs = (redact_exported_job(job), warm_start.job)
-    patterns, stored_patterns = (set(get_patterns(each, "train")) for each in jobs)
-    if warm_start.provenance and warm_start.provenance.is_sliding_window:
-        return patterns != stored_patterns
+    patterns, stored_patterns = get_training_patterns(job, warm_start)
+    if (stored := warm_start.provenance) and stored.is_sliding_window:
+        return stored.has_constant_patterns or patterns != stored_patterns
     return set() < patterns & stored_patterns < stored_patterns
 
 
@@ -305,6 +335,18 @@ def describe_lineage_conflict(
     reason, url = describe_withdrawn_ancestor(output_url, state, provenance), job.warm_start.path
     if reason or url == output_url:
         return reason
+    return describe_withdrawn_warm_start(url, provenance)
+
+
+def describe_withdrawn_warm_start(url: str, provenance: Provenance) -> str | None:
+    """Look for a rollback at `url`, the location of the warm start."""
+    if provenance.has_oldest_warm_start:
+        # Only a later copy of it can be withdrawn, so the job does not depend on this location.
+        future = start_thread("warm start", lambda: read_output_state(ExportDirectory(url)))
+        with contextlib.suppress(OSError, ShardembedError):  # Includes TimeoutError.
+            state = future.result(OPTIONAL_READ_TIMEOUT_SECONDS)
+            return describe_withdrawn_ancestor(url, state, provenance)
+        return None
     try:
         return describe_withdrawn_ancestor(url, read_output_state(ExportDirectory(url)), provenance)
     except InvalidExportError as error:

@@ -39,8 +39,11 @@ class Provenance(Struct, frozen=True):
     settings_hash: str | None = None
     file_hashes: bytes = b""
     loss_values: bytes = b""  # See `LossProbe`. Empty before release 0.4.1.
-    # Whether the job has both training files of its warm start's job and new ones.
+    # Whether the job has training files of its warm start's job, and whether it has its patterns.
     is_sliding_window: bool = False
+    has_constant_patterns: bool = False
+    # Whether the warm start was the oldest export of its location, which no rollback withdraws.
+    has_oldest_warm_start: bool = False
 
     def get_order(self) -> tuple[float, float]:
         """Return a key that sorts jobs by their start. Clocks decide only if the jobs overlap."""
@@ -61,9 +64,8 @@ class Provenance(Struct, frozen=True):
         return self.settings_hash == other.settings_hash and Counter() < other_files <= files
 
     def overlaps_files(self, other: "Provenance") -> bool:
-        """Return whether `other` has some, but not all, of the training files of this job."""
-        files = self.count_files()
-        return Counter() < files & other.count_files() < files
+        """Return whether this job and `other` share a training file."""
+        return bool(self.count_files() & other.count_files())
 
     def count_files(self) -> Counter[bytes]:
         offsets = range(0, len(self.file_hashes), FILE_HASH_BYTES)
@@ -72,6 +74,18 @@ class Provenance(Struct, frozen=True):
     def set_finish_time(self, finish_time: float) -> "Provenance":
         """An earlier run's time stays, because a rerun may commit the last step again."""
         return msgspec.structs.replace(self, finish_time=self.finish_time or finish_time)
+
+    def copy_predecessors(self, stored: "Provenance") -> "Provenance":
+        """Take over what the job's first generation has recorded in `stored`."""
+        return msgspec.structs.replace(
+            self,
+            start_time=stored.start_time,
+            ancestors=stored.ancestors,
+            min_order_time=stored.min_order_time,
+            is_sliding_window=stored.is_sliding_window,
+            has_constant_patterns=stored.has_constant_patterns,
+            has_oldest_warm_start=stored.has_oldest_warm_start,
+        )
 
     def add_ancestors(self, ancestors: tuple[Ancestor, ...]) -> "Provenance":
         return msgspec.structs.replace(self, ancestors=ancestors[:MAX_ANCESTOR_COUNT])

@@ -26,7 +26,9 @@ from shardembed.export.history import (
     OutputState,
     describe_result,
     describe_stored_export,
+    get_withdrawal_name,
     read_output_state,
+    remove_revoked_withdrawals,
     select_marker_files,
 )
 from shardembed.export.index import (
@@ -84,10 +86,14 @@ def swap_index(
     """
     change_ids = state.publication.change_ids
     known_names = {*state.publication.marker_names, *state.publication.revoked_marker_names}
+    marker_names = remove_revoked_withdrawals(set(publication.marker_names))
+    new_names = marker_names.difference(state.publication.marker_names)
+    marker_names.update(get_withdrawal_name(name, change_id) for name in new_names)
     publication = replace(
         publication,
+        marker_names=tuple(sorted(marker_names)),
         change_ids=(change_id, *change_ids)[:MAX_CHANGE_ID_COUNT],
-        revoked_marker_names=tuple(sorted(known_names.difference(publication.marker_names))),
+        revoked_marker_names=tuple(sorted(known_names - marker_names)),
     )
     content = replace_publication(content, publication)
     suffix = f"{change_ids[0]}-{secrets.token_hex(8)}-{PENDING_INDEX_SUFFIX}"
@@ -139,7 +145,7 @@ def write_marker_files(directory: ExportDirectory) -> None:
     marker_names = set(state.publication.marker_names)
     for name in marker_names - file_names:
         directory.create_empty_file(name)
-    for name in file_names.intersection(state.publication.revoked_marker_names):
+    for name in file_names.intersection(state.publication.revoked_marker_names) - marker_names:
         directory.delete(name)
 
 

@@ -115,13 +115,13 @@ def register_attempt(
     # A coordinator must not wait for the output after a fault. Its next generation supersedes it.
     cleanup_errors = () if owner else (BaseException,)
     owner = owner or create_owner()
-    name = owner.get_file_name(compute_export_id(attempt_id))
+    name = owner.get_file_name(export_id := compute_export_id(attempt_id))
     directory = ExportDirectory(output_url)
     with delete_on_error(directory, [name], cleanup_errors):
         with translate_write_errors(output_url):
             directory.create()
             directory.write_file(name, b"")
-            delete_unused_exports(directory, owner, on_progress=on_progress)
+            delete_unused_exports(directory, export_id, owner, on_progress)
         yield
     with contextlib.suppress(OSError):  # The file only delays the deletion of its export.
         directory.delete(name)
@@ -244,7 +244,7 @@ def publish_export(
         )
         publish_index(directory, index, precondition)
         write_marker_files(directory)
-        delete_unused_exports(directory, ended_id=export_id, on_progress=on_progress)
+        delete_unused_exports(directory, export_id, on_progress=on_progress)
 
 
 def write_export(

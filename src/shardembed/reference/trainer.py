@@ -419,7 +419,7 @@ def run_reference(
         if index and (earlier := find_earlier_result(*model, index, output)):
             logger.warning(earlier.message)
             return add_wall_seconds(earlier.summary, launch_time)
-        provenance = add_predecessors(provenance, index, output)
+        provenance = add_predecessors(job, provenance, index, output)
         if index and eval_listing.sample_count:
             limited_job = limit_row_counts(job, get_row_counts(index))
             baseline = build_baseline(
@@ -463,7 +463,8 @@ def run_reference(
         empty_file_count=len(list_empty_files(train_listing, eval_listing)) or msgspec.UNSET,
     )
     summary = summary.add_skipped_rows(skipped)
-    summary = summary.add_evaluation(evaluation, baseline.served_result if baseline else None)
+    reported = evaluation if eval_listing.sample_count else None  # As `train` reports it.
+    summary = summary.add_evaluation(reported, baseline.served_result if baseline else None)
     if progress.step:
         median, tail = np.percentile(np.diff(step_times), [50, 99]).tolist()
         summary = replace(

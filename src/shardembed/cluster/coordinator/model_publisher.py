@@ -105,7 +105,7 @@ class ModelPublisher:
             model = (host.job, prepared.dense_layout, prepared.step_count, self.provenance)
             if result := find_earlier_result(*model, index, output):
                 return result
-        self.provenance = add_predecessors(self.provenance, self._warm_start, output)
+        self.provenance = add_predecessors(host.job, self.provenance, self._warm_start, output)
         check_held_out(host.job, prepared.listing, prepared.eval_listing)
         check_deadline(host.job.training, host.deadline_time)
         return None
@@ -124,11 +124,7 @@ class ModelPublisher:
         )
         is_finished = is_expired or head.step == host.get_prepared_job().step_count
         self.provenance = replace(
-            self.provenance,
-            start_time=stored.start_time,
-            ancestors=stored.ancestors,
-            min_order_time=stored.min_order_time,
-            is_sliding_window=stored.is_sliding_window,
+            self.provenance.copy_predecessors(stored),
             # A rerun may commit the same step again, with a later `head.time`.
             finish_time=(stored.finish_time or head.time) if is_finished else None,
         )
