@@ -17,6 +17,7 @@ from shardembed.cluster.coordinator.locations import exclude_other_locations
 from shardembed.cluster.coordinator.observation import AgentView, select_ready
 from shardembed.config.loader import load_job
 from shardembed.errors import InvalidJobError
+from shardembed.export.index import InvalidExportError
 from shardembed.launcher import job_ids
 from shardembed.launcher.local_cluster import read_job_id
 from shardembed.reference.trainer import run_reference
@@ -168,8 +169,16 @@ def test_job_is_resumed_only_while_its_warm_start_or_result_is_at_the_path(harne
         return job_id == read_job_id(harness.state_directory)
 
     assert is_resumed()
+    index_path = harness.directory / "base/model.json"
+    content = index_path.read_bytes()
+    index_path.write_bytes(content[:100])
+    assert is_resumed()
+    index_path.write_bytes(content)
     run_reference(load_job(harness.job_path, ["seed=3"]), base)
     assert not is_resumed()
+    index_path.write_bytes(content[:100])
+    with pytest.raises(InvalidExportError, match="not a valid export index"):
+        is_resumed()
     shutil.rmtree(base)
     assert is_resumed()
     shutil.copytree(harness.output_directory, base)

@@ -80,6 +80,21 @@ def test_slow_deletion_of_an_evicted_export_is_no_stall(harness, nights):
     assert not list(harness.output_directory.glob(f"export-{export_id}-*"))
 
 
+def test_rerun_with_corrected_raw_outputs_is_published_after_a_rollback(harness, nights):
+    nights.sections |= {
+        "model": {"loss": "nightly_model:compute_masked_loss"},
+        "data": {"label": ["label", "purchase"]},
+    }
+    nights.run_night(sample_count=256)
+    harness.job_path = nights.write_job(sample_count=256, warm_start=None)
+    harness.start_train(1, '--set=model.raw_outputs=["purchase"]').wait_for_exit()
+    digest = ExportDirectory(harness.output_directory).read_index().model_digest
+    restore_previous_export(harness.output_directory)
+    harness.start_train(1, "--set=model.raw_outputs=[]").wait_for_exit()
+    index = ExportDirectory(harness.output_directory).read_index()
+    assert (index.model_digest, index.dense_layout.raw_labels) == (digest, ())
+
+
 def test_finished_agent_exports_again_with_corrected_raw_outputs(harness, nights, etcd):
     nights.sections |= {
         "model": {"loss": "nightly_model:compute_masked_loss"},

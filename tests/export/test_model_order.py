@@ -298,3 +298,29 @@ def test_short_job_replaces_only_the_model_that_it_began_as(nights, path, exit_s
     index = read_index(nights.directory / "short")
     candidate = build_candidate(index, None, 100_000, stop_reason="deadline", committed_step=47)
     assert judge_candidate(candidate, str(nights.output_directory)).exit_status == exit_status
+
+
+@pytest.mark.parametrize("warm_start", [None, {"path": "model"}])
+def test_corrected_raw_outputs_are_published_after_a_rollback(tmp_path, warm_start, caplog):
+    nights = Nights(
+        tmp_path,
+        model={"loss": "nightly_model:compute_masked_loss"},
+        data={"label": ["label", "purchase"]},
+        export={"max_log_loss_increase": "off"},
+    )
+    first_digest = nights.run_night(sample_count=256)["model_digest"]
+    path = nights.write_job(sample_count=256, warm_start=warm_start)
+    wrong, corrected = 'model.raw_outputs=["purchase"]', "model.raw_outputs=[]"
+    digest = nights.run_job(path, wrong)["model_digest"]
+    restore_previous_export(nights.output_directory)
+    nights.run_job(path, wrong)
+    assert nights.read_published_digest() == first_digest and "was rolled back" in caplog.text
+    nights.run_job(path, corrected)
+    if warm_start is None:
+        nights.run_job(path, wrong)
+    index = read_index(nights.output_directory)
+    assert (index.model_digest, index.dense_layout.raw_labels) == (digest, ())
+    restore_previous_export(nights.output_directory)
+    for setting in (wrong, corrected):
+        nights.run_job(path, setting)
+        assert nights.read_published_digest() == first_digest

@@ -72,7 +72,8 @@ def get_identity(export: StoredExport) -> ModelIdentity:
 
 def describe_stored_export(index: ExportIndex, index_name: str | None) -> StoredExport:
     identity = identify_export(index)
-    return StoredExport(index.export_id, identity.digest, str(identity.definition_hash), index_name)
+    model = (identity.digest, str(identity.definition_hash))
+    return StoredExport(index.export_id, *model, index_name, index.dense_layout.raw_labels)
 
 
 def describe_result(index: ExportIndex) -> PublishedResult:
@@ -132,6 +133,13 @@ def read_index_copies(
     suffixes = (PREVIOUS_SUFFIX, WITHDRAWN_SUFFIX)
     names = sorted(name for name in file_names if name.endswith(suffixes) and get_export_id(name))
     return {name: found[1] for name in names if (found := directory.find_index(name))}
+
+
+def list_unreplaced_ids(directory: ExportDirectory) -> set[str | None]:
+    """Return the exports that no publication or rollback has replaced, without `model.json`."""
+    file_names = directory.list_files()
+    copies = read_index_copies(directory, file_names)
+    return find_exports_with_files(file_names) - {index.export_id for index in copies.values()}
 
 
 def count_predecessors(export_id: str, copies: dict[str, ExportIndex]) -> int:

@@ -87,6 +87,7 @@ class StoredExport(Struct, frozen=True):
     definition_hash: str
     # The file with a copy of its index. None until the export is first replaced.
     index_name: Annotated[str, Meta(pattern=r"^[\w.-]+\Z")] | None
+    raw_labels: tuple[str, ...] | None = None
 
 
 class PublishedResult(Struct, frozen=True, array_like=True):

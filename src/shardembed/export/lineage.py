@@ -272,6 +272,19 @@ def is_result_replaced(
     return is_later_job and get_creation_time(published) > (provenance.finish_time or math.inf)
 
 
+def corrects_raw_outputs(identity: ModelIdentity, layout: DenseLayout, state: OutputState) -> bool:
+    """Return whether the output has these weights only as withdrawn exports with other outputs."""
+    exports = [item for item in state.list_exports() if item[0].model_digest == identity.digest]
+    return (
+        bool(exports)
+        and identity.get_marker_names()[1] not in state.publication.marker_names
+        and all(
+            export_state == "withdrawn" and export.raw_labels not in (None, layout.raw_labels)
+            for export, export_state in exports
+        )
+    )
+
+
 def describe_outdated_result(
     job: Job,
     dense_layout: DenseLayout,
@@ -292,7 +305,10 @@ def describe_outdated_result(
         get_job_marker_name(digest, provenance),
         *map(get_marker_name, digests),
     )
-    if state.is_withdrawn(identity) or set(marker_names) & set(publication.marker_names):
+    # The weights' earlier publication and rollback were those of another model.
+    is_correction = corrects_raw_outputs(identity, dense_layout, state)
+    is_marked = state.is_withdrawn(identity) or set(marker_names) & set(publication.marker_names)
+    if is_marked and not is_correction:
         return format_refusal(url, is_withdrawn=True)
     if state.published is None:
         return None
@@ -302,7 +318,8 @@ def describe_outdated_result(
         and digest != state.published.model_digest
         and any(each.model_digest == digest for each in publication.results)
     )
-    if is_result_replaced(state.published, provenance, identity, bool(digests), has_known_digest):
+    history = (False, False) if is_correction else (bool(digests), has_known_digest)
+    if is_result_replaced(state.published, provenance, identity, *history):
         return format_refusal(url, is_withdrawn=False)
     return None
 

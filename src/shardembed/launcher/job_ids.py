@@ -38,6 +38,9 @@ from shardembed.config.job import Job
 from shardembed.data.listing import check_same_listing, list_dataset
 from shardembed.data.schedule import StepSchedule
 from shardembed.errors import InvalidInputError, InvalidJobError
+from shardembed.export.directory import ExportDirectory
+from shardembed.export.history import list_unreplaced_ids
+from shardembed.export.index import InvalidExportError
 from shardembed.export.lineage import read_published_index
 from shardembed.outages import is_outage
 from shardembed.system.arena import Arena
@@ -99,9 +102,22 @@ def count_steps(job: Job, manifest: Manifest) -> int:
 
 def has_same_warm_start(job: Job, commit: StoredCommit) -> bool:
     """Return False if `warm_start.path` now has neither the loaded export nor the job's result."""
-    if job.warm_start is None or (index := read_published_index(job.warm_start.path)) is None:
+    if job.warm_start is None:
         return True
     cluster_state = decode_cluster_state(commit.manifest)
+    try:
+        index = read_published_index(job.warm_start.path)
+    except InvalidExportError as error:
+        if isinstance(error.__cause__, OSError):
+            raise
+        # The index is damaged, but the other files may show that the loaded export is the latest.
+        with contextlib.suppress(OSError):
+            directory = ExportDirectory(job.warm_start.path)
+            if list_unreplaced_ids(directory) == {cluster_state.warm_start_id}:
+                return True
+        raise
+    if index is None:
+        return True
     if cluster_state.warm_start_id is None:  # Early releases did not record it.
         return commit.head.step < count_steps(commit.manifest.job, commit.manifest)
     own, published = cluster_state.provenance, index.provenance
