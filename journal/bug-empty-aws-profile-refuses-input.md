@@ -7,10 +7,11 @@ profile, an empty `AWS_MAX_ATTEMPTS` or a repeated key in the config file. 0.4.0
 
 **Cause.** Input is now read with boto3, which is stricter than Arrow's client.
 
-**Fix.** `data/s3_session.py` creates every session. Empty variables are unset, and an unknown profile or
-invalid file is logged and left out.
+**Fix.** `data/s3_session.py` creates every session. Empty variables are unset. For reads, an unknown profile or
+invalid file is logged and left out, as Arrow's client leaves it out.
 
-**Test.** `test_unusable_aws_setting_is_ignored` in `tests/data/test_s3_input.py`.
+**Test.** `test_unusable_aws_setting_is_ignored` and `test_unknown_profile_does_not_write_with_other_credentials` in
+`tests/data/test_s3_input.py`.
 
-**Notes.** Writes follow the same rule, so with a mistyped profile they use the remaining credentials, as
-Arrow's reads always did.
+**Notes.** The first fix applied this to writes too, so a mistyped profile wrote under another identity. 0.4.0 refused
+those writes, and they are refused again.

@@ -7,8 +7,8 @@
 **Cause.** One hash covered all files, so any difference made a new job.
 
 **Fix.** The provenance has a hash of the settings and 8 bytes per file. A job with the settings and all files
-of its warm start's job is refused. That also refuses a growing directory that is trained on in full each
-night from its own result; [sliding windows](bug-sliding-window-refused-after-missing-day.md) pass.
+of its warm start's job is refused. Chains that repeat their files by design, such as
+[sliding windows and growing directories](bug-sliding-window-refused-after-missing-day.md), pass.
 Exports of 0.4.0 lack these hashes.
 
 **Test.** `test_retry_with_a_late_file_is_refused` in `tests/export/test_model_order.py`.

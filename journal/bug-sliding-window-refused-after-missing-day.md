@@ -7,14 +7,18 @@
 **Cause.** Its files included all those of its warm start's job, like those of [a retry with a late
 file](bug-retry-with-late-file-trains-twice.md).
 
-**Fix.** `has_moved_window` compares the patterns of `data.train`. The window has moved if some were dropped and
-others kept, or if they differ and the warm start's job itself had both new and repeated files
-(`is_sliding_window`).
+**Fix.** Each job records whether it shares files with its warm start's job (`is_sliding_window`), and whether it has the
+same patterns (`has_constant_patterns`). `has_moved_window` accepts the successor of a job that shared files, unless that
+job changed its patterns and the successor does not. It also accepts a job that drops some patterns and keeps others.
+For an export of 0.4.0, which lists no files, shared patterns stand for shared files.
 
-**Notes.** Some cases cannot be told apart. Still refused: a window that fills, unchanged patterns over a
-directory from which old days are deleted, and a single changed pattern before any overlap was recorded.
-Accepted: the retry of a sliding window with a late file and other patterns, in a chain that repeats its files
-by design.
+**Notes.** The first fix required changed patterns, so it still refused windows over one directory and growing
+directories, which 0.4.0 trained as documented. Two pairs of cases have equal settings, files and warm starts, so no rule
+separates them:
 
-**Test.** `test_sliding_window_passes_a_day_without_samples` and
-`test_retry_of_a_sliding_window_with_a_late_file_is_refused` in `tests/export/test_night_sequences.py`.
+| Input | Is also | Outcome |
+|---|---|---|
+| The next night of a window under a constant pattern | Its retry with a late file | Accepted. Such a chain repeats its files by design |
+| A job that adds files to those of a job that repeated none, as on the second night of a window that began from another model | The retry of that job with a late file | Refused. Until then the chain had applied each sample once |
+
+**Test.** `tests/export/test_night_sequences.py`. The second row is an expected failure there.

@@ -15,3 +15,6 @@ one table, is a replacement. It is refused by default, and gets the old weights 
 
 **Notes.** A real replacement looks the same, so it is now refused too, as it always was if the
 shape stayed. A column that is renamed and also moved past others still counts as removed and added.
+
+The refusal cannot be narrowed. A renamed and a replaced column give the same job file and export, and the export has no
+statistics of its inputs. The first needs the old weights and the second zeros, so either default is wrong for the other.

@@ -75,6 +75,11 @@ publication. The index grows by about 60 bytes for each of the last 400 results,
 Two models with equal weights shared a marker, so `rollback --to` one of them restored both. Each withdrawn
 model now has a marker of its own too.
 
+A store without conditions stays refused, although 0.4.0 could publish to it. Readers need the fixed name `model.json`,
+and an unconditional request for it takes effect whenever it arrives. A writer that is paused after its last check, or
+whose request is delayed, therefore overwrites any later model, and the others cannot tell it from a dead one. The
+protocol of a directory would narrow this to [a stalled copy](bug-stalled-index-copy-names-deleted-parts.md), but not end it.
+
 ## Abandoned attempts
 
 Safety never depends on knowing whether an attempt is alive: the tombstones make a deleted attempt fail. But
@@ -104,6 +109,10 @@ would sort before all others. The output also records its last 400 results, so a
 
 Jobs without a warm start are not withheld for starting earlier, because a weekly retraining overlaps the
 nightly jobs. A job that is given more steps or another deadline after a rollback publishes its new result.
+
+A pipeline may train a base model and a second stage in one output. The rerun of its base stage has the same inputs as the
+retry of an earlier night, so it is not published, and says so. A changed second stage then starts from the old second
+stage. Such a pipeline needs `rollback --to` the base model, or an output for each stage.
 
 ## A full output
 

@@ -120,7 +120,17 @@ def test_outage_of_the_warm_start_delays_the_publication(nights, monkeypatch):
     assert get_exit_status(raised.value) == 75 and not (output / "model.json").exists()
 
 
-def test_publication_does_not_need_the_storage_of_the_warm_start(nights, monkeypatch):
+NEEDS_LOCATION = pytest.mark.xfail(
+    strict=True, raises=ShardembedError, reason="only the warm start's location records a rollback"
+)
+
+
+@pytest.mark.parametrize("earlier_count", [0, pytest.param(1, marks=NEEDS_LOCATION)])
+def test_publication_does_not_need_the_storage_of_the_warm_start(
+    nights, monkeypatch, earlier_count
+):
+    for _ in range(earlier_count):
+        nights.run_night()
     train_through_outage_of_the_warm_start(nights, monkeypatch, nights.directory / "other")
     assert (nights.directory / "other/model.json").exists()
 

@@ -131,3 +131,10 @@ def test_growing_directory_continues_an_export_without_file_hashes(nights, monke
 def test_late_file_under_a_constant_pattern_is_refused_if_no_night_repeats_files(nights):
     with pytest.raises(InvalidJobError, match="trained on twice"):
         run_constant_pattern(nights, [(0,), (1,), (2,), (2, 3)])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidJobError, reason="The third job equals a retry with a late file"
+)
+def test_growing_directory_may_begin_from_a_model_of_other_files(nights):
+    run_constant_pattern(nights, [(0,), (1,), (1, 2)])
