@@ -1,5 +1,7 @@
 """Outages of S3 in each phase of a job. They run only with `--s3` and `--scenario`."""
 
+import time
+
 from shardembed.telemetry.status import read_latest_status
 from tests.fault_injection.member_scenarios import MemberScenarios
 from tests.fault_injection.record import Violation
@@ -152,21 +154,17 @@ class StorageScenarios(MemberScenarios):
         self.testbed.wait_until(is_named, f"a status that names {prefix} after {point}")
 
     def start_agents_in_outage(self, hosts):
-        """Each must name the outage. Until it has read the input's schema, it only prints it."""
-        testbed = self.testbed
-        paths = [h.directory / name for h in hosts for name in ("output.log", "events.jsonl")]
-        sizes = {path: path.stat().st_size if path.exists() else 0 for path in paths}
+        """Each must name the outage: in its status before it has joined, and then in an event."""
+        testbed, start_time = self.testbed, time.time()
 
-        def is_named():
-            directories = {
-                path.parent
-                for path, size in sizes.items()
-                if path.exists() and b"storage is unavailable" in path.read_bytes()[size:]
-            }
-            return len(directories) == len(hosts)
+        def is_named(host):
+            events = testbed.record.list_events("waiting", start_time, host=host.name)
+            status = read_latest_status([host.disk.state_directory])
+            reasons = [status.waiting_for if status else "", *(e["reason"] for e in events)]
+            return any("storage is unavailable" in reason for reason in reasons)
 
         testbed.start_agents(hosts)
-        testbed.wait_until(is_named, "a message of each starting agent that names the outage")
+        testbed.wait_until(lambda: all(map(is_named, hosts)), "the starting agents' reports")
         testbed.sleep(self.rng.choice(OUTAGE_SECONDS))
 
     def arm_hosts(self, point):

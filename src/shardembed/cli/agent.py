@@ -86,6 +86,8 @@ def run_agent(
     from shardembed.cli.rendering import ProgressDisplay
     from shardembed.cluster.agent import main
     from shardembed.cluster.agent.signals import unblock_sigterm
+    from shardembed.cluster.agent.startup_status import report_startup_waits
+    from shardembed.cluster.agent.state_directory import lock_directory
     from shardembed.config.loader import load_job
     from shardembed.data.dense_vectors import expand_dense_vectors
     from shardembed.outages import retry_during_outage
@@ -95,14 +97,17 @@ def run_agent(
         if not (state_directory / COMMIT_DIRECTORY_NAME).exists():  # Nothing to hand over.
             unblock_sigterm()
         error_console.print(reason)
+        report_wait(reason)
 
     if max_hosts is not None and max_hosts < min_hosts:
         raise InvalidJobError(f"--max-hosts {max_hosts} is less than --min-hosts {min_hosts}.")
-    job = retry_during_outage(
-        lambda: expand_dense_vectors(load_job(job_path, overrides or ())),
-        wait_timeout,
-        report_outage,
-    )
+    lock = lock_directory(state_directory)
+    with report_startup_waits(state_directory, job_id, lock) as report_wait:
+        job = retry_during_outage(
+            lambda: expand_dense_vectors(load_job(job_path, overrides or ())),
+            wait_timeout,
+            report_outage,
+        )
     settings = AgentSettings(
         job_id=job_id,
         name=name or "",

@@ -13,6 +13,7 @@ from pathlib import Path
 from msgspec import Struct, structs
 
 from shardembed.cluster.agent.signals import catch_stop_signals
+from shardembed.cluster.agent.startup_status import report_startup_waits
 from shardembed.cluster.agent.state_directory import (
     LOCAL_JOB_ID,
     check_directory_kind,
@@ -275,12 +276,15 @@ def run_local_cluster(
 
         def report_wait(reason: str) -> None:
             on_status(JobStatus(job_id="", time=0.0, waiting_for=reason))
+            store_wait(reason)
 
         retry_arguments = (cluster.timeouts.wait_seconds, report_wait, stop_requested)
-        job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
-        job_id, run_token = retry_during_outage(
-            lambda: acquire_job_id(job, cluster.state_directory, stack), *retry_arguments
-        )
+        directory = cluster.state_directory
+        with report_startup_waits(directory, None, contextlib.nullcontext()) as store_wait:
+            job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
+            job_id, run_token = retry_during_outage(
+                lambda: acquire_job_id(job, directory, stack), *retry_arguments
+            )
         store = EmbeddedStore(cluster.state_directory / METADATA_FILE_NAME)
         metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), job_id)
         metadata.clear_requests()
