@@ -9,7 +9,7 @@ import pytest
 from shardembed.checkpoint.object_store import open_store
 from shardembed.cluster.agent.host_checks import check_listed_file, list_storage_reads
 from shardembed.cluster.common.failures import classify_error
-from shardembed.cluster.common.messages import Failure, StorageCheck
+from shardembed.cluster.common.messages import FENCE_CHECK_NAME, Failure, StorageCheck
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.exclusions import Exclusions
 from shardembed.cluster.coordinator.input_errors import InputErrors
@@ -246,3 +246,33 @@ def test_more_new_hosts_do_not_refuse_those_with_the_commit(holder_names, refuse
     fields = {"has_trained": False, "committed_host_count": 3, "ready_seconds": 100}
     decision = decide_action(observe("abcdefg", changes, **fields), POLICY)
     assert decision.agent_ids == tuple(refused_names)
+
+
+@pytest.mark.parametrize(
+    ("seeing_names", "member_names", "offline_names", "excluded_names"),
+    [
+        ("abc", "", "", "d"),
+        ("a", "", "", "a"),
+        ("a", "a", "", "bcd"),  # Only the location of the last commit's hosts has that commit.
+        ("ab", "", "", ""),
+        ("", "", "", ""),  # The directory was emptied.
+        ("a", "", "bcd", "bcd"),
+    ],
+)
+def test_hosts_at_a_copy_of_commit_url_are_left_out(
+    seeing_names, member_names, offline_names, excluded_names
+):
+    heartbeats = [
+        build_heartbeat(
+            name,
+            fingerprint="job",
+            storage_checks={
+                "commit.url": StorageCheck("503" if name in offline_names else "", 9),
+                FENCE_CHECK_NAME: StorageCheck("" if name in seeing_names else "missing", 9),
+            },
+        )
+        for name in IDS
+    ]
+    agents = observe(changes={name: {"is_commit_member": True} for name in member_names}).agents
+    agents = Exclusions().mark_agents(agents, heartbeats, replace(POLICY, required_host_count=1), 0)
+    assert "".join(agent.name for agent in agents if agent.lacks_storage) == excluded_names

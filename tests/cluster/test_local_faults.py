@@ -3,9 +3,13 @@
 import os
 import shutil
 import signal
+import subprocess
+
+import pytest
 
 from tests.cluster.test_host_exclusions import (
     SHORT_TIMEOUT,
+    UNSHARE_COMMAND,
     finish_with_all_hosts,
     wait_for_commit_without,
     wait_for_exclusion,
@@ -78,3 +82,24 @@ def test_member_with_a_longer_host_timeout_is_not_lost(harness, etcd):
     harness.wait_for_event("step_committed", lambda event: event["time"] > start["time"] + 8)
     assert not harness.read_events("training_paused", is_fault=True)
     finish_with_all_hosts(harness, agents, 0)
+
+
+@pytest.mark.parametrize("copy_name", ["a", "c"], ids=["coordinator", "member"])
+def test_host_with_a_copy_of_commit_url_is_left_out(harness, etcd, copy_name):
+    if not shutil.which("unshare") or subprocess.run([*UNSHARE_COMMAND, "true"]).returncode:
+        pytest.skip("cannot create a mount namespace")
+    (url := harness.directory / "commits").mkdir()
+    (url / "location-0123456789abcdef").touch()
+    copy = shutil.copytree(url, harness.directory / "copy")
+    harness.write_job(24, commit={"url": str(url), "interval_steps": 4})
+    script = 'mount --bind "$0" "$1" && shift && exec "$@"'
+    agents = {}
+    for name in "abc":
+        prefix = (*UNSHARE_COMMAND, "sh", "-c", script, copy, url) if name == copy_name else ()
+        agents[name] = harness.start_agent(name, etcd, 3, *SHORT_TIMEOUT, command_prefix=prefix)
+        harness.wait_for_event("coordinator_elected")
+    wait_for_exclusion(harness, copy_name, "commit.url is another directory")
+    summary = harness.check_result(agents["b"])
+    verification = harness.start_command("verify", url)
+    verification.wait_for_exit()
+    assert summary["model_digest"] in verification.stdout

@@ -35,9 +35,10 @@ def list_fences(store: ManagedFileStore, job_id: str) -> list[tuple[RunToken, in
     ]
 
 
-def publish_fence(store: ManagedFileStore, job_id: str, token: RunToken, generation: int) -> None:
+def publish_fence(store: ManagedFileStore, job_id: str, token: RunToken, generation: int) -> str:
     name = f"fence-{get_job_tag(job_id)}-r{token.number}-{token.nonce}-g{generation}"
     store.publish_file(name, b"")
+    return name
 
 
 def create_run_token(fences: Iterable[tuple[RunToken, int]]) -> RunToken:
@@ -67,14 +68,18 @@ class RunFence:
         # A head of one of these generations may still appear, however late.
         self.other_generations: frozenset[int] = frozenset()
 
-    def register_generation(self, generation: int) -> None:
-        """Call before `generation` writes a file. It must exceed all `other_generations`."""
+    def register_generation(self, generation: int) -> str:
+        """Return its fence's name. Call before `generation` writes a file.
+
+        It must exceed all `other_generations`.
+        """
         try:
-            publish_fence(self._store, self._job_id, self._token, generation)
+            name = publish_fence(self._store, self._job_id, self._token, generation)
         except OSError as error:
             message = f"cannot write to {self._store.location}: {error}"
             raise CommitUnavailableError(message) from error
         self.other_generations = self._list_other_generations()
+        return name
 
     def check_token(self) -> None:
         """Raise RunSupersededError if another run has a greater token."""

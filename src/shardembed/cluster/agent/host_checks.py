@@ -15,7 +15,7 @@ from shardembed.calibration.host import describe_host
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.files import BLOCK_BYTES, ManagedFileStore
 from shardembed.cluster.common.host import Host, PreparedJob
-from shardembed.cluster.common.messages import HeartbeatResponse, StorageCheck
+from shardembed.cluster.common.messages import FENCE_CHECK_NAME, HeartbeatResponse, StorageCheck
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
 from shardembed.data.filesystem import resolve_filesystem
@@ -160,6 +160,8 @@ class HostChecks:
         # The hosts of `train` share one machine, so none can replace another.
         reads = {} if host.settings.local_agent_count else list_storage_reads(host, prepared)
         self._reads = {name: PeriodicCheck(read, interval) for name, read in reads.items()}
+        self._fence_name = ""
+        self._fence_check = PeriodicCheck(self._read_fence, interval)
         self._disk_space = PeriodicCheck(self._measure_disk_space, host.timeouts.host_seconds)
         self._disk_speed = PeriodicCheck(
             functools.partial(probe_disk, host.directory), host.timeouts.host_seconds
@@ -173,6 +175,9 @@ class HostChecks:
         needs_reads = response.requests_storage_checks or self.has_storage_error
         results = {name: self._run_check(read, needs_reads) for name, read in self._reads.items()}
         results |= self._check_files(response.checked_files)
+        self._fence_name = response.fence_name
+        needs_fence = needs_reads and bool(self._fence_name) and "commit.url" in self._reads
+        results[FENCE_CHECK_NAME] = self._run_check(self._fence_check, needs_fence)
         self.storage_checks = {name: result for name, result in results.items() if result}
         self._run_check(self._disk_space, not is_member)
         is_penalized = not is_member and any(
@@ -199,6 +204,12 @@ class HostChecks:
             return check.advance(self._host.clock.get_time(), self._host.timeouts.host_seconds)
         check.discard_result()
         return None
+
+    def _read_fence(self) -> None:
+        """A copy of `commit.url` has its location marker, but no file that was written since."""
+        store = self._host.checkpointer.locations.shared_store
+        assert store
+        store.read_range(self._fence_name, 0, 0)
 
     def _measure_disk_space(self) -> None:
         """Commits avoid a disk that fills later, so that must not make a recovery's plan fail."""

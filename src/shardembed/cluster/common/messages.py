@@ -25,6 +25,8 @@ from shardembed.telemetry.status import JobStatus, StepTimes
 # "host" is a fault of the reporting host. "unavailable" repeats until other hosts join, and "fatal"
 # ends the job.
 FailureKind = Literal["peer", "stall", "host", "storage", "corruption", "unavailable", "fatal"]
+# Of the storage check that looks for `HeartbeatResponse.fence_name`.
+FENCE_CHECK_NAME = "fence"
 
 
 class Failure(Struct, frozen=True, kw_only=True):
@@ -144,6 +146,7 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     requests_storage_checks: bool = False
     # The input files that a host has failed to read. Every agent checks them.
     checked_files: tuple[FileKey, ...] = ()
+    fence_name: str = ""  # A file that the coordinator has written to `commit.url`.
     # Between two heartbeats. The recipient's `--host-timeout` may exceed the coordinator's.
     max_interval_seconds: float = math.inf
     # With relays, more frequent heartbeats do not overload the coordinator.

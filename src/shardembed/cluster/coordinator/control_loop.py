@@ -564,6 +564,7 @@ class Coordinator:
                 observation, select_connected(observation, policy)
             ),
             requests_storage_checks=self._needs_storage_checks(connected),
+            fence_name=state.fence_name,
             checked_files=state.input_errors.list_checked_files(connected),
             max_interval_seconds=2 * policy.timeouts.get_heartbeat_interval(agent_count),
             has_relays=bool(relay_addresses),

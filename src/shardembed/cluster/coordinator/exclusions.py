@@ -1,10 +1,10 @@
 """The connected hosts that cannot help, each with the reason that `status` shows."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
-from shardembed.cluster.common.messages import Heartbeat
+from shardembed.cluster.common.messages import FENCE_CHECK_NAME, Heartbeat
 from shardembed.cluster.coordinator.capacity import (
     MIN_SIZE_RATIO,
     UndersizedHostsError,
@@ -37,7 +37,7 @@ def find_storage_errors(heartbeats: Sequence[Heartbeat], min_seconds: float) -> 
         (beat.member, name, check.error)
         for beat in heartbeats
         for name, check in beat.storage_checks.items()
-        if check.seconds >= min_seconds
+        if check.seconds >= min_seconds and name != FENCE_CHECK_NAME
     ]
     working = {name: member for member, name, error in checks if not error}
     return {
@@ -45,6 +45,34 @@ def find_storage_errors(heartbeats: Sequence[Heartbeat], min_seconds: float) -> 
         for member, name, error in checks
         if error and name in working
     }
+
+
+def find_copied_locations(
+    heartbeats: Sequence[Heartbeat], member_ids: Collection[str], min_seconds: float
+) -> dict[str, str]:
+    """Return, by agent ID, the hosts whose `commit.url` is a copy. The coordinator may be one.
+
+    The job's location is that of most members of the last commit, or else that of most hosts.
+    """
+    groups: dict[bool, list[Heartbeat]] = {False: [], True: []}
+    for beat in heartbeats:
+        fence, probe = map(beat.storage_checks.get, (FENCE_CHECK_NAME, "commit.url"))
+        if not (fence and probe) or probe.error:
+            continue
+        groups[not fence.error].append(beat)
+
+    def rank_group(group: Sequence[Heartbeat]) -> tuple[int, int]:
+        return sum(beat.member.agent_id in member_ids for beat in group), len(group)
+
+    copied, expected = sorted(groups.values(), key=rank_group)
+    is_settled = all(
+        any(beat.storage_checks[FENCE_CHECK_NAME].seconds >= min_seconds for beat in group)
+        for group in groups.values()
+    )
+    if not is_settled or rank_group(copied) == rank_group(expected):
+        return {}
+    reason = f"its commit.url is another directory than that of {expected[0].member.name}"
+    return {beat.member.agent_id: f"{reason}, such as a copy" for beat in copied}
 
 
 class Exclusions:
@@ -62,13 +90,15 @@ class Exclusions:
 
     def mark_agents(
         self,
-        agents: Iterable[AgentView],
+        agents: Sequence[AgentView],
         connected: Sequence[Heartbeat],
         policy: Policy,
         now: float,
     ) -> tuple[AgentView, ...]:
         min_seconds = STORAGE_ERROR_TIMEOUT_COUNT * policy.timeouts.host_seconds
+        member_ids = {agent.agent_id for agent in agents if agent.is_commit_member}
         errors = find_storage_errors(connected, min_seconds)
+        errors |= find_copied_locations(connected, member_ids, min_seconds)
         ready_count = sum(bool(beat.fingerprint and not beat.is_leaving) for beat in connected)
         if ready_count - len(errors) < policy.required_host_count:
             errors = {}  # The job may not need that storage yet, and names it if it does.

@@ -486,7 +486,7 @@ class GenerationDriver:
         assert token
         self._fence = RunFence(store, settings.job_id, token)
         with self._track_call("url_call_time"):
-            self._fence.register_generation(generation.number)
+            self._update_state(fence_name=self._fence.register_generation(generation.number))
 
     def _check_shared_commit(self, store: ManagedFileStore) -> None:
         """Raise InvalidJobError if the job cannot continue from the latest commit in `store`."""

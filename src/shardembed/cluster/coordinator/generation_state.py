@@ -40,6 +40,7 @@ class GenerationState(Struct, frozen=True, kw_only=True):
     proposed_head: CommitHead | None = None
     # Of the members of the latest commit. Empty until its manifest has been read.
     committed_disk_ids: tuple[str, ...] = ()
+    fence_name: str = ""  # The file that the coordinator has written to `commit.url`, if any.
     link: LinkDescription | None = None
     estimate: Estimate | None = None  # Of the plan.
     # Whether the members may have finished steps that this generation has yet to commit.

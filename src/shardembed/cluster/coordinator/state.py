@@ -91,6 +91,7 @@ class CoordinatorState:
     available_ids: frozenset[str] = frozenset()
     committed_step: int = -1
     committed_disk_ids: tuple[str, ...] = ()
+    fence_name: str = ""  # The latest `GenerationState.fence_name`.
     transfer_seconds: float = 0.0
     # Of the last step with all members of the latest commit.
     complete_time: float = 0.0
@@ -138,6 +139,7 @@ class CoordinatorState:
                 self.registry.record_broken_pairs(self.probe_result)
             case GenerationChanged(driver, state) if last_monitor and driver is last_monitor.driver:
                 last_monitor.state = state
+                self.fence_name = state.fence_name or self.fence_name
                 if state.phase == "training":
                     self.previous_outcome = None
                 self._record_commit(last_monitor)
