@@ -1,14 +1,19 @@
-# A member that cannot write to `commit.url` is chosen again (open)
+# A member that could not write to `commit.url` was chosen again
 
 **Found by** an independent model-run review of the choice of members. The mount of `commit.url` became read-only on
 one member of four. The host was named, but chosen for all 12 generations, and the job exited with 75 at the wait
-timeout. 0.4.0 does the same. No commit is lost.
+timeout. 0.4.0 does the same.
 
-**Cause.** `list_storage_reads` checks `commit.url` by reading a modification time, which still works. No rule
-leaves out a host for repeated storage failures of its own.
+**Cause.** The check of `commit.url` read a modification time, which still worked.
 
-**Not fixed,** for lack of time; no fix was attempted. The one to try: let the check write and delete a small file
-that is named after the agent. The check of `--output` also only reads a status; that case was not run.
+**Fix** (`probe_store`). The check does what a commit does: it writes, reads and deletes a file of 16 KiB. The check of
+an output directory had the same gap, and now asks whether it is writable.
 
-**Test.** `test_storage_check_fails_if_commit_url_cannot_be_written` in `tests/cluster/test_degraded_members.py`, an
-expected failure for EROFS. A path that cannot be read either is the control.
+**Cost.** After a storage failure, and while a host is left out for its storage, each agent writes that file once a
+second, and less often above 100 hosts. An agent that exits meanwhile can leave it behind.
+
+**Not detected.** An S3 output that one host can read but not write, and an output that is full for one host. A probe
+file there would be written during the retried publication, in a directory that readers list.
+
+**Tests.** `test_storage_check_fails_if_commit_url_cannot_be_written` and
+`test_storage_check_fails_if_the_output_directory_is_missing` in `tests/cluster/test_degraded_members.py`.

@@ -1,13 +1,13 @@
-# A member that loses the second storage of the input is chosen again (open)
+# A member that lost the second storage of the input was chosen again
 
 **Found by** an independent model-run review of the choice of members. `data.train` listed a directory and then a
 bucket, which answered one member of four with 503. That member was chosen again until all agents exited with 75.
-No commit is lost.
 
-**Cause.** `list_storage_reads` reads only the first file of each listing, which was in the directory.
+**Cause.** The check read only the first file of each listing, which was in the directory.
 
-**Not fixed,** for lack of time; no fix was attempted. The one to try: check one file of each pattern, and the file
-whose read has failed.
+**Fix.** Every agent [checks the file whose read failed](bug-member-loses-input-mount.md). A stall names no file, so
+the check of the input also reads one file of each pattern, or of 8 evenly spaced patterns if there are more.
 
-**Test.** `test_storage_check_fails_if_any_input_storage_is_lost` in `tests/cluster/test_degraded_members.py`, an
-expected failure with the bucket listed second. The bucket listed first is the control.
+**Not detected.** A storage that hangs without an error on one host, if none of those 8 patterns is on it.
+
+**Test.** `test_storage_check_fails_if_any_input_storage_is_lost` in `tests/cluster/test_degraded_members.py`.

@@ -1,14 +1,22 @@
-# With `commit.url`, a new host with other settings ends the job (open)
+# With `commit.url`, a new host with other settings ended the job
 
 **Found by** an independent model-run review of the fixes to the choice of members. Three members lost etcd for about
-30 s, while a new agent with another seed reached it. All members exited with status 2. 0.4.0 does the same. No commit
-is lost.
+30 s, while a new agent with another seed reached it. All members exited with status 2. 0.4.0 does the same.
 
-**Cause.** With `commit.url` one host may train, so the new agent is elected and starts a generation alone.
-`check_commit` fails, and that fatal failure becomes the job's outcome in etcd.
+**Cause.** With `commit.url` one host may train, so the new agent was elected and started a generation alone.
+`check_commit` failed, and that failure became the job's outcome in etcd.
 
-**Not fixed;** no change was tried. The same failure must still end a job whose hosts were all
-restarted with other settings. A fix has to tell that case from this one, and then end only the new agent.
+**Fix.** An outcome with status 2 from the planning phase has the fingerprint of the job that was refused, and ends only
+agents with that fingerprint (`Outcome.applies_to`). The others elect a coordinator, whose generation deletes it.
 
-**Test.** `test_new_host_with_other_settings_does_not_end_the_job_of_absent_members` in
-`tests/cluster/test_minority_coordinator.py`, marked as expected to fail.
+**Rejected.** Not storing the outcome. If all hosts were restarted with other settings, `status` would not show the
+error, and late agents would wait for hosts that have exited.
+
+**Cost.** A field of the stored outcome. `status` shows the error until the members are back. An agent that is still
+starting exits only once it knows its fingerprint. An agent without workers has none, and exits.
+
+**Not covered.** The fingerprint lacks `warm_start.path`, which may differ between hosts. A coordinator that is refused
+only for that path still ends the job.
+
+**Tests.** `test_new_host_with_another_seed_does_not_end_the_job_of_a_paused_member` in
+`tests/cluster/test_local_faults.py`, and the last one of `tests/cluster/test_minority_coordinator.py`.

@@ -1,15 +1,25 @@
 """Faults of some hosts that must not stop a job while enough healthy hosts remain."""
 
 import errno
+import math
+import os
 from dataclasses import replace
 from types import SimpleNamespace
 
+import psutil
 import pytest
 
 from shardembed.checkpoint.object_store import open_store
-from shardembed.cluster.agent.host_checks import check_listed_file, list_storage_reads
+from shardembed.cluster.agent.host_checks import (
+    check_listed_file,
+    check_output_access,
+    list_storage_reads,
+)
 from shardembed.cluster.common.failures import classify_error
+from shardembed.cluster.common.job_metadata import JobState
+from shardembed.cluster.common.membership import Membership, Refusal
 from shardembed.cluster.common.messages import FENCE_CHECK_NAME, Failure, StorageCheck
+from shardembed.cluster.common.rpc import build_ping_payload
 from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.exclusions import Exclusions
 from shardembed.cluster.coordinator.input_errors import InputErrors
@@ -18,7 +28,7 @@ from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.data.extents import InputReader
 from shardembed.data.listing import list_dataset
 from shardembed.data.read_errors import FileKey
-from shardembed.errors import InvalidInputError, ShardembedError
+from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
 from shardembed.faults import fault_handlers
 from tests.cluster.test_decisions import IDS, POLICY, observe
 from tests.cluster.test_member_choice import build_heartbeat, build_member
@@ -238,6 +248,8 @@ def test_failing_minority_stays_if_the_other_side_cannot_restore(member_count, e
         "abc", changes, committed_host_count=4, unconnected_agent_count=4, **fields
     )
     assert isinstance(decide_action(observation, POLICY), expected_type)
+    observation = replace(observation, is_elected_by_minority=True)
+    assert isinstance(decide_action(observation, POLICY), decisions.Start)
 
 
 @pytest.mark.parametrize(("holder_names", "refused_names"), [("abc", "defg"), ("a", "abc")])
@@ -276,3 +288,31 @@ def test_hosts_at_a_copy_of_commit_url_are_left_out(
     agents = observe(changes={name: {"is_commit_member": True} for name in member_names}).agents
     agents = Exclusions().mark_agents(agents, heartbeats, replace(POLICY, required_host_count=1), 0)
     assert "".join(agent.name for agent in agents if agent.lacks_storage) == excluded_names
+
+
+@pytest.mark.parametrize(("mtu", "expected_bytes"), [(1500, 2048), (9000, 9000), (65520, 9216)])
+def test_ping_fills_a_frame_of_the_network(monkeypatch, mtu, expected_bytes):
+    interfaces = {"lo": SimpleNamespace(mtu=65536), "eth0": SimpleNamespace(mtu=mtu)}
+    monkeypatch.setattr(psutil, "net_if_stats", lambda: interfaces)
+    assert len(build_ping_payload()) == expected_bytes
+
+
+@pytest.mark.parametrize("flag_name", ["has_head", "has_trained"])
+def test_coordinator_with_another_token_ends_a_former_member_only_after_a_commit(flag_name):
+    coordinator, metadata = build_member("other"), SimpleNamespace(job_id="job")
+    membership = Membership(metadata, build_member("a"), None, 4, 1, None, None, None, None)
+    membership.refusal = Refusal(coordinator, "different tokens", -math.inf)
+    setattr(membership, flag_name, True)
+    revisions = {"head": 1, "coordinator": 2, "generation": 3}
+    membership._check_refusal(JobState(coordinator, None, None, None, revisions))
+    with pytest.raises(InvalidJobError, match="different tokens"):
+        membership._check_refusal(JobState(coordinator, None, None, None, revisions | {"head": 4}))
+    membership.has_head = membership.has_trained = True
+    membership._check_refusal(JobState(coordinator, None, None, None, revisions | {"head": 4}))
+
+
+def test_storage_check_fails_if_the_output_directory_is_missing(tmp_path):
+    check_output_access(str(tmp_path))
+    assert not os.listdir(tmp_path)
+    with pytest.raises(OSError, match="missing or read-only"):
+        check_output_access(str(tmp_path / "unmounted"))

@@ -108,6 +108,9 @@ class Membership:
         age_seconds = time.monotonic() - self._renewal_time
         return self._lease is not None and age_seconds < self._lease_seconds
 
+    def has_used_minority_election(self, head: CommitHead | None) -> bool:
+        return head is not None and head == self._minority_head
+
     def start(self, previous_outcome: Outcome | None) -> None:
         """`previous_outcome` belongs to a run that ended before this agent started."""
         self._previous_outcome = previous_outcome
@@ -235,11 +238,11 @@ class Membership:
             self.refusal = None
             return
         # Hosts without the commit begin generations too, which fail to restore it.
-        record_name = "head" if self.has_head else "generation"
+        record_name = "head" if self.has_head or self.has_trained else "generation"
         is_running = state.revisions[record_name] > state.revisions["coordinator"]
         seconds = time.monotonic() - refusal.first_time
         is_permanent = seconds > REFUSAL_LEASE_COUNT * self._lease_seconds
-        if is_running and is_permanent and not self.has_trained:
+        if is_running and is_permanent and not (self.has_trained and self.has_head):
             raise InvalidJobError(
                 f"This host is refused by {refusal.coordinator.name}, the coordinator of the "
                 f"running job {self._metadata.job_id!r}: {refusal.reason}. Use the same token and "

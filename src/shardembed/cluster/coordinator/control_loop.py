@@ -286,12 +286,17 @@ class Coordinator:
         state = self._state
         assert state.snapshot
         agents = state.exclusions.mark_agents(observation.agents, connected, policy, self.tick_time)
-        may_yield = self._membership.yielded_head != state.snapshot.state.head
+        head = state.snapshot.state.head
+        may_yield = self._membership.yielded_head != head
         input_error = state.input_errors.compare_hosts(
             agents, connected, policy.timeouts.host_seconds, self.tick_time
         )
         observation = dataclasses.replace(
-            observation, agents=agents, may_yield=may_yield, input_error=input_error
+            observation,
+            agents=agents,
+            may_yield=may_yield,
+            is_elected_by_minority=self._membership.has_used_minority_election(head),
+            input_error=input_error,
         )
         self._log_exclusions(agents)
         ready = select_ready(select_connected(observation, policy))

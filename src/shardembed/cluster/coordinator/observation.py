@@ -196,6 +196,8 @@ class Observation:
     min_member_count: int = 0
     # Whether the coordinator has yet to resign in favor of a minority at the current head.
     may_yield: bool = False
+    # Whether a minority has elected it at the current head, which it cannot do again.
+    is_elected_by_minority: bool = False
     probe: ProbeResult | None = None
     # If the previous coordinator was a member: the cost of replacing it, and `is_port_open`.
     predecessor: tuple[float, bool | None] | None = None

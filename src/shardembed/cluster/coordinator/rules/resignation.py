@@ -30,8 +30,10 @@ def can_continue_in_minority(
     has_hosts = len(select_ready(connected)) >= policy.required_host_count
     has_hosts |= observation.idle_seconds < policy.timeouts.restart_seconds
     # The partition may also separate them from a storage that the other hosts reach. That helps
-    # only if those can restore the commit.
-    is_restorable_elsewhere = policy.has_shared_storage or member_count < REDUNDANT_HOST_COUNT
+    # only if those can restore the commit. A minority elects only after they have had their turn.
+    is_restorable_elsewhere = policy.has_shared_storage or (
+        member_count < REDUNDANT_HOST_COUNT and not observation.is_elected_by_minority
+    )
     is_blocked = observation.is_failing_repeatedly and is_restorable_elsewhere
     is_blocked |= bool(retry_state and retry_state.exit_status)
     return has_commit and has_hosts and not is_blocked
