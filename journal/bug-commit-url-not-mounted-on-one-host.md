@@ -24,7 +24,8 @@ the URL now costs a generation, without a replay, where it cost one more commit.
 commit to the empty mount point. Refusing every empty URL would stop a job whose directory was deleted. So a head
 records the directory's mount point, and the job waits if the directory has no head and is on another mount.
 
-**Not detected.** A mount that no host ever had. A copy of the directory has the same marker: its host fails each commit, by name, and is not left out.
+**Not detected.** A mount that no host ever had. A copy of the directory has the same marker, and needs
+[another check](bug-copy-of-commit-url-blocks-commits.md).
 
 **Tests.** `test_commit_fails_if_a_host_writes_to_another_directory`,
 `test_emptied_directory_is_filled_again_unless_it_is_on_another_mount`,

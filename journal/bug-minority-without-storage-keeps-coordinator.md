@@ -12,8 +12,9 @@ check to compare with.
 kind without a commit of a new step.
 
 **Cost.** The majority takes over only after those three failures: after 59 s in one run of the review's
-case (`--progress-timeout 20`), against 17 s in 0.4.0. A minority with the commit
-also resigns in a storage outage that affects both sides, and then needs another election.
+case (`--progress-timeout 20`), against 17 s in 0.4.0. Resigning at the first failure was rejected: with
+`commit.url`, a majority that lacks the storage never gives the role back. Without `commit.url`, a minority
+[often stays](bug-minority-resigns-until-no-election-is-left.md).
 
 **Test.** `test_coordinator_of_a_minority_resigns_after_three_failures_without_a_commit` in
 `tests/cluster/test_minority_coordinator.py`.

@@ -11,9 +11,7 @@ the lease succeeded.
 read etcd for four host timeouts while its lease is renewed. If it cannot store its resignation, it stops answering
 and lets its lease expire.
 
-**Cost.** 4 KiB per ping. A path that drops only packets above 2 KiB still passes. A ping above a jumbo frame would
-be seven packets on Ethernet, and was not tried: on a saturated link a loss among them could make a slow host look
-dead.
+**Cost.** 4 KiB per ping. With [jumbo frames](bug-jumbo-frames-lost-between-hosts.md) a ping is larger.
 
 **Tests.** `test_probe_finds_a_host_that_receives_only_small_packets` and the two after it in
 `tests/cluster/test_member_choice.py`.

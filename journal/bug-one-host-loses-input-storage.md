@@ -15,7 +15,8 @@ outage one host would be blamed too, and its shards would move for nothing. It w
 every 30 s.
 
 **Cost.** None in a healthy job. While a host is left out, each agent makes up to four small requests a second, and
-fewer above 100 hosts. A host that can read but not write is not detected.
+fewer above 100 hosts. The checks were later extended to [single files](bug-member-loses-input-mount.md) and
+[writes](bug-member-cannot-write-commit-url.md).
 
 **Tests.** `test_member_that_loses_its_input_is_left_out_until_it_returns` in
 `tests/cluster/test_host_exclusions.py`; the tests of storage checks in `tests/cluster/test_member_choice.py`.
