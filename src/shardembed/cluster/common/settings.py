@@ -6,6 +6,9 @@ from msgspec import Struct
 # Arrow's allocator would return its pages between two row groups, and fault them in again.
 AGENT_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MIMALLOC_PURGE_DELAY": "5000"}
 
+# The coordinator judges heartbeats by its own host timeout, which may be shorter than the agent's.
+MAX_HEARTBEAT_INTERVAL_SECONDS = 0.6
+
 
 class Timeouts(Struct, frozen=True, kw_only=True):
     """See journal/failure-detection.md."""
@@ -21,7 +24,7 @@ class Timeouts(Struct, frozen=True, kw_only=True):
 
     @property
     def heartbeat_interval_seconds(self) -> float:
-        return self.host_seconds / 20
+        return min(self.host_seconds / 20, MAX_HEARTBEAT_INTERVAL_SECONDS)
 
     @property
     def probe_seconds(self) -> float:
