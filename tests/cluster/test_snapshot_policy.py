@@ -124,6 +124,23 @@ def test_exited_agent_is_awaited_for_half_of_the_replay_and_at_most_10_seconds(
     assert isinstance(decide_action(observation, POLICY), expected_type)
 
 
+@pytest.mark.parametrize(
+    ("changes", "absence_seconds", "is_awaited"),
+    [
+        ({}, 2, True),
+        ({"fingerprint": None}, 2, True),
+        ({}, 11, False),
+        ({"exclusion_reason": "its link to a is broken"}, 2, False),
+        ({"has_trained": True}, 2, False),
+    ],
+)
+def test_restarted_agent_is_awaited_during_its_back_off(changes, absence_seconds, is_awaited):
+    restarted = {"is_backing_off": True, "has_trained": False, "age_seconds": 1} | changes
+    observation = observe_absent_member(100, restarted, absence_seconds=absence_seconds)
+    expected_type = decisions.Wait if is_awaited else decisions.Start
+    assert isinstance(decide_action(observation, POLICY), expected_type)
+
+
 def test_job_goes_back_for_a_snapshot_only_while_all_members_still_have_it():
     generation = GenerationView(tuple("abc"), replay_seconds=20, age_seconds=40)
     returned = {"age_seconds": 1, "has_trained": False}

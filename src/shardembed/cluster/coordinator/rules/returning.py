@@ -122,7 +122,9 @@ def is_restart_awaited(
     observation: Observation, policy: Policy, connected: Sequence[AgentView]
 ) -> bool:
     """Return whether to wait for members whose agents have exited, since they may restart."""
-    if sum(agent.is_commit_member for agent in connected) >= observation.committed_host_count:
+    # The probe that its previous agent has failed makes a restarted host back off for a moment.
+    returned = [a for a in connected if a.has_trained or a.exclusion_reason or not a.is_backing_off]
+    if sum(agent.is_commit_member for agent in returned) >= observation.committed_host_count:
         return False
     if observation.predecessor and observation.predecessor[1] is not False:
         return False
