@@ -15,5 +15,5 @@ cause.
 **Test.** `test_last_commit_outlasts_an_outage_of_commit_url` and
 `test_stop_fails_if_no_disk_takes_its_commit` in `tests/cluster/test_run_outcomes.py`.
 
-**Notes.** If only some hosts are leaving, their hand-over still comes first, and the steps are replayed.
+**Notes.** The same holds [if only some hosts are leaving](bug-signal-during-outage-replays-steps.md).
 Cost: agents exit later in an outage.

@@ -1,5 +1,8 @@
 """A spare with a longer history takes the only copies of leaving hosts, and keeps its own files."""
 
+import shutil
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 
@@ -8,6 +11,7 @@ from shardembed.checkpoint.inspection import verify_commit
 from shardembed.checkpoint.reader import open_commit
 from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.cluster.common.identity import JobIdentity
+from shardembed.cluster.coordinator.unrelated_histories import exclude_unrelated_histories
 from shardembed.data.listing import Listing
 from shardembed.planner.statistics import Statistics
 from tests.checkpoint.test_hand_over import check_restore_without, hand_over_files
@@ -128,3 +132,21 @@ def test_successor_of_a_restored_stored_head_is_handed_over(cluster, release, le
     cluster.head = head
     assert not list_archives(cluster)
     check_restore_without(cluster, [leaving_number])
+
+
+@pytest.mark.parametrize("has_stale_disk", [False, True])
+def test_lowered_step_count_does_not_make_a_successor_another_job(cluster, release, has_stale_disk):
+    train_members(cluster, [0])
+    restored_head, stale_directory = cluster.head, cluster.directory / "host-1"
+    cluster.list_files()
+    if has_stale_disk:
+        shutil.copytree(cluster.hosts[0].directory, stale_directory)
+    cluster.train(2)
+    cluster.list_files()
+    cluster.hosts[1] = Host(cluster.job, cluster.layouts, stale_directory)
+    inventories = [each.checkpointer.get_inventory() for each in cluster.hosts.values()]
+    host = SimpleNamespace(
+        checkpointer=cluster.hosts[1].checkpointer,
+        get_prepared_job=lambda: SimpleNamespace(step_count=restored_head.step + 1),
+    )
+    assert exclude_unrelated_histories(host, restored_head, inventories) == inventories

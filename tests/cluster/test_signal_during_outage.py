@@ -5,25 +5,65 @@ from dataclasses import replace
 import pytest
 
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.observation import RetryState
+from shardembed.cluster.coordinator.observation import HandOverView, RetryState
 from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.leaving import select_released_ids
 from tests.cluster.test_decisions import CLEAN_PROBE, IDS, POLICY, observe
+from tests.support.clusters import wait_until
 
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="The hand-over releases the leaving member, so its finished steps are replayed.",
-)
+URL_POLICY = replace(POLICY, has_shared_storage=True)
+FINISHED = HandOverView(frozenset("d"), frozenset("abc"))
 
 
-@pytest.mark.parametrize("leaving_ids", ["abcd", pytest.param("d", marks=KNOWN_ISSUE)])
-def test_members_retry_the_commit_of_their_finished_steps(leaving_ids):
-    leaving = {"is_leaving": True, "leaving_seconds": 1.0, "is_disk_expendable": True}
-    observation = observe(
+def observe_outage(leaving_ids, seconds=1.0, is_expendable=True, is_retry_due=True, **fields):
+    leaving = {"is_leaving": True, "leaving_seconds": seconds, "is_disk_expendable": is_expendable}
+    return observe(
         changes=dict.fromkeys(leaving_ids, leaving),
         probe=CLEAN_PROBE,
         uncommitted_ids=IDS,
-        retry_state=RetryState("commit.url is down", None, frozenset(IDS), 2, is_retry_due=True),
+        retry_state=RetryState("commit.url is down", None, frozenset(IDS), 2, is_retry_due),
+        **fields,
     )
-    policy = replace(POLICY, has_shared_storage=True)
-    assert decide_action(observation, policy) == decisions.Start(IDS, False)
+
+
+@pytest.mark.parametrize("leaving_ids", ["abcd", "d", "a"])
+def test_members_retry_the_commit_of_their_finished_steps(leaving_ids):
+    assert decide_action(observe_outage(leaving_ids), URL_POLICY) == decisions.Start(IDS, False)
+
+
+def test_last_copies_are_handed_over_before_the_retry():
+    decision = decide_action(observe_outage("d", is_expendable=False), URL_POLICY)
+    assert decision == decisions.HandOverFiles(("d",), tuple("abc"))
+    for hand_over in (FINISHED, replace(FINISHED, error_message="commit.url is down")):
+        observation = observe_outage("d", is_expendable=False, hand_over=hand_over)
+        assert decide_action(observation, URL_POLICY) == decisions.Start(IDS, False)
+
+
+@pytest.mark.parametrize(("seconds", "expected_ids"), [(119, set()), (121, {"d"})])
+def test_member_is_released_only_after_the_retries(seconds, expected_ids):
+    observation = observe_outage("d", seconds, is_retry_due=False, hand_over=FINISHED)
+    decision = decide_action(observation, URL_POLICY)
+    assert select_released_ids(observation, URL_POLICY, decision) == expected_ids
+
+
+@pytest.mark.parametrize("is_readable", [True, False])
+def test_signal_to_one_member_replays_no_step(harness, etcd, is_readable):
+    harness.write_job(300, commit={"interval_steps": 1000, "url": str(harness.directory / "url")})
+    harness.add_step_delay()
+    harness.faults.add_rule("step", "cluster.step", "delay", step=3)
+    points = ["commit.create"] if is_readable else ["commit.create", "commit.read"]
+    for point in points:
+        harness.faults.add_rule(
+            point, point, "fail_io", path="/url/", after_rule="step", is_repeated=True
+        )
+    agents = [harness.start_agent(name, etcd, 2) for name in "ab"]
+    harness.wait_for_fault("step")
+    agents[1].process.terminate()
+    wait_until(lambda: harness.read_events("phase_started", phase="planning")[5:], "the retries")
+    assert agents[1].process.poll() is None
+    for point in points:
+        harness.faults.release(point)
+    assert agents[1].get_summary(75)["committed_step"] >= 3
+    harness.faults.release("delay")
+    harness.check_result(agents[0])
+    assert harness.read_events("training_started")[-1]["step"] >= 3

@@ -10,6 +10,7 @@ import resource
 import signal
 import socket
 import time
+import types
 from pathlib import Path
 
 from shardembed.errors import ReplicaMismatchError
@@ -137,6 +138,11 @@ def run_action(action, released_path, context):
         from shardembed.cluster.coordinator import deadline
 
         deadline.FIXED_RESERVE_SECONDS = 1e6
+    elif action == "pass_deadline":
+        from shardembed.cluster.coordinator import model_publisher
+
+        clock = {**vars(time), "time": lambda: time.time() + 86_400}
+        model_publisher.time = types.SimpleNamespace(**clock)
     elif action == "report_corruption":
         raise ReplicaMismatchError("injected corruption")
     elif action == "fail_io":

@@ -385,6 +385,9 @@ class CommandHandler:
         self.hooks.begin_training(command.commit_history)
         if command.starts_with_commit:
             self.hooks.start_commit(command.progress)
+        if not command.runs_steps:
+            self.has_unfinished_work = False
+            return TrainResult(command.progress, self.hooks.commit_count)
         host.events.append(
             TrainingStartedEvent(
                 generation=self.generation.number,

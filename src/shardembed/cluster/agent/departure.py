@@ -67,6 +67,13 @@ class Departure:
             elif ended.wait(POLL_SECONDS):
                 return
 
+    def is_outcome_refuted(self, outcome: Outcome) -> bool:
+        """A coordinator that hears only leaving agents takes them for all that can train."""
+        settings = self._host.settings
+        is_signal = outcome.summary is not None and outcome.summary.stop_reason == "signal"
+        can_continue = settings.worker_count > 0 and not settings.local_agent_count
+        return is_signal and can_continue and not self._leave_requested.is_set()
+
     def defer_outcome(self, outcome: Outcome) -> bool:
         """Return whether `outcome` must wait, because the job continues and may need this disk."""
         if outcome.is_job_ended or not self._leave_requested.is_set():

@@ -91,6 +91,7 @@ class Supervisor:
             host, self._membership, self._set_outcome, self._reporter.describe_blocked_disk
         )
         self._departure = Departure(host, self._heartbeat_client, leave_requested)
+        self._membership.is_outcome_refuted = self._departure.is_outcome_refuted
         self._refusal = DeferredRefusal(host, metadata)
         self._watchdog = (
             Watchdog(host, workers, self._heartbeat_client.is_peer_heard) if workers else None

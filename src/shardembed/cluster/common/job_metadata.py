@@ -223,6 +223,10 @@ class JobMetadata:
         while not self._transact("resume", self.read_state(), (), {}, ("stop",)):
             pass
 
+    def withdraw_outcome(self, state: JobState) -> None:
+        """Delete the outcome of `state`, unless another one has replaced it."""
+        self._transact("withdrawal", state, (), {}, ("outcome",))
+
     def clear_requests(self) -> None:
         """Delete the records that concern only a run whose agents have all exited."""
         for member in self.list_members():

@@ -96,6 +96,8 @@ class Membership:
         # Set by the agent: whether it has a head on its disk, and has been in a generation.
         self.has_head = self.has_trained = False
         self.fingerprint: str | None = ""  # Set by the agent. See `Outcome.applies_to`.
+        # Set by the agent: whether it disproves the cause of a stored outcome.
+        self.is_outcome_refuted: Callable[[Outcome], bool] = lambda outcome: False
         self.refusal: Refusal | None = None
         # Each new term restarts the wait timeout, so these happen once for each head: a
         # resignation in favor of a minority, and an election by one.
@@ -203,7 +205,9 @@ class Membership:
         coordinator = state.coordinator
         self._check_refusal(state)
         outcome = None if state.outcome == self._previous_outcome else state.outcome
-        if outcome and outcome.applies_to(self.fingerprint):
+        if outcome and self.is_outcome_refuted(outcome):
+            self._metadata.withdraw_outcome(state)
+        elif outcome and outcome.applies_to(self.fingerprint):
             self._on_outcome(outcome)
             self._closed.wait()
         elif outcome and self.fingerprint is None:  # It may apply once the agent has started.

@@ -209,6 +209,7 @@ class Train(Struct, frozen=True, tag=True):
     progress: TrainingProgress
     starts_with_commit: bool
     commit_history: CommitHistory
+    runs_steps: bool = True  # False if the generation only commits the restored rows.
 
 
 class CommitPart(Struct, frozen=True):

@@ -13,7 +13,7 @@ from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.errors import CommitUnavailableError
 from shardembed.checkpoint.fencing import RunFence, RunToken, create_run_token, read_fences
 from shardembed.checkpoint.files import ManagedFileStore
-from shardembed.checkpoint.format.records import CommitHead, Inventory, Manifest
+from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, Manifest
 from shardembed.checkpoint.histories import is_other_history, select_restored_head
 from shardembed.checkpoint.reader import ALL_SEQUENCES, CommitPin, StoredCommit
 from shardembed.cluster.common.cluster_state import ClusterState, decode_cluster_state
@@ -140,6 +140,8 @@ class GenerationDriver:
         if commits.head and commits.head != self._state.head:
             self._publish_head(commits.head)  # Of another history, which has proved usable.
         if outcome := self._publisher.begin_generation(self._state.head, previous_state):
+            if previous_state and self._is_missing_at_url(commits):
+                self._repeat_commit(commits, previous_state)
             return outcome
         self._update_state(deadline=self._publisher.deadline)
         self._check_skipped_rows(previous_state)
@@ -179,6 +181,28 @@ class GenerationDriver:
         self._update_state(requires_commit=starts_with_commit or defers_repair)
         self._start_training(progress, starts_with_commit, results, placement, cluster_state)
         return self._follow_training(commits, cluster_state)
+
+    def _is_missing_at_url(self, commits: CommitCoordinator) -> bool:
+        """Return whether `commit.url` is set, and lacks the head or one of its files."""
+        if not self._host.job.commit.url:
+            return False
+        with self._track_call("url_call_time"):
+            shared_head = self._host.checkpointer.read_shared_head()
+        return shared_head != commits.head or not all(
+            any(SHARED_ADDRESS in piece.addresses for piece in file.pieces)
+            for file in commits.list_files()
+        )
+
+    def _repeat_commit(self, commits: CommitCoordinator, previous_state: ClusterState) -> None:
+        """Commit the head's step again. A job that has nothing to do makes no other commit."""
+        self._check_skipped_rows(previous_state)
+        self._update_state(has_live_state=False)
+        hardware, placement = self._choose_placement(commits.manifest, previous_state)
+        progress, results = self._restore_shards(commits, placement.result.plan, None)
+        baseline = previous_state.baseline
+        cluster_state = self._build_cluster_state(hardware, placement, baseline, previous_state)
+        self._start_training(progress, True, results, placement, cluster_state, runs_steps=False)
+        self._commit_snapshots(commits, cluster_state)
 
     def _load_cluster_state(self, manifest: Manifest) -> ClusterState:
         """Check that the job may continue from `manifest`."""
@@ -313,6 +337,7 @@ class GenerationDriver:
         results: list[RestoreResult],
         placement: MemberPlacement,
         cluster_state: ClusterState,
+        runs_steps: bool = True,
     ) -> None:
         self._update_state(start_step=progress.step)
         histories = [result.commit_history for result in results]
@@ -328,7 +353,7 @@ class GenerationDriver:
         state = msgspec.structs.replace(self._state, confirmed_manifest=None)
         record = msgspec.msgpack.encode(TrainingRecord(state, placement, cluster_state))
         self._host.training_records.store_record(self.addresses[0], self._get_generation(), record)
-        self._broadcast_command(Train(progress, starts_with_commit, history))
+        self._broadcast_command(Train(progress, starts_with_commit, history, runs_steps))
 
     def _follow_training(
         self, commits: CommitCoordinator, cluster_state: ClusterState

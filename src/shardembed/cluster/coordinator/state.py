@@ -222,7 +222,10 @@ class CoordinatorState:
         state = last_monitor.state
         has_steps = state.progress is None and (state.has_live_state or state.phase == "training")
         is_storage_failure = failure.kind in ("storage", "unavailable")
-        return self.registry.list_live_ids() if has_steps and is_storage_failure else ()
+        # An attempt can fail before the heartbeats of all its members name its generation.
+        agent_ids = last_monitor.driver.agent_ids
+        has_steps &= any(beat.has_live_state for beat in self.registry.get_heartbeats(agent_ids))
+        return agent_ids if has_steps and is_storage_failure else ()
 
     def _record_commit(self, monitor: GenerationMonitor) -> None:
         state = monitor.state

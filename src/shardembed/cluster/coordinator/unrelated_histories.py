@@ -70,6 +70,9 @@ def is_same_job(
     host: Host, head: CommitHead, job_head: CommitHead, inventories: Sequence[Inventory]
 ) -> bool:
     """Raise CommitUnavailableError if neither the manifests nor the heads decide it."""
+    if head.history_id == job_head.history_id and head.time > job_head.time:
+        # Both IDs are empty. Settings that refuse a successor do not make it another job.
+        return has_same_origin(host.checkpointer, head, job_head, inventories) is not False
     if head.step > host.get_prepared_job().step_count:
         return False
     try:

@@ -20,7 +20,7 @@ from shardembed.cluster.coordinator.observation import (
     select_ready,
     select_starting,
 )
-from shardembed.cluster.coordinator.rules.leaving import decide_hand_over
+from shardembed.cluster.coordinator.rules.leaving import decide_before_departure
 from shardembed.cluster.coordinator.rules.live_state import resume_live_members
 from shardembed.cluster.coordinator.rules.members import (
     defines_job,
@@ -108,8 +108,8 @@ def decide_between_generations(observation: Observation, policy: Policy) -> Deci
     is_fault_repeated = observation.repeated_fault_count >= MAX_REPEATED_FAULT_COUNT
     if not is_fault_repeated and (resumption := resume_live_members(observation, policy)):
         return resumption
-    if hand_over := decide_hand_over(observation, policy, is_blocked=False):
-        return hand_over
+    if departure := decide_before_departure(observation, policy):
+        return departure
     if observation.is_stop_requested:
         return End(RESUMABLE_EXIT_STATUS, "A stop was requested.", "stopped")
     if observation.retry_state and is_fault_repeated:

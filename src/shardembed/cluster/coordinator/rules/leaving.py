@@ -25,7 +25,10 @@ from shardembed.cluster.coordinator.observation import (
     format_names,
     select_connected,
 )
-from shardembed.cluster.coordinator.rules.live_state import interrupt_evaluation
+from shardembed.cluster.coordinator.rules.live_state import (
+    interrupt_evaluation,
+    retry_blocked_commit,
+)
 
 # After the hand-over, a host still adds redundancy until the others have restored theirs. It stays
 # for that until this long after its signal, since two of three large clouds give 30 s of notice.
@@ -118,6 +121,16 @@ def decide_hand_over(
     return None
 
 
+def decide_before_departure(observation: Observation, policy: Policy) -> Decision | None:
+    """The last commit needs the leaving members. Only the last copies of files are more urgent."""
+    connected = select_connected(observation, policy)
+    is_needed = any(a.agent_id in observation.uncommitted_ids for a in select_leaving(connected))
+    retry = retry_blocked_commit(observation, policy) if is_needed else None
+    if retry and not select_holders(connected):
+        return retry
+    return decide_hand_over(observation, policy, is_blocked=False) or retry
+
+
 def is_first_stage_advancing(observation: Observation, connected: Sequence[AgentView]) -> bool:
     """A new attempt cancels the running copies, so one per signal might never finish a piece."""
     hand_over = observation.hand_over
@@ -189,6 +202,8 @@ def select_released_ids(
         return frozenset()
     if generation and not remaining_ids.issuperset(generation.agent_ids):
         return frozenset()
+    if leaving and retry_blocked_commit(observation, policy):
+        leaving = [a for a in leaving if a.agent_id not in observation.uncommitted_ids]
     if not (generation and generation.is_redundant):
         hand_over = find_current_hand_over(observation, connected)
         if hand_over is None or hand_over.is_running or hand_over.error_message:

@@ -44,18 +44,28 @@ def resume_live_members(observation: Observation, policy: Policy) -> Start | Pro
     return verify_connectivity(observation, agent_ids, [coordinator_id]) or Start(agent_ids, False)
 
 
+def retry_blocked_commit(observation: Observation, policy: Policy) -> Decision | None:
+    """Keep the members together while an outage of `commit.url` blocks their last commit."""
+    agent_ids, retry_state = observation.uncommitted_ids, observation.retry_state
+    if not (agent_ids and retry_state and policy.has_shared_storage):
+        return None
+    connected = select_connected(observation, policy)
+    if any(agent.leaving_seconds >= policy.timeouts.progress_seconds for agent in connected):
+        return None
+    # A hand-over releases no member while this function returns a decision.
+    retry = resume_live_members(replace(observation, live_ids=agent_ids, hand_over=None), policy)
+    if retry and not retry_state.is_retry_due:
+        return Wait(f"the last commit: {retry_state.message}")
+    return retry
+
+
 def retry_last_commit(observation: Observation, policy: Policy, end: End) -> Decision:
     """Delay the `end` for a stop or a signal while an outage of `commit.url` blocks its commit."""
     agent_ids, retry_state = observation.uncommitted_ids, observation.retry_state
     if not (agent_ids and retry_state):
         return end
-    leaving_seconds = max(agent.leaving_seconds for agent in observation.agents)
-    if policy.has_shared_storage and leaving_seconds < policy.timeouts.progress_seconds:
-        retry = resume_live_members(replace(observation, live_ids=agent_ids), policy)
-        if retry and retry_state.is_retry_due:
-            return retry
-        if retry:
-            return Wait(f"the last commit: {retry_state.message}")
+    if retry := retry_blocked_commit(observation, policy):
+        return retry
     message = f"{end.message} The last steps could not be committed: {retry_state.message}"
     # Without a summary, `stop` fails. It has promised that commit.
     return End(end.exit_status, message, "signal" if end.stop_reason == "signal" else None)
