@@ -51,7 +51,8 @@ inject_faults() {
         --scenario=preempt_{beside_silent_spare,with_broken_link_to_spare,at_last_commit}
     inject_faults single-hosts --first-seed 3 --job-count 3 --host-count 4 --worker-count 1 \
         --scenario={empty,restore}_etcd_with_one_member \
-        --scenario={add,change,omit}_commit_url_on_one_host --scenario=restore_etcd_with_one_member
+        --scenario=add_commit_url_{on_one_host,before_report} \
+        --scenario={change,omit}_commit_url_on_one_host --scenario=restore_etcd_with_one_member
     inject_faults members --first-seed 1 --job-count 2 --host-count 7 --worker-count 1 \
         --scenario=join_with_{full_disk,other_token} --scenario=partition_{groups,chain} \
         --scenario=cut_off_spares --scenario=lose_etcd_for_long \

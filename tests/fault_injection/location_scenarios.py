@@ -21,6 +21,7 @@ class LocationScenarios(DirectedScenarios):
         """Return at the first report of a commit, which the new URL alone must restore."""
         testbed, previous_url = self.testbed, self.get_commit_url()
         fault_time = self.kill_hosts("new_commit_url", testbed.hosts)
+        testbed.record.steps_at_url_changes.add(testbed.read_head_step())
         url = testbed.directory / f"commits-{len(self.faults)}"
         if previous_url and copies_files:
             shutil.copytree(previous_url, url)
@@ -44,6 +45,17 @@ class LocationScenarios(DirectedScenarios):
         """Set `commit.url`, or move it with its files, and lose all disks at the first report."""
         self.testbed.wait_for_members(self.testbed.hosts)
         self.restart_with_new_url(copies_files=True)
+        self.lose_all_disks()
+
+    def add_commit_url_before_report(self):
+        """The job gets its first URL while the head in etcd is one that no host has reported."""
+        testbed = self.testbed
+        testbed.wait_for_members(testbed.hosts)
+        coordinator = testbed.get_coordinator()
+        coordinator.arm_trigger("metadata.after_write:head", "pause")
+        testbed.wait_until(coordinator.has_trigger_fired, "a new head")
+        coordinator.disarm_trigger()
+        self.restart_with_new_url(copies_files=False)
         self.lose_all_disks()
 
     def change_commit_url(self):

@@ -29,6 +29,9 @@ class Record:
         self._directory, self._pattern = directory, pattern
         self._offsets = collections.Counter()
         self._events = collections.defaultdict(list)
+        # The steps of the heads in etcd at each change of `commit.url`. A job may resume from one
+        # that it has not reported, and must not report it while the new URL lacks its files.
+        self.steps_at_url_changes = set()
         self.read_new_events()
 
     def read_new_events(self):
@@ -130,7 +133,7 @@ def check_restored_steps(record):
         step = max((c["step"] for c in commits if c["time"] < first["time"]), default=0)
         if first["step"] < step:
             yield Violation("P1", f"step {step} was reported as committed before {first}")
-        elif first["step"] > step:
+        elif first["step"] > step and first["step"] not in record.steps_at_url_changes:
             yield Violation("P5", f"only step {step} was reported as committed before {first}")
 
 

@@ -84,6 +84,20 @@ def test_superseded_generation_may_start_late_but_not_train(
 
 
 @pytest.mark.parametrize(
+    ("start_step", "head_step", "expected_promises"),
+    [(9, 9, []), (8, 9, []), (10, 9, ["P5"]), (9, 10, ["P5"]), (4, 4, ["P1"])],
+)
+def test_only_the_head_at_a_change_of_commit_url_may_be_resumed_without_a_report(
+    tmp_path, start_step, head_step, expected_promises
+):
+    events = create_events()
+    events[5] |= {"generation": 3, "step": start_step}
+    record = write_record(tmp_path, HOST_NAMES, events)
+    record.steps_at_url_changes.add(head_step)
+    assert [each.promise for each in check_record(record, REFERENCE)] == expected_promises
+
+
+@pytest.mark.parametrize(
     ("reason", "hang_intervals", "violation_count"),
     [
         ("no progress in training for 20 s", [], 2),

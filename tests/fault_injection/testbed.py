@@ -236,6 +236,12 @@ class Testbed:
             lambda: next(filter(EtcdMember.is_leader, self.etcd_members), None), "an etcd leader"
         )
 
+    def read_head_step(self):
+        """Return the step of the head in etcd, which may not have been reported yet."""
+        member, key = self.get_etcd_leader(), "/shardembed/fault-injection/state/head"
+        command = ["etcdctl", f"--endpoints={member.url}", "get", "--print-value-only", key]
+        return json.loads(run_command(*member.network_prefix, *command))["step"]
+
     def list_workers(self, host):
         """Return the worker processes that `host` has reported and that are alive."""
         pids = {event["pid"] for event in self.record.list_events("worker_started", host=host.name)}
