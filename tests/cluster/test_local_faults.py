@@ -57,18 +57,27 @@ def test_input_that_has_changed_on_all_hosts_ends_the_job(harness, etcd):
     harness.check_history()
 
 
-def test_new_host_with_another_seed_does_not_end_the_job_of_a_paused_member(harness, etcd):
+@pytest.mark.parametrize("name", ["seed", "warm_start.path"])
+def test_new_host_with_other_settings_does_not_end_the_job_of_a_paused_member(harness, etcd, name):
     harness.write_job(400, commit={"url": str(harness.directory / "commits"), "interval_steps": 4})
+    options, value = SHORT_TIMEOUT, 77
+    if name == "warm_start.path":
+        base, value = harness.directory / "base", harness.directory / "other-export"
+        arguments = ("--set=training.max_steps=1", "--output", base)
+        harness.start_command("reference", harness.job_path, *arguments).wait_for_exit()
+        options += (f"--set=warm_start.path={base}",)
     harness.add_step_delay()
-    member = harness.start_agent("member", etcd, 1, *SHORT_TIMEOUT)
+    member = harness.start_agent("member", etcd, 1, *options)
     harness.wait_for_event("step_committed", step=4)
     member.process.send_signal(signal.SIGSTOP)
-    other = harness.start_agent("other", etcd, 1, *SHORT_TIMEOUT, "--set=seed=77")
-    assert "seed is 77, but the job was started with" in other.wait_for_exit(2).stderr
+    other = harness.start_agent("other", etcd, 1, *options, f"--set={name}={value}")
+    assert f"{name} is {value}, but" in other.wait_for_exit(2).stderr
     assert harness.get_coordinator_name() == "other"
     member.process.send_signal(signal.SIGCONT)
     harness.faults.release("delay")
-    harness.check_result(member)
+    assert member.get_summary()["committed_step"] == 400
+    if name == "seed":  # The reference has no warm start.
+        harness.check_result(member)
 
 
 def test_member_with_a_longer_host_timeout_is_not_lost(harness, etcd):

@@ -55,9 +55,13 @@ class Outcome(Struct, frozen=True, kw_only=True):
             return "stopped"
         return "failed" if self.exit_status else "finished"
 
-    def applies_to(self, fingerprint: str | None) -> bool:
-        """`fingerprint` is an agent's: None while it starts, and empty if it has no workers."""
-        return not self.refused_fingerprint or fingerprint in ("", self.refused_fingerprint)
+    def applies_to(self, fingerprints: tuple[str, ...] | None) -> bool:
+        """`fingerprints` are an agent's, with and without its `[warm_start]`.
+
+        They are None while it starts, and empty if it has no workers.
+        """
+        refused = self.refused_fingerprint
+        return not refused or fingerprints == () or refused in (fingerprints or ())
 
     def limit_size(self) -> "Outcome":
         """Shorten all that grows with the job, if the outcome exceeds `MAX_OUTCOME_BYTES`."""

@@ -285,7 +285,7 @@ class HeartbeatClient:
             self.recipient_state = recipient
             self._membership.needs_registration = not recipient.is_registered
         if outcome := heartbeat_response.outcome:
-            if outcome.applies_to(self._membership.fingerprint):
+            if outcome.applies_to(self._membership.fingerprints):
                 self._on_outcome(outcome)
         elif recipient and recipient.conflicting_address:
             self._raise_conflict(recipient.conflicting_address)

@@ -86,7 +86,7 @@ class Supervisor:
             self._set_coordinator,
             self._set_outcome,
         )
-        self._membership.fingerprint = None if workers else ""
+        self._membership.fingerprints = None if workers else ()
         self._heartbeat_client = HeartbeatClient(
             host, self._membership, self._set_outcome, self._reporter.describe_blocked_disk
         )
@@ -232,7 +232,7 @@ class Supervisor:
             self._await_run(state)
             return
         prepared = preparation.result()
-        self._membership.fingerprint = prepared.fingerprint
+        self._membership.fingerprints = (prepared.fingerprint, prepared.completed_fingerprint)
         if outcome := self._find_final_outcome(state, prepared.completed_fingerprint):
             self._set_outcome(outcome)
         else:

@@ -95,7 +95,8 @@ class Membership:
         self.defers_to_minority = False
         # Set by the agent: whether it has a head on its disk, and has been in a generation.
         self.has_head = self.has_trained = False
-        self.fingerprint: str | None = ""  # Set by the agent. See `Outcome.applies_to`.
+        # Set by the agent. See `Outcome.applies_to`.
+        self.fingerprints: tuple[str, ...] | None = ()
         # Set by the agent: whether it disproves the cause of a stored outcome.
         self.is_outcome_refuted: Callable[[Outcome], bool] = lambda outcome: False
         self.refusal: Refusal | None = None
@@ -207,10 +208,10 @@ class Membership:
         outcome = None if state.outcome == self._previous_outcome else state.outcome
         if outcome and self.is_outcome_refuted(outcome):
             self._metadata.withdraw_outcome(state)
-        elif outcome and outcome.applies_to(self.fingerprint):
+        elif outcome and outcome.applies_to(self.fingerprints):
             self._on_outcome(outcome)
             self._closed.wait()
-        elif outcome and self.fingerprint is None:  # It may apply once the agent has started.
+        elif outcome and self.fingerprints is None:  # It may apply once the agent has started.
             self._closed.wait(self._watch_seconds)
         elif (
             coordinator

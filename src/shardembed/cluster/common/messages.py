@@ -40,6 +40,7 @@ class Failure(Struct, frozen=True, kw_only=True):
     disk_address: str | None = None
     # The listed input file whose read failed.
     file_key: FileKey | None = None
+    refused_fingerprint: str = ""  # Replaces the job's fingerprint in the `Outcome`.
 
 
 class StorageCheck(NamedTuple):

@@ -16,12 +16,16 @@ from shardembed.export.index import InvalidExportError
 from shardembed.models.layout import DenseLayout
 
 
+class WarmStartMismatchError(InvalidJobError):
+    """`[warm_start]` differs from the commit's. The job's fingerprint does not cover it."""
+
+
 def check_same_warm_start(stored_job: Job, export_id: str | None, job: Job) -> None:
     """Another `warm_start.path` is accepted only if it has the loaded export, `export_id`."""
     if stored_job.warm_start and job.warm_start:
         stored_mode, mode = stored_job.warm_start.dense_tensors, job.warm_start.dense_tensors
         if (stored_mode == "initialize") != (mode == "initialize"):
-            raise InvalidJobError(
+            raise WarmStartMismatchError(
                 f'warm_start.dense_tensors is "{mode}", but the job was started with '
                 f'"{stored_mode}". Restore the setting, or use a new state directory.'
             )
@@ -29,7 +33,7 @@ def check_same_warm_start(stored_job: Job, export_id: str | None, job: Job) -> N
     path, relative_path = get_warm_start_paths(job)
     if path == stored_path or relative_path == stored_relative_path:
         return
-    refusal = InvalidJobError(
+    refusal = WarmStartMismatchError(
         f"warm_start.path is {path}, but in the last commit it is {stored_path}. A warm start is "
         "read only at step 0. Restore the setting, or use a new state directory."
     )

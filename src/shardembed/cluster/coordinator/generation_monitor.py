@@ -11,6 +11,7 @@ from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
+from shardembed.cluster.common.resume import WarmStartMismatchError
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError, select_smallest_hosts
@@ -183,7 +184,11 @@ class GenerationMonitor:
         is_first_start = self.driver.request.is_restart and self.state.head is None
         if isinstance(error, InfeasiblePlanError) and not is_first_start:
             return Failure(kind="unavailable", message=str(error), exit_status=error.exit_status)
-        return classify_error(error, self.driver.addresses)
+        failure = classify_error(error, self.driver.addresses)
+        if isinstance(error, WarmStartMismatchError):
+            fingerprint = self._host.get_prepared_job().completed_fingerprint
+            return msgspec.structs.replace(failure, refused_fingerprint=fingerprint)
+        return failure
 
     def _measure_stall(self, heartbeats: list[Heartbeat]) -> float:
         """Return the seconds without progress of the generation, or of its running commit."""

@@ -25,7 +25,7 @@ def find_refused_fingerprint(
     if not is_refusal or generation.phase != "planning" or policy.fixed_agent_count:
         return ""
     fingerprints = (a.fingerprint for a in observation.agents if a.agent_id in generation.agent_ids)
-    return next(filter(None, fingerprints), "")
+    return failure.refused_fingerprint or next(filter(None, fingerprints), "")
 
 
 def find_fault(
