@@ -11,6 +11,7 @@
 location. A job records whether its warm start is that one (`has_oldest_warm_start`), as a single export or a copy is.
 It then reads the location for at most 3 s, and publishes after any failure. The read remains for a model that
 `shardembed export` has published a second time, after another; a rollback of that copy is missed during an outage.
+If S3 accepts connections and never answers, `reference` exits 60 s after it has published, when Arrow's request ends.
 
 **Why the rest cannot be fixed.** Let the location keep an earlier export, and take two runs. In both, the location
 fails after step 0. In one, it was rolled back just before that. `rollback` knows only the location, and a job may have

@@ -262,8 +262,9 @@ def find_ignored_numbers(
     """Return the paths of numbers such as a start time, which no other process could reproduce."""
     variables = select_variables(select_unchanged_variables(collect_variables(runner)))
     ignored_paths, effective_paths = classify_varying_numbers(runner, attributes | variables)
-    checked_paths = format_numbers(attributes | collect_globals(runner.module))
-    if paths := sorted(effective_paths.intersection(checked_paths).difference(restored_paths)):
+    if effective_paths:  # Those of the loss do not matter to a loaded model.
+        effective_paths &= format_numbers(attributes | collect_globals(runner.module)).keys()
+    if paths := sorted(effective_paths.difference(restored_paths)):
         raise InvalidJobError(
             f"{describe_constant(paths[0])} differs each time that the model is built, and changes "
             "its results, so no export could be loaded. Give it a fixed value, or pass it in "

@@ -60,19 +60,20 @@ def format_model_numbers(runner: DenseRunner) -> dict[str, str]:
 
 def read_numbers_in_new_process(job: Job) -> dict[str, str] | None:
     """Return None if the process fails, as for a factory that only this process can import."""
-    with tempfile.NamedTemporaryFile() as reply:
-        try:
+    try:
+        with tempfile.NamedTemporaryFile() as reply:
             subprocess.run(
                 [sys.executable, "-P", "-m", __name__, str(os.getpid()), reply.name],
                 input=pickle.dumps((sys.path, job)),
-                capture_output=True,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
                 check=True,
                 timeout=PROCESS_TIMEOUT_SECONDS,
                 process_group=0,  # Ctrl-C reaches only the caller.
             )
-        except subprocess.SubprocessError:
-            return None
-        numbers: dict[str, str] = pickle.load(reply)
+            numbers: dict[str, str] = pickle.load(reply)
+    except (OSError, EOFError, subprocess.SubprocessError):
+        return None
     return numbers
 
 
@@ -86,12 +87,11 @@ def may_depend_on_process(text: str) -> bool:
     return is_process_id or len(digits) >= MIN_IRREGULAR_DIGIT_COUNT
 
 
-def find_varying_paths(repeated: DenseRunner, values: dict[str, object]) -> set[str]:
-    """Return the numbers in `values` that differ in the new model `repeated`, or in each process.
+def find_varying_paths(repeated: DenseRunner, numbers: dict[str, str]) -> set[str]:
+    """Return those of `numbers` that differ in the new model `repeated`, or in each process.
 
     A process takes seconds to start, so none is started for a model with only round numbers.
     """
-    numbers = format_numbers(values)
     paths = select_different_paths(numbers, format_model_numbers(repeated))
     numbers = {path: text for path, text in numbers.items() if path not in paths}
     if not any(map(may_depend_on_process, numbers.values())):
@@ -138,11 +138,11 @@ def classify_varying_numbers(
     runner: DenseRunner, values: dict[str, object]
 ) -> tuple[set[str], set[str]]:
     """Return the paths of the varying numbers in `values`: without an effect, and with one."""
-    if not format_numbers(values):
+    if not (numbers := format_numbers(values)):
         return set(), set()
     repeated = DenseRunner(runner.job)
     repeated.spec.length_pattern = runner.spec.length_pattern
-    paths = find_varying_paths(repeated, values)
+    paths = find_varying_paths(repeated, numbers)
     if not (paths and affects_results(repeated, paths)):
         return paths, set()
     effective_paths = {path for path in paths if affects_results(repeated, {path})} or paths
@@ -153,6 +153,7 @@ def main() -> None:
     exit_with_parent(int(sys.argv[1]))
     sys.path[:], job = pickle.load(sys.stdin.buffer)
     Path(sys.argv[2]).write_bytes(pickle.dumps(format_model_numbers(DenseRunner(job))))
+    os._exit(0)  # The user's code may have started threads.
 
 
 if __name__ == "__main__":
