@@ -2,7 +2,7 @@
 
 **Found by** a model that read the project's records.
 
-**Symptom.** With one direct link refused, the restore of three hosts failed, although they could read all files through
+**Symptom.** With one direct link refused, the restore of three hosts did not finish, although they could read all files through
 another host. A link that drops packets makes the same call wait for its timeout of 120 s. This was shown with hosts in one
 process: probes find such a link first, unless it breaks after them or the cluster has more than 128 hosts.
 

@@ -12,4 +12,4 @@ Raising the planner's factor to 3.5 would have refused jobs that no host ever jo
 last commit before a join may compact, while training waits. Deferring that was one of three changes that together shortened
 such a commit from 4.7 to 2.1 s (planned-changes.md). It was not measured again.
 
-The workers' heap still keeps its peak until the plan changes (heap-fragmentation.md). That was not tried again.
+The workers' heap still keeps its peak until the plan changes (heap-fragmentation.md). It [did not grow without bound](suspected-bugs.md).
