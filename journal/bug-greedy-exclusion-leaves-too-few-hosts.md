@@ -10,5 +10,11 @@ While too few hosts can train, those with broken links end their back-offs toget
 choices. Suspected pairs that pass a probe are now forgotten: above 128 hosts, they used up the 32 pings for such
 pairs.
 
+**A second cause** showed in a later rerun on a busy machine. The coordinator b reaches c only through e. The router tries
+one intermediary every 0.75 s, and c then waits 1.5 s for its broken links, so the call of 3 s succeeded only if e was
+tried first. Otherwise c counted as failed, no three hosts remained, and the router had learned nothing. Now a host that
+fails a probe gets an empty call in the background, whose route the next probe uses
+(`test_probe_looks_for_a_detour_to_a_host_that_did_not_answer` in `tests/cluster/test_degraded_members.py`).
+
 **Tests.** `test_three_connected_hosts_are_found_whenever_they_exist`, which compares 1,200 random graphs with an
 exhaustive search, and the tests of back-offs and suspected pairs in `tests/cluster/test_member_choice.py`.

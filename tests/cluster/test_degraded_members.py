@@ -3,6 +3,7 @@
 import errno
 import math
 import os
+from concurrent.futures import Future
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -24,11 +25,12 @@ from shardembed.cluster.coordinator import decisions
 from shardembed.cluster.coordinator.exclusions import Exclusions
 from shardembed.cluster.coordinator.input_errors import InputErrors
 from shardembed.cluster.coordinator.observation import GenerationView, ProbeResult
+from shardembed.cluster.coordinator.probes import probe_agents
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.data.extents import InputReader
 from shardembed.data.listing import list_dataset
 from shardembed.data.read_errors import FileKey
-from shardembed.errors import InvalidInputError, InvalidJobError, ShardembedError
+from shardembed.errors import InvalidInputError, InvalidJobError, PeerError, ShardembedError
 from shardembed.faults import fault_handlers
 from tests.cluster.test_decisions import IDS, POLICY, observe
 from tests.cluster.test_member_choice import build_heartbeat, build_member
@@ -316,3 +318,18 @@ def test_storage_check_fails_if_the_output_directory_is_missing(tmp_path):
     assert not os.listdir(tmp_path)
     with pytest.raises(OSError, match="missing or read-only"):
         check_output_access(str(tmp_path / "unmounted"))
+
+
+def test_probe_looks_for_a_detour_to_a_host_that_did_not_answer():
+    """The call of a probe reaches c in time only on a route that an earlier call has found."""
+    routed_addresses = {"a", "b"}
+
+    def start_calls(name, requests, reply_type, timeout):
+        if name != "probe":
+            routed_addresses.update(requests)
+        replies = Future()
+        replies.set_result({k: [] if k in routed_addresses else PeerError("") for k in requests})
+        return replies
+
+    arguments = (SimpleNamespace(start_calls=start_calls), {key: key for key in "abc"}, {}, 2)
+    assert [probe_agents(*arguments).failed_ids for _ in range(2)] == [{"c"}, set()]

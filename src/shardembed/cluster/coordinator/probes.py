@@ -97,6 +97,10 @@ class Prober:
         replies = self._control_rpc.start_calls("probe", requests, list[str], call_timeout).result()
         failed = {source for source, reply in replies.items() if isinstance(reply, PeerError)}
         self.failed_addresses |= failed
+        if failed:
+            # The search for a detour and the pings that time out may not fit into one call. A call
+            # that returns at once lets the router remember the detour for the next probe.
+            self._control_rpc.start_calls("ping", dict.fromkeys(failed), type(None), call_timeout)
         return {(source, each) for source in replies.keys() - failed for each in replies[source]}
 
 
