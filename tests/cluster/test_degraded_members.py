@@ -7,6 +7,7 @@ from concurrent.futures import Future
 from dataclasses import replace
 from types import SimpleNamespace
 
+import msgspec
 import psutil
 import pytest
 
@@ -333,3 +334,26 @@ def test_probe_looks_for_a_detour_to_a_host_that_did_not_answer():
 
     arguments = (SimpleNamespace(start_calls=start_calls), {key: key for key in "abc"}, {}, 2)
     assert [probe_agents(*arguments).failed_ids for _ in range(2)] == [{"c"}, set()]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The check decodes nothing")
+def test_check_of_a_file_fails_if_this_hosts_copy_is_silently_corrupt(tmp_path):
+    job = create_job(tmp_path, sample_counts=(100,))
+    prepared = prepare_listings(job)
+    (file,) = prepared.listing.files
+    (path := tmp_path / "train" / file.name).write_bytes(bytes(file.size))
+    file = msgspec.structs.replace(file, change_time=path.stat().st_ctime_ns)
+    prepared.listing = msgspec.structs.replace(prepared.listing, files=(file,))
+    with pytest.raises(InvalidInputError) as raised:
+        list(InputReader.create_for_listing(job, prepared.listing).read_batches(file, 0, 100))
+    assert count_failed_checks([lambda: check_listed_file(job, prepared, raised.value.file_key)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The check of the output only reads")
+def test_storage_check_fails_if_an_s3_output_cannot_be_written(bucket_server):
+    def deny_writes(reply):
+        if reply.operation == "PUT":
+            reply.set_error(403, "AccessDenied")
+
+    bucket_server.alter_reply = deny_writes
+    assert count_failed_checks([lambda: check_output_access("s3://bucket/remote")])

@@ -113,8 +113,9 @@ class GenerationMonitor:
 
     def build_view(self) -> GenerationView:
         heartbeats = self.get_heartbeats()
+        is_local = bool(self._host.settings.local_agent_count)
         failures: list[tuple[str | None, Failure]] = [
-            (beat.member.agent_id, add_host_name(beat.failure, beat.member.name))
+            (beat.member.agent_id, add_host_name(beat.failure, beat.member.name, is_local))
             for beat in heartbeats
             if beat.failure
         ]
@@ -232,8 +233,9 @@ def get_step_seconds(heartbeats: Sequence[Heartbeat]) -> float:
     return min((beat.times.step_seconds for beat in heartbeats), default=0.0)
 
 
-def add_host_name(failure: Failure, name: str) -> Failure:
-    if failure.kind == "fatal":
+def add_host_name(failure: Failure, name: str, is_local: bool) -> Failure:
+    """The hosts of `train` are local. They share their input, so its errors concern all."""
+    if failure.kind == "fatal" or (failure.is_input_error and is_local):
         return failure
     return msgspec.structs.replace(failure, message=f"{name}: {failure.message}")
 
