@@ -64,7 +64,8 @@ and treats a receiver that leaves as a source. This was shown on the decision ru
 
 ## Suspected losses that were left
 
-Each was examined by reading, not reproduced.
+The first two were reproduced with in-process hosts, and are expected failures in
+`tests/checkpoint/test_leaving_limits.py`. No fix was attempted.
 
 | Suspicion | Result |
 |---|---|
