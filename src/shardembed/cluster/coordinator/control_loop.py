@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import logging
+import math
 import queue
 import threading
 import time
@@ -51,7 +52,10 @@ from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.adoption import Adoption, decide_adoption
 from shardembed.cluster.coordinator.rules.leaving import select_released_ids
 from shardembed.cluster.coordinator.rules.members import select_standby_ids
-from shardembed.cluster.coordinator.rules.resignation import may_others_have_commit
+from shardembed.cluster.coordinator.rules.resignation import (
+    announce_resignation,
+    may_others_have_commit,
+)
 from shardembed.cluster.coordinator.rules.returning import (
     estimate_replacement_seconds,
     select_recently_silent_ids,
@@ -125,6 +129,7 @@ class Coordinator:
         self._settings_hash = settings_hash
         self._events: queue.SimpleQueue[ControlEvent] = queue.SimpleQueue()
         self.is_closed = False
+        self._yield_time = math.inf  # Since when it is due to resign in favor of a minority.
         self.tick_time = now = host.clock.get_time()
         self._state = CoordinatorState(AgentRegistry(host.clock), now, now)
         if predecessor_cost:
@@ -257,7 +262,12 @@ class Coordinator:
         if isinstance(decision, decisions.Resign) and may_others_have_commit(
             observation, select_connected(observation, policy)
         ):
-            self._membership.yielded_head = state.snapshot.state.head
+            self._yield_time = min(self._yield_time, self.tick_time)
+            decision = announce_resignation(decision, self.tick_time - self._yield_time, policy)
+            if isinstance(decision, decisions.Resign):
+                self._membership.yielded_head = state.snapshot.state.head
+        else:
+            self._yield_time = math.inf
         self._apply_decision(decision, connected, policy)
         if not isinstance(decision, decisions.PublishOutcome):
             self._publish_responses(connected, observation, policy, decision)

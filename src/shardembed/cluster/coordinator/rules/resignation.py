@@ -58,6 +58,12 @@ def may_others_have_commit(observation: Observation, connected: Sequence[AgentVi
     )
 
 
+def announce_resignation(resignation: Resign, due_seconds: float, policy: Policy) -> Resign | Wait:
+    """Delay it until heartbeat responses have told the agents to let the minority elect first."""
+    is_announced = due_seconds >= policy.timeouts.host_seconds / 4
+    return resignation if is_announced else Wait(resignation.reason)
+
+
 def is_mostly_cut_off(observation: Observation, policy: Policy, exclusion: Exclude) -> bool:
     """Small heartbeats still arrive over links that drop large packets, but results do not."""
     probe, own_id = observation.probe, observation.coordinator_id
