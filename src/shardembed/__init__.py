@@ -22,8 +22,10 @@ LAUNCH_TIME = time.monotonic()
 def load_job(path: str | os.PathLike[str], overrides: Sequence[str] = ()) -> "Job":
     """Read and validate a job file. Each override has the form `section.key=value`."""
     from shardembed.config import loader
+    from shardembed.config.error_redaction import redact_exceptions
 
-    return loader.load_job(path, overrides)
+    with redact_exceptions():
+        return loader.load_job(path, overrides)
 
 
 def train(
@@ -40,6 +42,7 @@ def train(
     summary is returned with that `stop_reason`, and nothing has been exported. A model that fails
     the quality gate raises `QualityGateError`, which has the `summary`.
     """
+    from shardembed.config.error_redaction import redact_exceptions
     from shardembed.errors import QualityGateError
     from shardembed.launcher.local_cluster import LocalCluster, run_local_cluster
 
@@ -50,8 +53,9 @@ def train(
         state_directory=Path(state_dir),
         output=None if output is None else os.fspath(output),
     )
-    outcome = run_local_cluster(job, cluster)
-    summary = outcome.get_summary(time.monotonic() - start_time).build_document()
+    with redact_exceptions():
+        outcome = run_local_cluster(job, cluster)
+        summary = outcome.get_summary(time.monotonic() - start_time).build_document()
     if outcome.exit_status == QualityGateError.exit_status:
         raise QualityGateError(outcome.message, summary)
     return summary
@@ -64,6 +68,10 @@ def load_model(
     verify_checksums: bool = True,
 ) -> "ExportedModel":
     """Open an exported model in a directory or at a URL. See docs/export-format.md."""
+    from shardembed.config.error_redaction import redact_exceptions
     from shardembed.export import model
 
-    return model.load_model(url, code_directory=code_directory, verify_checksums=verify_checksums)
+    with redact_exceptions():
+        return model.load_model(
+            url, code_directory=code_directory, verify_checksums=verify_checksums
+        )

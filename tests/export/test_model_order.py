@@ -334,3 +334,15 @@ def test_corrected_raw_outputs_are_published_after_a_rollback(tmp_path, warm_sta
     for setting in (wrong, corrected):
         nights.run_job(path, setting)
         assert nights.read_published_digest() == first_digest
+
+
+def test_rerun_does_not_replace_the_result_of_a_copy_of_its_state_with_more_steps(tmp_path):
+    nights = Nights(tmp_path)
+    job_path = nights.write_job()
+    nights.run_job(job_path)
+    shorter = read_index(nights.output_directory)
+    trainer = ReferenceTrainer(load_job(job_path, ["training.epochs=3"]))
+    summary = Summary(model_digest=trainer.get_digest(), stop_reason="completed")
+    provenance = replace(shorter.provenance, training_hash="more steps")
+    trainer.export_model(str(nights.output_directory), summary, provenance)
+    assert not is_publishable(build_candidate(shorter), nights)

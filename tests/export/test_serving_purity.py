@@ -133,3 +133,11 @@ def test_two_models_are_not_deserialized_at_the_same_time(tmp_path, monkeypatch)
     monkeypatch.setattr(torch.export, "load", load_beside_other_thread)
     with ThreadPoolExecutor(2) as executor:
         list(executor.map(lambda model: model.apply_update(tmp_path / "serving"), models))
+
+
+@pytest.mark.parametrize("function", ["amax", "amin"])
+@pytest.mark.parametrize("column", range(4))
+def test_unmasked_extremum_of_a_sequence_is_refused(tmp_path, function, column):
+    train_model(tmp_path, f"hidden = hidden + history.{function}(1)[:, {column}, None]")
+    with pytest.raises(InvalidJobError, match="other samples"):
+        write_serving_export(tmp_path / "model", tmp_path / "serving")

@@ -13,14 +13,27 @@ from shardembed.checkpoint.format.names import (
     MANIFEST_LABEL,
     FileName,
     get_job_tag,
+    parse_file_name,
 )
-from shardembed.checkpoint.format.records import SHARED_ADDRESS, Piece, StoredFile, encode_record
+from shardembed.checkpoint.format.records import (
+    SHARED_ADDRESS,
+    CommitHead,
+    Piece,
+    StoredFile,
+    encode_record,
+)
 from shardembed.checkpoint.histories import create_history_id, get_origin_hash
 from shardembed.checkpoint.reader import StoredCommit, check_readable
 from shardembed.checkpoint.redundancy.retention import select_job_files, write_head
 from shardembed.checkpoint.redundancy.stripes import MAX_TRANSFER_BYTES
 from shardembed.config.job import Job
 from shardembed.errors import RecoverableError
+
+
+def is_copied_commit(head: CommitHead) -> bool:
+    """Return whether `copy_commit` wrote `head`, so that its job has no commit of its own yet."""
+    name = parse_file_name(head.manifest.name)
+    return name is not None and name.label.startswith(COPY_LABEL_PREFIX)
 
 
 def copy_commit(commit: StoredCommit, store: ManagedFileStore, job_id: str, job: Job) -> None:

@@ -148,7 +148,10 @@ class InputReader:
     def get_partition_values(
         self, file: InputFile, source: ParquetSource | TextSource
     ) -> dict[str, str | None]:
-        return dict(file.partition_values + find_partition_values(source, self.extra_columns))
+        """The listing has only the columns of the job that made it, which may be another one."""
+        values = dict(file.partition_values)
+        names = [name for name in self.column_names if name not in values]
+        return values | dict(find_partition_values(source, names))
 
     def read_raw_rows(self, file: InputFile, start: int, stop: int) -> Iterator[RawRows]:
         """Like `read_batches`, but not decoded, and with `extra_columns`."""

@@ -23,7 +23,7 @@ NON_SCORING_SETTINGS = (
     "seed",
     "model.loss",
     "training.batch_size",
-    *(f"data.{key}" for key in FORMAT_KEYS),
+    *(f"data.{key}" for key in FORMAT_KEYS if key != "list_separator"),  # It selects rows.
 )
 
 
@@ -172,6 +172,8 @@ def build_baseline(
     )
     if starts_as_export(job, layout, index):
         return baseline
+    if loss_probe.has_additional_outputs:  # The changed model may compute another term of the loss.
+        baseline = replace(baseline, has_changed_loss=True)
     result: EvaluationResult | str = "it has none of the labels of the job"
     if job.export.max_log_loss_increase == "off":
         result = "the gate was off at step 0"

@@ -13,7 +13,7 @@ import signal
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -26,9 +26,16 @@ from shardembed.data.files import InputUnavailableError
 from shardembed.data.invalid_rows import SkippedSampleQueue
 from shardembed.data.listing import Listing
 from shardembed.data.reader import iterate_batches
-from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError, WorkerError
+from shardembed.errors import (
+    InvalidInputError,
+    InvalidJobError,
+    RecoverableError,
+    ShardembedError,
+    WorkerError,
+)
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
+from shardembed.export.loss_statistics import get_loss_value, get_objective
 from shardembed.export.model import ExportedModel, open_export
 from shardembed.faults import reach_fault_point
 from shardembed.models.environment import get_worker_environment
@@ -62,6 +69,8 @@ class ShareResult(Struct, frozen=True):
     encoded_metrics: bytes = b""  # Empty for a host without samples.
     error: str = ""
     is_transient: bool = False
+    # The result with the export's own `data.list_separator`, if the job has another one.
+    alternative: "ShareResult | None" = None
 
 
 def select_code_directory(job: Job, index: ExportIndex) -> str:
@@ -104,7 +113,7 @@ def load_with_objective(directory: ExportDirectory, index: ExportIndex, job: Job
     return model
 
 
-def score_share(share: ScoringShare) -> bytes:
+def score_share(share: ScoringShare) -> ShareResult:
     assert share.job.warm_start
     source = ExportDirectory(share.job.warm_start.path)
     try:
@@ -114,24 +123,16 @@ def score_share(share: ScoringShare) -> bytes:
         raise
 
 
-def score_export(share: ScoringShare, source: ExportDirectory, index: ExportIndex) -> bytes:
+def score_export(share: ScoringShare, source: ExportDirectory, index: ExportIndex) -> ShareResult:
     job, listing = share.job, share.listing
     host_count = share.host_count if source.is_local else 1
     batch_size = job.training.batch_size
     share_size = -(-listing.sample_count // (batch_size * host_count)) * batch_size
     if (position := share.host_index * share_size) >= listing.sample_count:
-        return b""
+        return ShareResult()
     if not source.is_local:
         check_download_size(index)
     os.environ.update(get_worker_environment(index.job))  # PyTorch reads these variables on import.
-    data = replace(index.job.data, **{key: getattr(job.data, key) for key in SAMPLE_KEYS})
-    reading_job = replace(
-        index.job,
-        data=data,
-        training=job.training,
-        evaluation=job.evaluation,
-        base_directory=job.base_directory,
-    )
     listing = replace(
         listing,
         # The content checksums cover the columns of `job`.
@@ -142,13 +143,50 @@ def score_export(share: ScoringShare, source: ExportDirectory, index: ExportInde
     # The warm start has verified the checksums of the tables that it loaded.
     with open_export(source.url, select_code_directory(job, index), False) as (directory, index):
         read_same_index(source, share.export_id)
-        model, skipped = load_with_objective(directory, index, job), SkippedSampleQueue(reading_job)
-        metrics = MetricAccumulator(model.label_names, model.raw_labels)
-        for batch in iterate_batches(reading_job, listing, "eval", skipped_samples=skipped):
+        model = load_with_objective(directory, index, job)
+    result, *alternatives = (
+        score_listing(model, build_reading_job(job, index, separator), listing, position)
+        for separator in dict.fromkeys((job.data.list_separator, index.job.data.list_separator))
+    )
+    return replace(result, alternative=next(iter(alternatives), None))
+
+
+def build_reading_job(job: Job, index: ExportIndex, list_separator: str | None) -> Job:
+    """Return a job that reads the samples of `job` with the features of the export."""
+    data = replace(index.job.data, **{key: getattr(job.data, key) for key in SAMPLE_KEYS})
+    return replace(
+        index.job,
+        data=replace(data, list_separator=list_separator),
+        training=job.training,
+        evaluation=job.evaluation,
+        base_directory=job.base_directory,
+    )
+
+
+def score_listing(model: ExportedModel, job: Job, listing: Listing, position: int) -> ShareResult:
+    """`position` is that of the first sample of `listing` in the evaluation data."""
+    metrics, skipped = (
+        MetricAccumulator(model.label_names, model.raw_labels),
+        SkippedSampleQueue(job),
+    )
+    try:
+        for batch in iterate_batches(job, listing, "eval", skipped_samples=skipped):
             positions = position + metrics.sample_count + np.arange(batch.sample_count)
             metrics.add_outputs(model.predict_logits(batch, includes_loss=True), batch, positions)
+    except InvalidInputError as error:  # The other `list_separator` may fit the data.
+        if (result := describe_failure(error)).is_transient:
+            raise
+        return result
     metrics.sample_count -= skipped.row_count
-    return metrics.encode()
+    return ShareResult(metrics.encode())
+
+
+def describe_failure(error: ShardembedError | OSError) -> ShareResult:
+    """Raise `error` if it describes the state of the host."""
+    if any(getattr(cause, "errno", None) in HOST_ERROR_NUMBERS for cause in iterate_causes(error)):
+        raise error
+    is_transient = isinstance(error, RecoverableError) or is_outage(error)
+    return ShareResult(error=str(error)[:MAX_ERROR_LENGTH].rstrip("."), is_transient=is_transient)
 
 
 def run_share(share: ScoringShare, on_poll: Callable[[bool], None] = lambda _: None) -> ShareResult:
@@ -175,16 +213,32 @@ def run_share(share: ScoringShare, on_poll: Callable[[bool], None] = lambda _: N
 
 def run_process(share: ScoringShare, on_poll: Callable[[bool], None]) -> tuple[int, bytes]:
     command = [sys.executable, "-P", "-m", __name__, str(os.getpid())]
-    with tempfile.TemporaryFile() as request:
-        request.write(msgspec.msgpack.encode(share))
-        request.seek(0)
-        process = subprocess.Popen(command, stdin=request, stdout=subprocess.PIPE, process_group=0)
-    with process:
-        try:
-            output = read_output(process, on_poll)
-        finally:
-            process.kill()
+    with create_download_directory(share) as environment:
+        with os.fdopen(os.memfd_create("scoring request"), "w+b") as request:
+            request.write(msgspec.msgpack.encode(share))
+            request.seek(0)
+            process = subprocess.Popen(
+                command, stdin=request, stdout=subprocess.PIPE, env=environment, process_group=0
+            )
+        with process:
+            try:
+                output = read_output(process, on_poll)
+            finally:
+                process.kill()
     return process.returncode, output
+
+
+@contextlib.contextmanager
+def create_download_directory(share: ScoringShare) -> Iterator[dict[str, str]]:
+    """Yield the environment of the child process, which cannot delete its files if it is killed."""
+    assert share.job.warm_start
+    environment = dict(os.environ)
+    with contextlib.ExitStack() as stack:
+        if "://" in share.job.warm_start.path:
+            with contextlib.suppress(OSError):  # The child reports it if it needs the directory.
+                directory = tempfile.TemporaryDirectory(prefix="shardembed-")
+                environment["TMPDIR"] = stack.enter_context(directory)
+        yield environment
 
 
 def read_output(process: subprocess.Popen[bytes], on_poll: Callable[[bool], None]) -> bytes:
@@ -198,7 +252,26 @@ def read_output(process: subprocess.Popen[bytes], on_poll: Callable[[bool], None
 
 
 def merge_shares(index: ExportIndex, results: Sequence[ShareResult]) -> EvaluationResult | str:
-    """Return the export's metrics, or why it cannot be scored."""
+    """Return the export's metrics, or why it cannot be scored.
+
+    A new `data.list_separator` follows a change of the data, or is a mistake. The export is better
+    with the separator that the data has.
+    """
+    candidates = [merge_results(index, results)]
+    if any(result.alternative for result in results):
+        candidates.append(merge_results(index, [each.alternative or each for each in results]))
+    scored = [each for each in candidates if not isinstance(each, str)]
+    return min(scored, key=get_result_rank) if scored else candidates[0]
+
+
+def get_result_rank(result: EvaluationResult) -> tuple[int, float]:
+    """Prefer the result with the fewest invalid rows, and then that with the lowest loss."""
+    objective = get_objective(result, has_custom_loss=True)
+    losses = (get_loss_value(metrics) or 0 for metrics in result.labels.values())
+    return -result.sample_count, objective.value if objective else sum(losses)
+
+
+def merge_results(index: ExportIndex, results: Sequence[ShareResult]) -> EvaluationResult | str:
     metrics = MetricAccumulator(index.job.data.label_names, index.dense_layout.raw_labels)
     for result in results:
         if result.error:
@@ -215,14 +288,9 @@ def main() -> None:
         share = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=ScoringShare)
         try:
             reach_fault_point("baseline.scoring", host_index=share.host_index)
-            result = ShareResult(score_share(share))
+            result = score_share(share)
         except (ShardembedError, OSError) as error:
-            causes = iterate_causes(error)
-            if any(getattr(cause, "errno", None) in HOST_ERROR_NUMBERS for cause in causes):
-                raise
-            is_transient = isinstance(error, RecoverableError) or is_outage(error)
-            message = str(error)[:MAX_ERROR_LENGTH].rstrip(".")
-            result = ShareResult(error=message, is_transient=is_transient)
+            result = describe_failure(error)
         output.write(msgspec.msgpack.encode(result))
 
 

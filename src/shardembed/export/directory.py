@@ -19,6 +19,7 @@ from shardembed.data.file_operations import (
     write_with_backpressure,
 )
 from shardembed.data.filesystem import resolve_filesystem
+from shardembed.data.patterns import is_percent_encoded, join_url
 from shardembed.export.file_names import get_file_name
 from shardembed.export.index import (
     INDEX_FILE_NAME,
@@ -59,7 +60,11 @@ class ExportDirectory:
         return f"{self.path}/{name}"
 
     def get_url(self, name: str) -> str:
-        return f"{self.url}/{name}"
+        """A question mark is part of a local path or an S3 key, and otherwise starts a query."""
+        if not is_percent_encoded(self.url):
+            return join_url(self.url, name)
+        location, separator, query = self.url.partition("?")
+        return join_url(location.rstrip("/"), name) + separator + query
 
     def create(self) -> None:
         """Create a local directory durably. An object store needs none."""

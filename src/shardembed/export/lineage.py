@@ -256,8 +256,9 @@ def is_result_replaced(
     `was_published` refers to a run with this job's state, and `has_known_digest` to any job.
     """
     other = published.provenance
-    if other and other.start_time == provenance.start_time:  # An export of the same job.
-        return False
+    if other and other.get_order() == provenance.get_order():  # An export of the same job.
+        # With another training hash, a copy of the job's state was given more steps.
+        return was_published and other.training_hash != provenance.training_hash
     if was_published:
         return True
     if contains_model(provenance.ancestors, identify_export(published)):

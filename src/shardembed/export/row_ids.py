@@ -11,30 +11,37 @@ from shardembed.config.job import Job, TableConfig
 from shardembed.data.columns import format_value
 from shardembed.data.decode import decode_table
 from shardembed.errors import InvalidInputError
-from shardembed.export.requests import CONVERSION_ERRORS, convert_values
+from shardembed.export.requests import CONVERSION_ERRORS, convert_values, is_missing
 
 
-def convert_to_arrow(ids: Any) -> pa.Array | pa.ChunkedArray:
+def convert_to_arrow(ids: Any) -> tuple[pa.Array | pa.ChunkedArray, int]:
+    """Also return the number of nulls in `ids`."""
     if isinstance(ids, pa.Array | pa.ChunkedArray):
-        return ids
+        return ids, ids.null_count
     if isinstance(ids, str | bytes):
         raise InvalidInputError(f"ids must be a sequence of IDs, such as [{format_value(ids)}]")
     try:
         ids = np.asarray(ids) if hasattr(ids, "__array__") else list(ids)
-        return convert_values(ids, None)
+        values = convert_values(ids, None)
     except CONVERSION_ERRORS as error:
         raise InvalidInputError(f"ids must be a sequence of IDs: {error}") from None
+    # NaN selects no row, but beside other types of values it has become a null.
+    if null_count := values.null_count:
+        null_count -= sum(
+            isinstance(each, float | np.floating) and is_missing(each) for each in ids
+        )
+    return values, null_count
 
 
 def decode_row_ids(
     job: Job, table: TableConfig, ids: Any, hash_ids: bool
 ) -> tuple[NDArray[np.int64], NDArray[np.intp], int]:
     """Return the rows of the IDs that have a lookup, their indices in `ids`, and `len(ids)`."""
-    values = convert_to_arrow(ids)
-    if values.null_count or pa.types.is_nested(values.type):
+    values, null_count = convert_to_arrow(ids)
+    if null_count or pa.types.is_nested(values.type):
         raise InvalidInputError(
             f"ids must be a flat sequence without nulls, but has the type {values.type} and "
-            f"{values.null_count} nulls"
+            f"{null_count} nulls"
         )
     table = replace(table, feature_names=("ids",), features={}, pooling="sum", max_length=None)
     if not hash_ids:

@@ -95,12 +95,18 @@ class Scorer:
     """The state of one worker process."""
 
     def __init__(
-        self, path: str, index: ExportIndex, patterns: Sequence[str], request: ScoringRequest
+        self,
+        path: str,
+        index: ExportIndex,
+        job: Job,
+        patterns: Sequence[str],
+        request: ScoringRequest,
     ) -> None:
+        """`job` has listed `patterns`. The job of `index` may have another `base_directory`."""
         self._path, self._index = path, index
         self._kept_names = list(dict.fromkeys(request.kept_columns))
         self._reader = InputReader(
-            index.job, patterns, request.has_labels, self._kept_names, skips_unseen_ids=True
+            job, patterns, request.has_labels, self._kept_names, skips_unseen_ids=True
         )
 
     @functools.cached_property
@@ -153,14 +159,14 @@ worker_scorer: Scorer
 
 
 def initialize_worker(
-    path: str, index: ExportIndex, patterns: Sequence[str], request: ScoringRequest
+    path: str, index: ExportIndex, job: Job, patterns: Sequence[str], request: ScoringRequest
 ) -> None:
     global worker_scorer
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     os.dup2(2, 1)  # Standard output carries only the results, even if the model prints.
     sys.stdout = sys.stderr
     threading.Thread(target=exit_with_parent, daemon=True).start()
-    worker_scorer = Scorer(path, index, patterns, request)
+    worker_scorer = Scorer(path, index, job, patterns, request)
 
 
 def exit_with_parent() -> None:
@@ -277,7 +283,8 @@ def score_input(request: ScoringRequest, session: ScoringSession) -> Iterator[Sc
     worker_count = min(
         request.worker_count or get_core_count(), -(-listing.sample_count // MIN_TASK_ROW_COUNT)
     )
-    arguments = (session.path, session.export_index, session.listed.patterns, request)
+    job, _, patterns = session.listed
+    arguments = (session.path, session.export_index, job, patterns, request)
     with ProcessPoolExecutor(worker_count, context, initialize_worker, arguments) as executor:
         tasks = create_tasks(listing, worker_count)
         results = map_bounded(executor, run_task, tasks, max_pending=3 * worker_count)

@@ -146,6 +146,8 @@ class LossProbe(Struct, frozen=True):
     reads_labels: bool = True  # A loss with in-batch negatives may ignore them.
     # The float32 values of `model.loss` on fixed arguments. Empty if it does not accept them.
     values: bytes = b""
+    # Whether the model returns more than the labels' outputs, such as a penalty on its weights.
+    has_additional_outputs: bool = False
 
     def differs_from(self, stored_values: bytes) -> bool:
         values, stored = (np.frombuffer(each, np.float32) for each in (self.values, stored_values))

@@ -19,7 +19,11 @@ def probe_loss(runner: DenseRunner) -> LossProbe:
     if (loss_function := runner.loss_function) is None:
         return LossProbe()
     calls = record_loss_arguments(runner, loss_function)
-    return LossProbe(detect_label_usage(loss_function, calls), record_values(loss_function, calls))
+    return LossProbe(
+        detect_label_usage(loss_function, calls),
+        record_values(loss_function, calls),
+        has_additional_outputs=any(outputs.keys() - labels.keys() for outputs, labels in calls),
+    )
 
 
 def compute_losses(

@@ -6,7 +6,7 @@ range of the labels. Where they leave both types possible, the slopes of the los
 
 import itertools
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import Literal
 
 import torch
@@ -16,10 +16,20 @@ from torch.autograd.function import BackwardCFunction
 from shardembed.errors import InvalidJobError
 from shardembed.models.determinism import MAX_SYNTHETIC_SAMPLE_COUNT, create_synthetic_input
 from shardembed.models.loss import LossFunction
+from shardembed.models.loss_slopes import (
+    LossArguments,
+    SlopeProbe,
+    compute_gradient_without,
+    has_finite_minimum,
+    is_label_dependent,
+    is_smooth_absolute_error,
+)
 from shardembed.models.runner import DenseRunner
 
 # Both lie outside [0, 1]. A loss on logits moves them outward, and a loss on raw values inward.
 NEGATIVE_OUTPUT, POSITIVE_OUTPUT = -0.25, 1.25
+# No sigmoid is saturated at these.
+SMALL_OUTPUTS = (-1.0, 0.5, 2.0)
 # Between this magnitude and twice that, the slope of a loss on logits does not grow.
 SATURATED_OUTPUT = 15.0
 # A slope that grows by less than this factor there is that of a polynomial.
@@ -34,10 +44,10 @@ LOGISTIC_PATTERN = re.compile(
 EXPONENTIAL_PATTERN = re.compile(
     r"(Exp(2|m1)?|Softplus|.*Softmax|Log.*exp2?|Tanh)Backward|PowBackward2", re.I
 )
+LOGISTIC_OR_EXPONENTIAL_PATTERNS = (LOGISTIC_PATTERN, EXPONENTIAL_PATTERN)
 LOGARITHM_PATTERN = re.compile(r"Log(2|10|1p|it)?Backward")
 LAYER_PATTERN = re.compile(r"(Addmm|Mm|Bmm)Backward")
 
-LossArguments = tuple[dict[str, Tensor], dict[str, Tensor]]
 # The first of these operations on a path from an output to the loss. "other" if there is none.
 PathKind = Literal["logistic", "exponential", "logarithm", "other"]
 
@@ -87,12 +97,40 @@ def is_raw_output(
     kinds = set(iterate_path_kinds(name, loss_function, calls))
     if not kinds:
         return False if is_unused_output_a_logit(name, loss_function, calls) else None
-    if kinds == {"logistic"}:
-        return False
-    if "logistic" in kinds and is_logistic_with_penalty(name, loss_function, calls):
-        return False
     if kinds <= {"logarithm", "other"}:
         return True
+    probe = SlopeProbe(name, loss_function, calls)
+    if is_smooth_absolute_error(probe):
+        return True
+    if kinds == {"logistic"}:
+        return False
+    exponential_slopes = probe.compute_slopes_through(
+        SMALL_OUTPUTS, LOGISTIC_OR_EXPONENTIAL_PATTERNS
+    )
+    is_ranking_only = not exponential_slopes.nan_to_num().any()
+    if is_ranking_only and has_finite_minimum(probe):
+        return True  # An error plus a ranking loss, whatever their weights.
+    if "logistic" in kinds and (
+        is_logistic_with_penalty(name, loss_function, calls) or is_logistic_with_ranking(probe)
+    ):
+        return False
+    has_growing_term = has_growing_exponential_term(probe)
+    # A ranking term may outweigh such a term in the slopes below.
+    if (
+        has_growing_term
+        and is_label_dependent(probe.compute_slopes([0.0]))
+        and probe.compute_positive_slope(POSITIVE_OUTPUT) > 0
+    ):
+        return True
+    return is_raw_by_outward_slopes(
+        name, loss_function, calls, "other" in kinds and not (has_growing_term or is_ranking_only)
+    )
+
+
+def is_raw_by_outward_slopes(
+    name: str, loss_function: LossFunction, calls: list[LossArguments], may_have_penalty: bool
+) -> bool | None:
+    """`may_have_penalty` says that the loss may be a cross-entropy plus a penalty on the logit."""
     slopes = compute_outward_slopes(name, loss_function, calls, NEGATIVE_OUTPUT, POSITIVE_OUTPUT)
     if slopes is None or not slopes.isfinite().all():
         return True  # A loss on logits accepts every finite output.
@@ -106,7 +144,7 @@ def is_raw_output(
         return None
     if not (far > 1.5 * near.clamp(min=0) + 1e-3).any():
         return None
-    if "other" in kinds and (far.abs() <= MAX_POLYNOMIAL_GROWTH * near.abs()).all():
+    if may_have_penalty and (far.abs() <= MAX_POLYNOMIAL_GROWTH * near.abs()).all():
         # The term that grows is either an error or a penalty on a logit.
         return True if has_direct_error(name, loss_function, calls) else None
     return True
@@ -119,8 +157,7 @@ def has_direct_error(name: str, loss_function: LossFunction, calls: list[LossArg
     output = labels[name].clone().requires_grad_()
     label_copies = {key: values.clone() for key, values in labels.items()}
     loss = loss_function(outputs | {name: output.clone()}, label_copies).sum()
-    patterns = (LOGISTIC_PATTERN, EXPONENTIAL_PATTERN)
-    return not compute_gradient_without(patterns, loss, output).any()
+    return not compute_gradient_without(LOGISTIC_OR_EXPONENTIAL_PATTERNS, loss, output).any()
 
 
 @torch.enable_grad()
@@ -143,25 +180,18 @@ def is_logistic_with_penalty(
     return True
 
 
-def compute_gradient_without(
-    patterns: Sequence[re.Pattern[str]], loss: Tensor, output: Tensor
-) -> Tensor:
-    """Return the gradient of `output` along the paths that have no operation of `patterns`."""
+def is_logistic_with_ranking(probe: SlopeProbe) -> bool:
+    """Return whether the label sets the level of the output only through logistic operations."""
+    logistic_slopes = probe.compute_slopes_through(SMALL_OUTPUTS, [LOGISTIC_PATTERN])
+    other_slopes = probe.compute_slopes(SMALL_OUTPUTS, blocked=[LOGISTIC_PATTERN])
+    return is_label_dependent(logistic_slopes) and not is_label_dependent(other_slopes)
 
-    def block_gradients(
-        gradients: tuple[Tensor | None, ...], _: object
-    ) -> tuple[Tensor | None, ...]:
-        return tuple(each if each is None else torch.zeros_like(each) for each in gradients)
 
-    root = loss + 0 * output.sum()
-    pending, visited = [root.grad_fn], set()
-    while pending:
-        if (node := pending.pop()) and node not in visited:
-            visited.add(node)
-            if any(pattern.match(node.name()) for pattern in patterns):
-                node.register_hook(block_gradients)
-            pending += [child for child, _ in node.next_functions]
-    return torch.autograd.grad(root, output)[0]
+def has_growing_exponential_term(probe: SlopeProbe) -> bool:
+    """Return whether the loss has a term such as `exp(output)` or `softplus(output) ** 2`."""
+    values = (SATURATED_OUTPUT, 2 * SATURATED_OUTPUT)
+    near, far = probe.compute_slopes_through(values, [EXPONENTIAL_PATTERN]).T
+    return bool(((near > 0) & (far > 1.5 * near)).any())
 
 
 def is_unused_output_a_logit(

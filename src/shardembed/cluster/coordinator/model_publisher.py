@@ -8,6 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from shardembed.checkpoint.branching import is_copied_commit
 from shardembed.checkpoint.coordinator import CommitCoordinator
 from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.cluster_state import ClusterState
@@ -123,8 +124,12 @@ class ModelPublisher:
             ancestors=recover_ancestors(host.job, cluster_state.warm_start_id),
         )
         is_finished = is_expired or head.step == host.get_prepared_job().step_count
+        provenance = self.provenance.copy_predecessors(stored)
+        if is_copied_commit(head):  # A new job starts now, although its first steps are older.
+            provenance = provenance.order_after(stored).order_after(self.provenance)
+            provenance = add_predecessors(host.job, provenance, None, output)
         self.provenance = replace(
-            self.provenance.copy_predecessors(stored),
+            provenance,
             # A rerun may commit the same step again, with a later `head.time`.
             finish_time=(stored.finish_time or head.time) if is_finished else None,
         )

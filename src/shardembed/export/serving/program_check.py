@@ -58,24 +58,35 @@ class ProgramChecker:
     def check_sample_independence(self) -> None:
         self._compare_neighbors(None, has_empty_bags=False)
         self._compare_neighbors(None, has_empty_bags=True)
+        # Padding changes a maximum or a minimum only where it exceeds all values of a sequence.
+        for vector_sign in (None, -1, 1):
+            self._compare_neighbors(None, False, short_bag_length=1, vector_sign=vector_sign)
         for value in MISSING_DENSE_VALUES if self._runner.spec.dense_feature_count else ():
             self._compare_neighbors(value, has_empty_bags=False)
 
-    def _compare_neighbors(self, dense_value: float | None, has_empty_bags: bool) -> None:
+    def _compare_neighbors(
+        self,
+        dense_value: float | None,
+        has_empty_bags: bool,
+        short_bag_length: int = DEFAULT_BAG_LENGTH,
+        vector_sign: int | None = None,
+    ) -> None:
         """Score the same samples beside others with short bags, with long bags, and alone.
 
-        The arguments apply to the first of these samples.
+        `dense_value` and `has_empty_bags` apply to the first of these samples.
         """
         spec, count = self._runner.spec, min(self._batch_size, MAX_COMPARED_SAMPLE_COUNT)
         if count == 1:
             return
         start = count // 2
-        lengths = np.append(np.arange(count) % DEFAULT_BAG_LENGTH + 1, [LONG_BAG_LENGTH] * start)
+        lengths = np.append(np.arange(count) % short_bag_length + 1, [LONG_BAG_LENGTH] * start)
         limits = [feature.max_length or LONG_BAG_LENGTH for feature in spec.features]
         lengths = np.minimum.outer(limits, lengths)
         if has_empty_bags:
             lengths[:, start] = 0
         batch, vectors = draw_synthetic_input(spec, lengths, 0, VECTOR_SCALE)
+        if vector_sign is not None:
+            vectors = vector_sign * np.abs(vectors)
         if dense_value is not None:
             batch.dense[start] = dense_value
         index = index_engine_vectors(spec, batch)

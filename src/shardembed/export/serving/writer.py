@@ -96,7 +96,7 @@ def select_format(job: Job) -> str:
 
 def write_runtime(directory: ExportDirectory) -> None:
     for path, content in build_runtime_files().items():
-        parent = ExportDirectory("/".join([directory.url, *path.parent.parts]))
+        parent = ExportDirectory(directory.get_url("/".join(path.parent.parts)))
         parent.create()
         if parent.has_file(path.name):  # An interrupted command wrote it.
             parent.delete(path.name)

@@ -1,0 +1,13 @@
+# An interrupted scoring left its download
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** After SIGTERM, the weights of a warm start on S3 stayed in `TMPDIR`.
+
+**Cause.** The agent kills the scoring process, which owned the directory.
+
+**Fix.** The agent owns it. The process also deletes the files as soon as it has mapped them.
+
+**Test.** `test_killed_scoring_process_leaves_no_download` in `tests/export/test_gate_inputs.py`.
+
+**Notes.** SIGKILL of the agent during the download itself still leaves the directory.

@@ -1,0 +1,117 @@
+"""The gate scores the export with its own columns, separator and terms of the loss."""
+
+import tempfile
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from shardembed.errors import WorkerError
+from shardembed.export.model import load_model
+from tests.export.test_gate_comparability import (
+    KILL,
+    check_published,
+    compute_served_loss,
+    inject_scorer_fault,
+)
+from tests.export.test_quality_gate import check_withheld
+from tests.support.nights import CITY_TABLE, ITEM_TABLE, Nights
+
+HASHED_ITEMS = ITEM_TABLE | {"num_embeddings": 10007, "hash": True}
+PENALTY_SOURCE = """
+import torch
+
+class Model(torch.nn.Module):
+    def __init__(self, spec, penalty, scale):
+        super().__init__()
+        self.bias = torch.nn.Parameter(torch.zeros(1))
+        self.penalty, self.scale = penalty, scale
+
+    def forward(self, dense, embeddings):
+        logits = self.scale * embeddings["item"].sum(1) + self.bias
+        return {"label": logits, "penalty": self.penalty * (1 + 1e-3 * logits.square())}
+
+def compute_loss(outputs, labels):
+    loss = torch.nn.BCEWithLogitsLoss(reduction="none")(outputs["label"], labels["label"])
+    return loss + outputs["penalty"]
+"""
+
+
+def join_items(separator):
+    """Return a change of the columns that adds a random second ID to each item."""
+    draw = np.random.default_rng(0).integers
+    return {"item": lambda items: [f"{item}{separator}x{draw(500)}" for item in items]}
+
+
+def get_baseline_loss(summary):
+    return summary["warm_start_metrics"]["label"]["log_loss"]
+
+
+def test_export_reads_a_partition_column_that_the_job_has_removed(tmp_path):
+    nights = Nights(tmp_path, tables=[ITEM_TABLE, CITY_TABLE])
+    nights.run_night()
+    job_path = nights.write_job(tables=[ITEM_TABLE], data={"eval": "cities"})
+    expected, table = compute_served_loss(nights), pq.read_table(tmp_path / "night-1-eval.parquet")
+    pq.write_to_dataset(table, tmp_path / "cities", partition_cols=["city"])
+    summary = nights.run_job(job_path, "export.max_log_loss_increase=1")
+    assert get_baseline_loss(summary) == expected
+
+
+def test_lost_list_separator_does_not_lower_the_baseline(tmp_path):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS])
+    nights.run_night(join_items("|"), data={"list_separator": "|"})
+    summary = check_withheld(nights, "rose from", join_items("|"))
+    assert get_baseline_loss(summary) == compute_served_loss(nights)
+
+
+def test_list_separator_may_change_with_the_data(tmp_path):
+    nights = Nights(tmp_path, tables=[HASHED_ITEMS])
+    nights.run_night(join_items("|"), data={"list_separator": "|"})
+    job_path = nights.write_job(join_items(";"), data={"list_separator": ";"})
+    columns = pq.read_table(tmp_path / "night-1-eval.parquet").to_pydict()
+    columns["item"] = [text.split(";") for text in columns["item"]]
+    scores = load_model(nights.output_directory).predict(columns)
+    expected = -np.log(np.where(columns["label"], scores, 1 - scores)).mean()
+    summary = nights.run_job(job_path, "optimizer.sparse.lr=0.01")
+    assert get_baseline_loss(summary) == pytest.approx(expected, rel=1e-5)
+
+
+def test_export_reads_a_list_column_that_the_job_has_removed_with_its_separator(tmp_path):
+    nights, cities = Nights(tmp_path), {"city": lambda values: [f"{each}|0" for each in values]}
+    nights.run_night(cities, tables=[ITEM_TABLE, CITY_TABLE], data={"list_separator": "|"})
+    job_path = nights.write_job(cities)
+    expected = compute_served_loss(nights)
+    summary = nights.run_job(job_path, "export.max_log_loss_increase=1")
+    assert get_baseline_loss(summary) == expected
+
+
+def test_lower_penalty_of_the_model_does_not_hide_a_worse_model(tmp_path):
+    (tmp_path / "penalized.py").write_text(PENALTY_SOURCE)
+    model = {"factory": "penalized:Model", "loss": "penalized:compute_loss"}
+    nights = Nights(tmp_path, model=model | {"kwargs": {"penalty": 0.5, "scale": 1.0}})
+    nights.run_night()
+    message = "log loss of label 'label' rose"
+    check_withheld(nights, message, model={"kwargs": {"penalty": 0.0, "scale": 0.0}})
+    check_published(nights, model={"kwargs": {"penalty": 0.0, "scale": 1.0}})
+
+
+def test_export_in_a_directory_is_scored_without_a_temporary_directory(tmp_path, monkeypatch):
+    nights = Nights(tmp_path)
+    nights.run_night()
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
+    summary = check_withheld(nights, "rose from", data={"dense_features": []})
+    assert get_baseline_loss(summary) == compute_served_loss(nights)
+
+
+def test_killed_scoring_process_leaves_no_download(tmp_path, monkeypatch):
+    nights, temporary_directory = Nights(tmp_path), tmp_path / "temporary"
+    nights.run_night()
+    temporary_directory.mkdir()
+    monkeypatch.setenv("TMPDIR", str(temporary_directory))
+    monkeypatch.setattr(tempfile, "tempdir", None)
+    statement = f"import tempfile; tempfile.mkdtemp(prefix='download'); {KILL}"
+    inject_scorer_fault(tmp_path, monkeypatch, 99, statement)
+    warm_start = {"path": f"file://{nights.output_directory}"}
+    with pytest.raises(WorkerError, match="failed 3 times"):
+        nights.run_night(data={"dense_features": []}, warm_start=warm_start)
+    assert not list(temporary_directory.rglob("download*"))

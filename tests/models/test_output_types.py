@@ -1,0 +1,153 @@
+"""Ordinary losses, with the type of output that their author expects to be served."""
+
+import pytest
+import torch
+from torch.nn import functional
+
+from shardembed.models.output_types import is_raw_output
+
+DEFINITIONS = {
+    "torch": torch,
+    "F": functional,
+    "bce": lambda x, y, **options: functional.binary_cross_entropy_with_logits(
+        x, y, reduction="none", **options
+    ),
+    "huber": lambda x, y: functional.huber_loss(x, y, reduction="none"),
+    "log_cosh": lambda e: e - functional.logsigmoid(2 * e),
+    "mean_pairs": lambda losses, y: (losses * (y[:, None] > y)).mean(1),
+    "differences": lambda x: x[:, None] - x,
+}
+BPR = "mean_pairs(-F.logsigmoid(differences(x)), y)"
+RANKNET = "mean_pairs(F.softplus(-differences(x)), y)"
+LISTNET = "-y.softmax(0) * x.log_softmax(0)"
+SOFTMAX = "-y * x.log_softmax(0)"
+SQUARED_MARGIN = "mean_pairs((1 - differences(x)).relu() ** 2, y)"
+HINGE_MARGIN = "mean_pairs((1 - differences(x)).relu(), y)"
+RANKING_LOSSES = [BPR, RANKNET, LISTNET, SOFTMAX]
+
+ERRORS = [
+    "(x - y) ** 2",
+    "0.01 * (x - y) ** 2",
+    "(x - y).abs()",
+    "0.01 * huber(x, y)",
+    "(x - y.log1p()) ** 2",
+    "(x - y.clamp(max=300) / 60) ** 2",
+    "(x - (y - 30) / 5) ** 2",
+    "(y > 1) * (x - y) ** 2",
+    "(y >= 30) * (x - y).abs()",
+    "click * (x - y) ** 2",
+    "(1 + y) * (x - y) ** 2",
+    "torch.maximum(0.9 * (y - x), 0.1 * (x - y))",
+    "((x - y) ** 2 + 1).sqrt()",
+    "0.5 * (x - y) ** 2 + 0.5 * (x - y).abs()",
+    "log_cosh(x - y)",
+    "log_cosh(x - y.log1p())",
+    "(y > 1) * log_cosh(x - y)",
+    "(x - y) + F.softplus(-2 * (x - y))",
+    "-F.logsigmoid(x - y) - F.logsigmoid(y - x)",
+    "0.01 * (F.softplus(x) - y) ** 2",
+    "0.01 * (x.exp() - y * x)",
+]
+OTHER_RAW_LOSSES = [
+    "(x - y).cosh().log()",
+    "(x - y).abs() / (y.abs() + 1)",
+    "(x - y) * (x - y).tanh()",
+    "(x.exp() - y) ** 2",
+    "F.poisson_nll_loss(x, y, reduction='none')",
+    "F.poisson_nll_loss(x.clamp(min=1e-3), y, log_input=False, reduction='none')",
+    "2 * y * (-0.5 * x).exp() + 2 * (0.5 * x).exp()",  # Tweedie
+    "F.gaussian_nll_loss(x, y, torch.ones_like(x), reduction='none')",
+    "(1 - (2 * y - 1) * x).relu()",
+    "F.binary_cross_entropy(x.clamp(1e-6, 1 - 1e-6), y, reduction='none')",
+    "F.cross_entropy(-((x[:, None] - y) ** 2) / 2, torch.arange(len(x)), reduction='none')",
+    "(x - y) ** 2 + bce(x - 30, (y > 30).float())",
+    f"(x - y) ** 2 + 100 * {BPR}",
+    f"(x - y) ** 2 + {BPR} * len(x) / (y[:, None] > y).sum()",
+    f"(differences(x) - differences(y)).square().mean(1) + {BPR}",
+    HINGE_MARGIN,
+]
+CLASSIFICATION_LOSSES = [
+    "bce(x, y)",
+    "bce(x, y, pos_weight=torch.tensor(20.0))",
+    "bce(x, 0.9 * y + 0.05)",
+    "bce(x, (y >= 30).float())",
+    "bce(x, 0.8 * (y > 3).float() + 0.1)",
+    "bce(x, (y / 60).clamp(0, 1))",
+    "bce(x / 20, y)",
+    "bce(x - 2.3, y)",
+    "bce(x - 0.5 * y, y)",
+    "click * bce(x, y)",
+    "(1 + y) * bce(x, (y > 0).float())",
+    "bce(x, y) * (y / y.sum() + (1 - y) / (1 - y).sum())",
+    "(x.sigmoid() - y) ** 2",
+    "(x.sigmoid() - y).abs()",
+    "(x.sigmoid() - y) ** 2 * bce(x, y)",
+    "(1 - (-bce(x, y)).exp()) ** 2 * bce(x, y)",
+    "F.binary_cross_entropy(x.sigmoid(), y, reduction='none')",
+    "F.soft_margin_loss(x, 2 * y - 1, reduction='none')",
+    "-F.logsigmoid((2 * y - 1) * x)",
+    "-y * F.logsigmoid(x) - F.logsigmoid(-x)",
+    "F.softplus(x) - y * x",
+    "F.softplus((1 - 2 * y) * x)",
+    "x.clamp(min=0) - y * x + (-x.abs()).exp().log1p()",
+    "((1 - 2 * y) * x).exp()",
+    "F.cross_entropy(torch.stack([0 * x, x], 1), y.long(), reduction='none')",
+]
+RAW_LOSSES = [
+    *OTHER_RAW_LOSSES,
+    *(
+        error + ranking + penalty
+        for error in ERRORS
+        for ranking in ("", *(f" + {each}" for each in RANKING_LOSSES))
+        for penalty in ("", " + 0.001 * x**2")
+    ),
+]
+LOGIT_LOSSES = [
+    *(
+        loss + term
+        for loss in CLASSIFICATION_LOSSES
+        for term in ("", " + 0.001 * x**2", " + 0.001 * x.abs()", f" + {BPR}", f" + {SOFTMAX}")
+    ),
+    *(loss + penalty for loss in (BPR, RANKNET, SOFTMAX) for penalty in ("", " + 0.001 * x**2")),
+    "bce(x, y) + 0.5 * x**2",
+    "bce(x, y) + 0.1 * (x - 2 * click) ** 2",
+    "bce(x, y) + 0.1 * (1 - (2 * y - 1) * x).relu()",
+    f"bce(x, y) + {SQUARED_MARGIN}",
+    f"bce(x, y) + {SQUARED_MARGIN} + 0.1 * x**2",
+    f"bce(x, y) + {HINGE_MARGIN}",
+    "bce(x, y) + 10 * (differences(x) - differences(y)).square().mean(1)",
+    "bce(x, y) + (x.sigmoid().mean() - y.mean()) ** 2",
+    "bce(differences(x), (y[:, None] > y).float()).mean(1)",
+]
+UNCLEAR_LOSSES = [
+    LISTNET,  # It fits the differences of the outputs to those of the labels, at any level.
+    # Each is a cross-entropy with a penalty, and also an error with a smooth penalty.
+    "F.softplus(x) - y * x + 0.2 * x**2",
+    "(1 - y) * x - F.logsigmoid(x) + 0.2 * x**2",
+    f"F.softplus(x) - y * x + 2 * x**2 + {BPR}",
+]
+
+
+def infer_is_raw(expression, micro_batch_size):
+    code = compile(expression, "loss", "eval")
+
+    def compute_loss(outputs, labels):
+        arguments = {"x": outputs["label"], "y": labels["label"], "click": labels["click"]}
+        return eval(code, DEFINITIONS | arguments)
+
+    generator, calls = torch.Generator().manual_seed(0), []
+    for _ in range(64 // micro_batch_size):
+        output, label, click = torch.rand(3, micro_batch_size, generator=generator)
+        calls.append(({"label": output - 0.5}, {"label": label.round(), "click": click.round()}))
+    return is_raw_output("label", compute_loss, calls)
+
+
+@pytest.mark.parametrize("micro_batch_size", [16, 64])
+@pytest.mark.parametrize(
+    ("expressions", "expected"),
+    [(RAW_LOSSES, True), (LOGIT_LOSSES, False), (UNCLEAR_LOSSES, None)],
+    ids=["raw", "logit", "unclear"],
+)
+def test_ordinary_losses_have_the_expected_output_type(expressions, expected, micro_batch_size):
+    results = {each: infer_is_raw(each, micro_batch_size) for each in expressions}
+    assert {each: is_raw for each, is_raw in results.items() if is_raw is not expected} == {}
