@@ -153,16 +153,14 @@ def find_regression(job: Job, result: EvaluationResult, baseline: Baseline) -> s
     if old_objective and not objective:
         return "model.loss is NaN or infinite on the evaluation data, unlike at the warm start"
     has_objective = bool(objective and served_objective)
-    # A new loss may have a bug, which its own value does not show.
-    is_sufficient = has_custom_loss and has_objective and not baseline.has_changed_loss
-    if not is_sufficient and (
-        reason := find_label_regression(job, result, baseline, has_objective)
-    ):
-        return reason
     subject = "the mean of model.loss" if has_custom_loss else "the sum of the labels' log losses"
+    increase = None
     if objective and old_objective:
-        return find_increase(job, subject, objective, old_objective)
-    return None
+        increase = find_increase(job, subject, objective, old_objective)
+    # A new loss may have a bug, which its own value does not show.
+    if has_custom_loss and has_objective and (increase or not baseline.has_changed_loss):
+        return increase
+    return find_label_regression(job, result, baseline, has_objective) or increase
 
 
 def compute_relative_error(
