@@ -226,6 +226,7 @@ class CommitCoordinator:
             host_count=len(self._members),
             history_id=self.head.history_id if self.head else create_history_id(origin_hash),
             shared_mount=find_mount(self._shared_store),
+            commit_url=manifest.job.commit.url,
         )
         self._proposal = head, manifest, assignments
         return head

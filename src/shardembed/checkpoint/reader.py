@@ -14,6 +14,7 @@ from shardembed.checkpoint.errors import CommitReplacedError, CommitUnavailableE
 from shardembed.checkpoint.files import ManagedFileStore
 from shardembed.checkpoint.format.names import get_job_tag
 from shardembed.checkpoint.format.records import (
+    SHARED_ADDRESS,
     CommitHead,
     Manifest,
     StoredFile,
@@ -237,6 +238,25 @@ def translate_unpinned_errors(store: ManagedFileStore) -> Iterator[None]:
         ) from error
 
 
+def find_commit_url(stores: Sequence[ManagedFileStore], head: CommitHead) -> str | None:
+    """Return the `commit.url` of `head` if `stores` are state directories, which only cache it."""
+    if any(Path(store.location).name != COMMIT_DIRECTORY_NAME for store in stores):
+        return None
+    index = PieceIndex([(store.location, list_store(store)) for store in stores])
+    file = index.locate_file(head.manifest)
+    # The last piece is the one that was written to the URL. Only a copy of the URL has it.
+    if not file.pieces[-1].is_missing:
+        return None
+    if head.commit_url:
+        return head.commit_url
+    if head.manifest.pieces[-1].address == SHARED_ADDRESS and not is_readable(file):
+        raise InvalidInputError(
+            f"the commit of step {head.step} is stored at the job's commit.url, and these state "
+            "directories have no copy of its manifest, which names that URL. Pass commit.url too."
+        )
+    return StoredCommit(stores, head).manifest.job.commit.url
+
+
 @contextlib.contextmanager
 def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator[StoredCommit]:
     """Open the latest commit in `locations`, and pin its files.
@@ -258,16 +278,12 @@ def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator
         with contextlib.ExitStack() as search_stack:
             stores = pin_stores(sources, stack, search_stack)
             check_single_history(stores, find_commit())
-            commit = StoredCommit(stores, find_commit(), sources)
-            # The last piece is the one that was written to the URL. Only a copy of the URL has it.
-            is_cache = commit.manifest_file.pieces[-1].is_missing and all(
-                Path(store.location).name == COMMIT_DIRECTORY_NAME for store in stores
-            )
-            if is_cache and (url := commit.manifest.job.commit.url):
+            head = find_commit()
+            if url := find_commit_url(stores, head):
                 url_source = open_store(url)
                 url_stores = pin_stores([url_source], stack, search_stack)
                 # The hosts of a running job store each head before the URL, so they are read last.
-                url_head, head = find_head(url_stores, commit.head.job_id), find_commit()
+                url_head, head = find_head(url_stores, head.job_id), find_commit()
                 if url_head and is_other_history(url_head, head):
                     logger.warning(
                         "%s has step %d of another run. Pass it to read that instead of step %d.",
@@ -291,6 +307,8 @@ def open_commit(locations: Sequence[str], job_id: str | None = None) -> Iterator
                         )
                     sources.append(url_source)
                     commit = StoredCommit([*stores, *url_stores], head, sources)
+            else:
+                commit = StoredCommit(stores, head, sources)
             pin = stack.enter_context(contextlib.closing(CommitPin(sources, commit.head.sequence)))
         commit.is_pinned = not pin.unpinned_stores
         yield commit

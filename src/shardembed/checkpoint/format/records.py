@@ -129,6 +129,8 @@ class CommitHead(Struct, frozen=True, kw_only=True):
     history_id: str = ""
     # If `commit.url` is a directory: its path, and the mount point that it had on the coordinator.
     shared_mount: tuple[str, str] | None = None
+    # `commit.url` as in the manifest, which may be only there. None before release 0.4.1.
+    commit_url: str | None = None
 
 
 class Inventory(Struct, frozen=True, kw_only=True):
