@@ -11,6 +11,18 @@ from shardembed.telemetry.status import read_latest_status
 logger = logging.getLogger(__name__)
 
 
+def read_status_commit(directory: Path) -> StepCommittedEvent | None:
+    """A spare that arrived during a generation has only the job's status as its record.
+
+    A step without `commit_time` is that of another job's export, which a retry found published.
+    """
+    status = read_latest_status([directory])
+    if status is None or status.committed_step is None or status.commit_time is None:
+        return None
+    digest = status.model_digest or ""
+    return StepCommittedEvent(status.committed_step, digest, time=status.commit_time)
+
+
 def load_reported_commit(host: Host) -> StepCommittedEvent | None:
     """Tell the checkpointer what earlier agents here saw reported. Return their last commit.
 
@@ -18,11 +30,9 @@ def load_reported_commit(host: Host) -> StepCommittedEvent | None:
     """
     checkpointer = host.checkpointer
     if (head := checkpointer.get_inventory().head) is None:
-        # A spare that arrived during a generation has only the job's status.
-        status = read_latest_status([host.directory])
-        if status and status.committed_step is not None:
-            checkpointer.reported_step = status.committed_step
-        return None
+        event = read_status_commit(host.directory)
+        checkpointer.reported_step = event.step if event else -1
+        return event
     # The commits that were logged before an archive are of another history.
     archive_time = max((e.time for e in host.events.read_events(HistoryArchivedEvent)), default=0)
     events = [e for e in host.events.read_events(StepCommittedEvent) if e.time >= archive_time]

@@ -71,6 +71,7 @@ class Supervisor:
         # A coordinator's `host.job` later takes over settings from the commit.
         self._settings_hash = hash_settings(host.job, host.settings.output)
         self._previous_outcome: Outcome | None = None  # Until a later run trains.
+        self._initial_head: CommitHead | None = None  # Reported before this agent started.
         self._outcome: Outcome | None = None
         self._ended = threading.Event()
         self._planning = Planning(host)
@@ -218,7 +219,7 @@ class Supervisor:
             preparation.add_done_callback(self._check_task)
         self._metadata.superseded_nonces = load_nonces(host.directory)
         state = self._read_initial_state()
-        self._previous_outcome = state.outcome
+        self._previous_outcome, self._initial_head = state.outcome, state.reported_head
         # The end of a stopped job waits for the files of leaving hosts, so these still join it.
         is_refusable = not (host.settings.local_agent_count or self._leave_requested.is_set())
         if state.is_stop_requested and is_refusable:
@@ -379,9 +380,11 @@ class Supervisor:
         if not outcome.is_job_ended:
             return status
         if summary := outcome.summary:
+            head = self._initial_head
             status = msgspec.structs.replace(
                 status,
                 committed_step=summary.committed_step,
+                commit_time=status.commit_time or (head.time if head else None),
                 sample_count=summary.committed_samples,
                 model_digest=summary.model_digest,
                 train_loss=summary.train_loss,
