@@ -12,6 +12,7 @@ import hashlib
 import io
 import os
 import secrets
+import threading
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
@@ -34,6 +35,8 @@ MAX_PART_BYTES = 5 * 2**30
 EQUAL_PART_COUNT = 5000
 PARTS_PER_DOUBLING = 500
 UPLOAD_THREAD_COUNT = 3
+# The parts that all uploads of a process send in the background, since each holds its memory.
+BACKGROUND_PART_SEMAPHORE = threading.BoundedSemaphore(UPLOAD_THREAD_COUNT)
 # 412: the condition is false. 409: a concurrent write won. 404: If-Match found no object.
 CONFLICT_HTTP_STATUSES = (404, 409, 412)
 UPLOAD_TOKEN_KEY = "upload-token"
@@ -70,10 +73,10 @@ def split_path(path: str) -> dict[str, str]:
     return {"Bucket": bucket, "Key": key}
 
 
-def describe_body(content: bytes | bytearray) -> dict[str, Any]:
+def describe_body(content: bytes) -> dict[str, Any]:
     """Content-MD5 is the checksum that all S3-compatible stores accept."""
     digest = hashlib.md5(content, usedforsecurity=False).digest()
-    # A bytearray would be sent by one `sendall`, whose timeout limits the duration of all of it.
+    # Bytes would be sent by one `sendall`, whose timeout limits the duration of all of it.
     return {"Body": io.BytesIO(content), "ContentMD5": base64.b64encode(digest).decode()}
 
 
@@ -162,14 +165,15 @@ def has_conditional_writes(filesystem: fs.S3FileSystem, probe_path: str) -> bool
 class S3Upload(io.RawIOBase):
     """A stream that replaces the object `path` atomically in `complete`. Methods raise OSError.
 
-    Closing it before that aborts the upload, and leaves an existing object unchanged.
+    Closing it before that aborts the upload, and leaves an existing object unchanged. It buffers
+    one part, and `getvalue` passes that on without a copy.
     """
 
     def __init__(self, filesystem: fs.S3FileSystem, path: str) -> None:
         self._filesystem = filesystem
         self._target = split_path(path)
         self._token = secrets.token_hex(8)
-        self._buffer = bytearray()
+        self._buffer = io.BytesIO()
         self._parts: list[Future[dict[str, Any]]] = []
         self._executor = ThreadPoolExecutor(UPLOAD_THREAD_COUNT)
         with translate_client_errors():
@@ -185,17 +189,19 @@ class S3Upload(io.RawIOBase):
 
     def write(self, content: Any) -> int:
         view = memoryview(content)
-        self._buffer += view
-        while len(self._buffer) >= (part_size := get_part_size(len(self._parts))):
-            self._submit_part(self._buffer[:part_size])
-            del self._buffer[:part_size]
+        offset = 0
+        while offset < view.nbytes:
+            free_bytes = get_part_size(len(self._parts)) - self._buffer.tell()
+            offset += (byte_count := self._buffer.write(view.cast("B")[offset:][:free_bytes]))
+            if byte_count == free_bytes:
+                self._submit_part()
         return view.nbytes
 
     @translate_client_errors()
     def complete(self) -> None:
         if self._parts:
-            if self._buffer:
-                self._submit_part(self._buffer)
+            if self._buffer.tell():
+                self._submit_part()
             parts = [
                 {"PartNumber": part_number, "ETag": part.result()["ETag"]}
                 for part_number, part in enumerate(self._parts, 1)
@@ -203,7 +209,7 @@ class S3Upload(io.RawIOBase):
             self._complete_parts(parts)
             del self._target["UploadId"]
         else:
-            self._client.put_object(**self._target, **describe_body(self._buffer))
+            self._client.put_object(**self._target, **describe_body(self._buffer.getvalue()))
         self.close()
 
     def close(self) -> None:
@@ -211,6 +217,7 @@ class S3Upload(io.RawIOBase):
         if upload_id := self._target.pop("UploadId", None):
             with contextlib.suppress(OSError), translate_client_errors():
                 self._client.abort_multipart_upload(**self._target, UploadId=upload_id)
+        self._buffer.close()
         super().close()
 
     def _complete_parts(self, parts: list[dict[str, Any]]) -> None:
@@ -226,14 +233,21 @@ class S3Upload(io.RawIOBase):
                 raise
 
     @translate_client_errors()
-    def _submit_part(self, content: bytearray) -> None:
+    def _submit_part(self) -> None:
         if not self._parts:
             metadata = {UPLOAD_TOKEN_KEY: self._token}
             reply = self._client.create_multipart_upload(**self._target, Metadata=metadata)
             self._target["UploadId"] = reply["UploadId"]
         if len(self._parts) >= UPLOAD_THREAD_COUNT:
             self._parts[-UPLOAD_THREAD_COUNT].result()
+        content, self._buffer = self._buffer.getvalue(), io.BytesIO()
+        # Waiting for the semaphore would let an outage of one store block the uploads to another.
+        is_background = BACKGROUND_PART_SEMAPHORE.acquire(blocking=False)
         self._parts.append(self._executor.submit(self._upload_part, len(self._parts) + 1, content))
+        if is_background:
+            self._parts[-1].add_done_callback(lambda _: BACKGROUND_PART_SEMAPHORE.release())
+        else:
+            self._parts[-1].result()
 
-    def _upload_part(self, number: int, content: bytearray) -> dict[str, Any]:
+    def _upload_part(self, number: int, content: bytes) -> dict[str, Any]:
         return self._client.upload_part(**self._target, PartNumber=number, **describe_body(content))
