@@ -32,10 +32,11 @@ from shardembed.cluster.common.resume import (
     check_same_definition,
     check_same_warm_start,
     get_resumed_arithmetic,
+    migrate_baseline,
 )
 from shardembed.config.identity import check_same_arithmetic, describe_arithmetic
 from shardembed.config.job import Job
-from shardembed.data.listing import check_same_listing, list_dataset
+from shardembed.data.listing import check_same_listing, list_dataset, sort_listing
 from shardembed.data.schedule import StepSchedule
 from shardembed.errors import InvalidInputError, InvalidJobError
 from shardembed.export.directory import ExportDirectory
@@ -125,6 +126,21 @@ def has_same_warm_start(job: Job, commit: StoredCommit) -> bool:
     return bool(index.export_id == cluster_state.warm_start_id or is_result)
 
 
+def has_same_baseline(job: Job, manifest: Manifest) -> bool:
+    """Return False if the quality gate has evaluated the warm start on another `data.eval`."""
+    cluster_state = decode_cluster_state(manifest)
+    if cluster_state.baseline is None:
+        return True
+    listing = list_dataset(job, "eval", hashes_content=True)
+    listing = sort_listing(listing, cluster_state.identity.listing.file_order)
+    baseline = migrate_baseline(cluster_state.baseline, manifest.job, listing)
+    try:
+        baseline.check_listing(job, listing.fingerprint)
+    except InvalidJobError:
+        return False
+    return True
+
+
 def select_same_model_code(job: Job, commits: list[StoredCommit]) -> list[StoredCommit]:
     """Keep commits that differ only in rounding, as on another CPU: their refusal has a remedy."""
     if not commits or not (job.model.factory or job.model.loss):
@@ -155,6 +171,7 @@ def find_resumable_commit(job: Job, commits: Iterable[StoredCommit]) -> StoredCo
         if find_difference(job, commit.manifest) is None
         if commit.head.step <= count_steps(job, commit.manifest)
         if has_same_warm_start(job, commit)
+        if has_same_baseline(job, commit.manifest)
     ]
     candidates = select_same_model_code(job, candidates)
     return max(candidates, key=lambda c: (has_same_end(job, c.manifest), c.head.step), default=None)
