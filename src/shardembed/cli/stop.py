@@ -42,10 +42,11 @@ def run_stop(
 
     check_job_location(state_directory, etcd, job_id)
     if state_directory:
-        store, job_id = control.open_local_store(state_directory)
+        step = control.stop_local_job(state_directory, timeout)
     else:
         assert etcd and job_id
         store = open_etcd(etcd, etcd_ca, etcd_certificate, etcd_key, etcd_user)
-    head = control.stop_job(store, job_id, timeout, requires_agents=bool(state_directory))
-    position = f"Step {head.step} is committed" if head else "No step is committed"
+        head = control.stop_job(store, job_id, timeout, requires_agents=False)
+        step = head.step if head else None
+    position = "No step is committed" if step is None else f"Step {step} is committed"
     error_console.print(f"The job has stopped. {position}.")

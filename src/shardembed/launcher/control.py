@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from shardembed.checkpoint.format.records import CommitHead
-from shardembed.cluster.agent.state_directory import describe_full_disk
+from shardembed.cluster.agent.state_directory import describe_full_disk, describe_read_only_disk
 from shardembed.cluster.common.job_metadata import JobMetadata, JobState
 from shardembed.cluster.common.rpc import call_control_method
 from shardembed.cluster.coordinator.port_probes import (
@@ -17,6 +17,7 @@ from shardembed.cluster.coordinator.port_probes import (
 )
 from shardembed.errors import InvalidJobError, RecoverableError, ShardembedError
 from shardembed.launcher.local_cluster import METADATA_FILE_NAME, list_host_directories, read_job_id
+from shardembed.launcher.stop_request import stop_launcher
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.metadata.store import MetadataStore
 from shardembed.telemetry.outcome import RESUME_ADVICE, Outcome
@@ -26,6 +27,7 @@ from shardembed.transport.rpc import RpcClient
 STALE_STATUS_SECONDS = 15.0
 STATUS_TIMEOUT_SECONDS = 10.0
 POLL_SECONDS = 1.0
+LAUNCHER_STATUS_SECONDS = 1.0
 PORT_TIMEOUT_SECONDS = 2.0
 
 
@@ -42,11 +44,18 @@ def open_local_store(state_directory: Path) -> tuple[MetadataStore, str]:
 
 def read_directory_status(state_directory: Path) -> JobStatus:
     directories = [state_directory, *list_host_directories(state_directory)]
-    status = read_latest_status(directories)
+    try:
+        status, own_status = read_latest_status(directories), read_latest_status(directories[:1])
+    except OSError as error:
+        raise InvalidJobError(f"Cannot read the status in {state_directory}: {error}") from error
     if status is None:
         raise InvalidJobError(f"No agent has written a status to {state_directory}.")
     if status.has_ended:
         return status
+    # Only the launcher knows why an agent that the others wait for has exited.
+    if own_status and status.phase == own_status.phase == "waiting":
+        is_current = status.time - own_status.time < LAUNCHER_STATUS_SECONDS
+        status = own_status.keep_latest_commit(status) if is_current else status
     if reason := describe_full_disk(state_directory):
         return msgspec.structs.replace(status, phase="waiting", waiting_for=reason)
     # An agent without a coordinator rewrites its file with an old `status.time`.
@@ -54,10 +63,13 @@ def read_directory_status(state_directory: Path) -> JobStatus:
     age_seconds = time.time() - max(path.stat().st_mtime for path in paths if path.exists())
     if age_seconds < STALE_STATUS_SECONDS:
         return status
+    message = f"No agent has reported for {age_seconds:.0f} s."
+    if reason := describe_read_only_disk(state_directory):
+        message += f" They need {reason}."
     return msgspec.structs.replace(
         status,
         phase="stopped",
-        waiting_for=f"No agent has reported for {age_seconds:.0f} s.",
+        waiting_for=message,
         samples_per_second=0.0,
         remaining_seconds=None,
     )
@@ -141,6 +153,27 @@ def stop_job(
                 "it. Agents that are cut off from etcd continue to train until they reach it."
             )
         store.wait_for_change(metadata.state_prefix, revision, POLL_SECONDS)
+
+
+def stop_local_job(state_directory: Path, timeout: float) -> int | None:
+    """Stop the run of `train`, also before or between its agents. Return the committed step."""
+    has_agents = False
+    with contextlib.suppress(InvalidJobError):  # A new directory has no store yet.
+        store, job_id = open_local_store(state_directory)
+        has_agents = bool(JobMetadata(store, job_id).list_members())
+    if has_agents or not stop_launcher(state_directory, timeout):
+        store, job_id = open_local_store(state_directory)
+        metadata = JobMetadata(store, job_id)
+        previous_outcome = metadata.read_state().outcome
+        head = stop_job(store, job_id, timeout, requires_agents=True)
+        if metadata.read_state().outcome == previous_outcome:  # The agents have failed instead.
+            stop_launcher(state_directory, timeout)
+        return head.step if head else None
+    status = read_latest_status([state_directory, *list_host_directories(state_directory)])
+    if status and status.phase in ("finished", "failed"):
+        message = f"The job {status.phase} before the stop took effect. {status.waiting_for}"
+        raise ShardembedError(message.strip())
+    return status.committed_step if status else None
 
 
 def is_generation_running(state: JobState) -> bool | None:

@@ -18,6 +18,7 @@ from shardembed.cluster.agent.state_directory import (
     LOCAL_JOB_ID,
     check_directory_kind,
     describe_full_disk,
+    describe_read_only_disk,
     load_disk_id,
     lock_directory,
     read_identity,
@@ -28,8 +29,10 @@ from shardembed.cluster.common.size_limits import check_process_memory
 from shardembed.config.job import Job
 from shardembed.data.dense_vectors import expand_dense_vectors
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError, RecoverableError
+from shardembed.launcher.agent_failures import AgentFailures
 from shardembed.launcher.host_process import LocalHost
 from shardembed.launcher.local_agent import LaunchRequest
+from shardembed.launcher.stop_request import watch_stop_request
 from shardembed.metadata.embedded import EmbeddedStore
 from shardembed.outages import retry_during_outage
 from shardembed.telemetry.outcome import Outcome
@@ -158,12 +161,14 @@ class Launcher:
         self._launch_time = time.time()
         self._status_time = 0.0
         self._writable_time = time.monotonic()
+        self._failures = AgentFailures(cluster.timeouts.wait_seconds, time.monotonic())
         self._has_trained = False
         self._is_stopping = False
         self._stop_outcome = Outcome(
             exit_status=RESUMABLE_EXIT_STATUS, message="Interrupted before training began."
         )
         self.status = JobStatus(job_id=metadata.job_id, time=0.0, waiting_for="agents to start")
+        self._agent_status = self.status
 
     def run(self, stop_requested: threading.Event) -> Outcome:
         self._write_status(structs.replace(self.status, time=self._launch_time))
@@ -207,6 +212,9 @@ class Launcher:
                         f"Gave up after {timeout:g} s of waiting for {self.status.waiting_for}."
                     )
                     return Outcome(exit_status=RESUMABLE_EXIT_STATUS, message=message)
+                is_restarting = not self._is_stopping and not all(h.process for h in self._hosts)
+                if outcome := self._failures.find_outcome(is_restarting, self._status_time):
+                    return outcome
 
     def is_healthy(self) -> bool:
         """Only a coordinator advances the time of a status. Agents relay it within a timeout."""
@@ -231,6 +239,13 @@ class Launcher:
             if host.start_count >= MAX_START_COUNT_BEFORE_TRAINING:
                 message = f"Signals ended the agent of {host.name} {host.start_count} times."
                 return Outcome(exit_status=1, message=message, is_job_ended=False)
+        if not self._is_stopping:
+            self._update_status()
+            if self._has_trained and self._stop_outcome.summary is None:
+                message = "Interrupted while the agents were restarting."
+                self._stop_outcome = structs.replace(self._stop_outcome, message=message)
+            self._failures.record_exit(host.name, None if outcome and outcome.summary else outcome)
+            self._status_time = 0.0  # The timeout is checked before the restart.
         with contextlib.suppress(RecoverableError):  # Otherwise its lease expires.
             self._metadata.remove_member(host.name)
         return None
@@ -247,14 +262,37 @@ class Launcher:
         self._status_time = time.monotonic()
         status = read_latest_status(host.directory for host in self._hosts)
         if status and status.time >= self._launch_time:
-            self.status = status
+            self._agent_status = status
             self._has_trained |= status.phase not in ("waiting", "planning", "restoring")
-        is_stale = time.time() - self.status.time > DISK_CHECK_DELAY_SECONDS
-        if is_stale and (reason := describe_full_disk(self._cluster.state_directory)):
-            self.status = structs.replace(self.status, phase="waiting", waiting_for=reason)
-        else:
+        status, directory, reason = self._agent_status, self._cluster.state_directory, None
+        running_names = {host.name for host in self._hosts if host.process}
+        self._failures.record_status(status, running_names, self._status_time)
+        if time.time() - status.time > DISK_CHECK_DELAY_SECONDS:
+            reason = describe_full_disk(directory) or describe_read_only_disk(directory)
+        if reason is None:
             self._writable_time = self._status_time
-        self._on_status(self.status)
+            reason = self._failures.describe_wait(self._status_time)
+            if reason and status.phase == "waiting" and status.waiting_for:
+                reason = f"{status.waiting_for}, after {reason}"
+        if reason:
+            status = structs.replace(
+                status,
+                phase="waiting",
+                waiting_for=reason,
+                samples_per_second=0.0,
+                remaining_seconds=None,
+            )
+            self._write_status(structs.replace(status, time=time.time()))
+        self.status = status
+        self._on_status(status)
+
+
+def store_launch_end(directory: Path, message: str) -> None:
+    """Replace the status of a run that has ended while it waited to start its agents."""
+    with contextlib.suppress(OSError):
+        if (status := read_latest_status([directory])) and status.phase == "waiting":
+            status = structs.replace(status, time=time.time(), phase="stopped", waiting_for=message)
+            write_status(directory, status)
 
 
 def run_local_cluster(
@@ -273,6 +311,7 @@ def run_local_cluster(
         check_directory_kind(cluster.state_directory, is_of_agent=False)
         if reason := describe_full_disk(cluster.state_directory):
             raise RecoverableError(f"The job needs {reason}.")
+        stack.enter_context(watch_stop_request(cluster.state_directory, stop_requested))
 
         def report_wait(reason: str) -> None:
             on_status(JobStatus(job_id="", time=0.0, waiting_for=reason))
@@ -280,11 +319,15 @@ def run_local_cluster(
 
         retry_arguments = (cluster.timeouts.wait_seconds, report_wait, stop_requested)
         directory = cluster.state_directory
-        with report_startup_waits(directory, None, contextlib.nullcontext()) as store_wait:
-            job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
-            job_id, run_token = retry_during_outage(
-                lambda: acquire_job_id(job, directory, stack), *retry_arguments
-            )
+        try:
+            with report_startup_waits(directory, None, contextlib.nullcontext()) as store_wait:
+                job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
+                job_id, run_token = retry_during_outage(
+                    lambda: acquire_job_id(job, directory, stack), *retry_arguments
+                )
+        except RecoverableError as error:
+            store_launch_end(directory, str(error))
+            raise
         store = EmbeddedStore(cluster.state_directory / METADATA_FILE_NAME)
         metadata = JobMetadata(stack.enter_context(contextlib.closing(store)), job_id)
         metadata.clear_requests()

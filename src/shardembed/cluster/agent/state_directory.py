@@ -116,3 +116,13 @@ def describe_full_disk(directory: Path) -> str | None:
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
             return f"free space in the state directory {directory}: {error.strerror}"
     return None
+
+
+def describe_read_only_disk(directory: Path) -> str | None:
+    """The kernel remounts a file system read-only after an I/O error."""
+    try:
+        tempfile.TemporaryFile(dir=directory).close()
+    except OSError as error:
+        if error.errno in (errno.EROFS, errno.EIO):
+            return f"a writable state directory {directory}: {error.strerror}"
+    return None
