@@ -13,5 +13,5 @@ recorded nor compared.
 
 **Test.** `test_export_with_a_cache_in_a_variable_scores` in `tests/models/test_constant_identity.py`.
 
-**Cost.** If a program itself changes such a variable between two loads, only the outputs on fixed
+**Cost.** If a program itself changes such a variable of a reused module, only the outputs on fixed
 samples are compared.

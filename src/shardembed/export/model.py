@@ -205,6 +205,7 @@ class ExportedModel:
     def _dense_model(self) -> DenseModel:
         from shardembed.models.constants import (
             check_constants,
+            check_reused_variables,
             record_initial_variables,
             restore_constants,
         )
@@ -228,6 +229,8 @@ class ExportedModel:
             record_initial_variables(runner)
             if code and code.constants:
                 check_constants(runner, code.constants)
+            if self._imports and self._imports.reuses_modules:
+                call_with_accepted_lengths(runner.spec, partial(check_reused_variables, runner))
             raw_labels = code.raw_labels if code else find_raw_labels(runner, is_strict=False)
             interleaves_predictions = call_with_accepted_lengths(
                 runner.spec, partial(should_interleave_predictions, runner)
@@ -239,7 +242,8 @@ class ExportedModel:
         for tensor in runner.layout.tensors:
             tensor.write(values, stored_tensors[tensor.name].read(self._dense_values))
         runner.bind_values(values)
-        runner.module.eval()
+        with self._activate_modules(), isolate_torch_state():
+            runner.enter_serving_mode()
         return DenseModel(runner, raw_labels, interleaves_predictions)
 
 

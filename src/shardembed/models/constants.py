@@ -4,7 +4,7 @@ A factory can read them from a file or the environment, so the same code may bui
 when a model is loaded. Small constants are restored. Any other change that shows is refused.
 """
 
-import contextlib
+import functools
 import math
 import sys
 from collections.abc import Collection
@@ -18,23 +18,22 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from shardembed.errors import InvalidJobError
-from shardembed.models.attributes import (
-    Number,
-    collect_globals,
-    find_variable_owner,
-    iterate_arrays,
-    iterate_attributes,
-    iterate_leaves,
-    list_children,
-)
+from shardembed.models.attributes import collect_globals, iterate_attributes
 from shardembed.models.determinism import (
-    SyntheticInput,
     create_synthetic_input,
     draw_synthetic_input,
     draw_values,
     get_synthetic_sample_count,
     hash_array,
     hash_training_result,
+)
+from shardembed.models.factory import build_module
+from shardembed.models.inspection import (
+    Number,
+    is_setting,
+    iterate_arrays,
+    iterate_leaves,
+    list_children,
 )
 from shardembed.models.layout import (
     PROBE_KEY,
@@ -43,11 +42,16 @@ from shardembed.models.layout import (
     describe_constant,
     has_same_logits,
 )
+from shardembed.models.replaced_numbers import affects_result, list_variable_bindings
 from shardembed.models.runner import DenseRunner
 from shardembed.models.varying_numbers import (
+    affects_results,
+    classify_different_paths,
     classify_varying_numbers,
+    collect_loss_variables,
     collect_numbers,
     collect_variables,
+    find_unused_varying_arrays,
     format_numbers,
 )
 
@@ -62,12 +66,6 @@ MAX_SEPARATE_NUMBER_COUNT = 1024  # Of one attribute.
 
 # By module and path, the hash of each variable before the first pass in this process.
 initial_variable_hashes: WeakKeyDictionary[ModuleType, dict[str, str | None]] = WeakKeyDictionary()
-
-
-def is_setting(layer: nn.Module, name: str) -> bool:
-    """The undeclared attributes of PyTorch's own layers change between its releases."""
-    is_library = type(layer).__module__.startswith("torch.")
-    return not is_library or name in getattr(layer, "__constants__", ())
 
 
 def is_storable_number(layer: nn.Module, name: str, value: object) -> bool:
@@ -183,9 +181,16 @@ def get_initial_hashes(path: str) -> dict[str, str | None]:
     return initial_variable_hashes.setdefault(module, {}) if module else {}
 
 
+def collect_loss_attributes(runner: DenseRunner) -> dict[str, object]:
+    """Return the parts of the loss, of which one may change, as a counter does, and others not."""
+    reference = runner.job.model.loss or ""
+    children = list_children(collect_loss_variables(runner).get(reference))
+    return {reference + suffix: child for suffix, child in children or ()}
+
+
 def record_initial_variables(runner: DenseRunner) -> None:
     """Call this before the first pass: a cache that is already filled looks like a constant."""
-    for path, value in collect_variables(runner).items():
+    for path, value in (collect_variables(runner) | collect_loss_attributes(runner)).items():
         if path not in (hashes := get_initial_hashes(path)):
             hashes[path] = hash_values({path: value}).get(path)
 
@@ -209,49 +214,62 @@ def collect_unchanged_variables(runner: DenseRunner) -> dict[str, object]:
     runner.predict_logits(*synthetic)
     variables = select_unchanged_variables(collect_variables(runner))
     selected = select_variables(variables)
-    if runner.loss_function:
-        paths = collect_globals(nn.Module(), [runner.loss_function]).keys() & variables.keys()
-        for path in sorted(paths):
-            if affects_training(runner, synthetic, path, variables[path]):
-                selected[path] = variables[path]
+    loss_variables = collect_loss_variables(runner)
+    bindings = list_variable_bindings(loss_variables)
+    candidates = {path: variables[path] for path in loss_variables if path in variables}
+    if runner.job.model.loss not in variables:
+        attributes = select_unchanged_variables(collect_loss_attributes(runner))
+        selected |= select_variables(attributes)
+        candidates |= attributes
+    # A cap or a threshold has an effect at 0 or 1, the fixed labels. A rank has none.
+    compute_result = functools.partial(hash_training_result, runner, synthetic)
+    for path, value in sorted(candidates.items()):
+        is_number = isinstance(value, Number) and not isinstance(value, bool | np.bool_)
+        if is_number and affects_result(compute_result, bindings, {path}):
+            selected[path] = value
     return selected
 
 
-def affects_training(
-    runner: DenseRunner, synthetic: SyntheticInput, path: str, value: object
-) -> bool:
-    """Return whether the variable `path` is a single number whose value changes the gradients.
+def find_uninitialized_arrays(runner: DenseRunner, attributes: dict[str, object]) -> set[str]:
+    """Return the paths of the tensors in `attributes` that have memory of `torch.empty`.
 
-    A cap or a threshold does so at 0 or 1, the fixed labels. A rank or a start time does not.
+    In its deterministic mode, PyTorch fills such memory with NaN or the largest integer.
     """
-    if isinstance(value, bool | np.bool_) or not isinstance(value, Number):
-        return False
-    if (found := find_variable_owner(path)) is None:
-        return False
-    owner, name = found
-    expected = hash_training_result(runner, synthetic)
+    if not (arrays := collect_arrays(attributes)):
+        return set()
+    is_enabled = torch.are_deterministic_algorithms_enabled()
+    warns_only = torch.is_deterministic_algorithms_warn_only_enabled()
+    # The public function imports the compiler, which takes seconds.
+    torch._C._set_deterministic_algorithms(True, warn_only=True)
     try:
-        for replacement in (0, 1):
-            setattr(owner, name, type(value)(replacement))
-            with contextlib.suppress(InvalidJobError):  # The loss does not accept this value.
-                if hash_training_result(runner, synthetic) != expected:
-                    return True
-    except (AttributeError, TypeError, ValueError):  # A member of an enumeration.
-        return False
+        filled = collect_arrays(collect_values(build_module(runner.job, runner.spec)))
     finally:
-        if getattr(owner, name) is not value:
-            setattr(owner, name, value)
-    return False
+        torch._C._set_deterministic_algorithms(is_enabled, warn_only=warns_only)
+    return {path for path in arrays.keys() & filled.keys() if is_filled(filled[path], arrays[path])}
+
+
+def is_filled(filled: NDArray, original: NDArray) -> bool:
+    """Return whether `filled` has only fill values, or one where `original` has another value."""
+    if filled.shape != original.shape or not filled.size:
+        return False
+    if filled.dtype.kind in "fc":
+        is_fill, was_fill = np.isnan(filled), np.isnan(original)
+    else:
+        fill_value = True if filled.dtype.kind == "b" else np.iinfo(filled.dtype).max
+        is_fill, was_fill = filled == fill_value, original == fill_value
+    # Memory that an earlier call has filled may have been reused. A mask of ones is a constant.
+    return bool((is_fill & ~was_fill).any() or (filled.itemsize > 1 and is_fill.all()))
 
 
 def remove_numbers(values: dict[str, object], paths: set[str]) -> dict[str, object]:
-    """Replace each value that has a number at one of `paths` by its other leaves."""
+    """Replace each value that has a number or an array at one of `paths` by its other leaves."""
     result = dict(values)
     for path, value in values.items() if paths else ():
-        numbers = collect_numbers(path, value)
+        numbers, arrays = collect_numbers(path, value), dict(iterate_arrays(path, value))
         stable = {key: number for key, number in numbers.items() if key not in paths}
-        if len(stable) < len(numbers):
-            result |= dict(iterate_arrays(path, result.pop(path)))
+        if paths & {*numbers, *arrays}:
+            del result[path]
+            result |= {key: array for key, array in arrays.items() if key not in paths}
             result |= stable if len(stable) <= MAX_SEPARATE_NUMBER_COUNT else {}
     return result
 
@@ -270,7 +288,7 @@ def find_ignored_numbers(
             "its results, so no export could be loaded. Give it a fixed value, or pass it in "
             "model.kwargs."
         )
-    return ignored_paths
+    return ignored_paths | find_unused_varying_arrays(runner, variables)
 
 
 def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[str, str]]:
@@ -288,6 +306,7 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
     }
     attributes = collect_values(runner.module)
     ignored_paths = find_ignored_numbers(runner, attributes, numbers)
+    ignored_paths |= find_uninitialized_arrays(runner, attributes)
     varying_numbers = {path: numbers.pop(path) for path in sorted(ignored_paths & numbers.keys())}
     values = remove_numbers(attributes, ignored_paths)
     hashes, arrays, byte_count = hash_values(values), {}, 0
@@ -327,6 +346,20 @@ def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
                 array = np.frombuffer(stored.content, stored.dtype).reshape(stored.shape).copy()
                 is_tensor = isinstance(value, Tensor)
                 setattr(layer, name, torch.tensor(array).to(value) if is_tensor else array)  # type: ignore[call-overload]
+
+
+def check_reused_variables(runner: DenseRunner) -> None:
+    """Refuse the single numbers of an earlier import if a new one would give other results."""
+    variables = select_unchanged_variables(collect_globals(runner.module))
+    numbers = format_numbers(
+        {key: each for key, each in variables.items() if isinstance(each, Number)}
+    )
+    for path in sorted(classify_different_paths(runner.job, numbers)[1] if numbers else ()):
+        if affects_results(runner, {path}):
+            raise InvalidJobError(
+                f"{describe_constant(path)} has the value of an earlier import, and its module "
+                "cannot be imported again. Load the model in a new process."
+            )
 
 
 def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:

@@ -3,6 +3,7 @@
 from shardembed.models.code_description import describe_code
 from shardembed.models.constants import record_initial_variables
 from shardembed.models.determinism import check_determinism
+from shardembed.models.evaluation_mode import create_serving_copy
 from shardembed.models.layout import ModelDescription
 from shardembed.models.loss_probe import probe_loss
 from shardembed.models.mixing import detect_sample_mixing, should_interleave_predictions
@@ -46,3 +47,5 @@ def apply_description(runner: DenseRunner, description: ModelDescription) -> Non
     """Give `runner` the findings of the checks, which another process may have run."""
     runner.spec.length_pattern = description.length_pattern
     runner.mixes_samples = description.mixes_samples
+    if runner.overrides_eval:  # The files that the factory reads may change during training.
+        create_serving_copy(runner)

@@ -18,8 +18,8 @@ from torch import Tensor, nn
 from shardembed.config.job import Job
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
-from shardembed.models.attributes import MODULE_INTERNALS
 from shardembed.models.compiled import compute_gradient_values
+from shardembed.models.inspection import list_items, read_arrays, read_layer_attributes
 from shardembed.models.module_state import build_parameter_write_error
 from shardembed.models.parameter_access import check_parameter_access
 from shardembed.models.runner import DenseRunner
@@ -100,24 +100,19 @@ def hash_training_result(runner: DenseRunner, synthetic: SyntheticInput) -> dict
 
 def summarize_attribute(value: object, depth: int = 0) -> object:
     """Return a comparable snapshot of `value`."""
-    if isinstance(value, Tensor):
-        return hash_array(value.detach().to_dense().reshape(-1).clone().view(torch.uint8).numpy())
-    if isinstance(value, np.ndarray) and not value.dtype.hasobject:
-        return hash_array(value)
+    if isinstance(value, Tensor | np.ndarray):
+        return list(map(hash_array, read_arrays(value).values()))
     if isinstance(value, bool | int | float | str | np.generic):
         return repr(value)
-    if depth < MAX_ATTRIBUTE_DEPTH and isinstance(value, list | tuple | Mapping):
-        items = value.values() if isinstance(value, Mapping) else value
-        return [summarize_attribute(item, depth + 1) for item in items]
+    if depth < MAX_ATTRIBUTE_DEPTH and (items := list_items(value)) is not None:
+        return [summarize_attribute(item, depth + 1) for _, item in items]
     return None
 
 
 def summarize_attributes(module: nn.Module) -> dict[str, object]:
     summaries = {}
     for prefix, layer in module.named_modules():
-        attributes = {key: item for key, item in vars(layer).items() if key not in MODULE_INTERNALS}
-        attributes |= attributes.pop("_buffers")
-        for name, value in attributes.items():
+        for name, value in read_layer_attributes(layer).items():
             summaries[f"{prefix}.{name}".lstrip(".")] = summarize_attribute(value)
     return summaries
 
@@ -209,6 +204,17 @@ def check_late_ties(runner: DenseRunner, synthetic: SyntheticInput, logits: str)
         )
 
 
+def check_omitted_parameters(runner: DenseRunner) -> None:
+    """Call this after a backward pass."""
+    saved_ids = {id(tensor) for tensor in runner.module.state_dict(keep_vars=True).values()}
+    for name, parameter in runner.module.named_parameters():
+        if id(parameter) not in saved_ids and parameter.grad is not None:
+            raise InvalidJobError(
+                f"model: parameter {name!r} has a gradient, but the module's state_dict omits it, "
+                "so it would never be updated. Keep it in state_dict, or set requires_grad = False"
+            )
+
+
 def check_initialization(runner: DenseRunner, repeated: DenseRunner) -> None:
     if repeated.layout != runner.layout or not np.array_equal(
         repeated.get_initial_values(), runner.get_initial_values()
@@ -243,6 +249,7 @@ def check_determinism(runner: DenseRunner, values: NDArray[np.float32]) -> str:
         for tensor in runner.layout.tensors:
             if hash_array(tensor.get_stored_values(values)) != initial_hashes[tensor.name]:
                 raise build_parameter_write_error(tensor.name)
+        check_omitted_parameters(runner)
         check_parameter_access(runner, *synthetic)
         check_repeatability(runner, synthetic, result_hashes, logits)
         repeated = DenseRunner(job)

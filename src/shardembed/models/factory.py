@@ -12,6 +12,7 @@ from shardembed.config.job import Job
 from shardembed.config.model_arguments import decode_arguments
 from shardembed.errors import InvalidJobError
 from shardembed.models.builtin import BUILTIN_MODELS
+from shardembed.models.inspection import model_layers
 from shardembed.models.size_limit import limit_parameter_count
 from shardembed.models.specification import ModelSpec
 from shardembed.models.user_code import import_function, prepend_search_path, report_model_errors
@@ -38,6 +39,7 @@ def build_module(job: Job, spec: ModelSpec) -> nn.Module:
             "torch.nn.Module"
         )
     for layer in module.modules():
+        model_layers[id(layer)] = layer
         if isinstance(layer, _BatchNorm):
             layer.forward = functools.partial(run_batch_normalization, layer)  # type: ignore[method-assign]
     return module

@@ -146,6 +146,7 @@ class ModuleState:
             for name, parameter in layer._parameters.items()
         ]
         self._has_run = self.has_late_ties = False
+        self._kept_copies: dict[str, Tensor] = {}
         self._copied = [
             (entry, named.tensor)
             for entry, named in zip(self.layout.tensors, self._tensors, strict=True)
@@ -168,6 +169,7 @@ class ModuleState:
         if values.shape != shape or values.dtype != np.float32:
             raise ValueError(f"values is {values.dtype}{values.shape}, expected float32{shape}")
         self.values = self._aligned_values = values
+        self._kept_copies = {}
         is_aligned = values.ctypes.data % ALIGNMENT_BYTES == 0
         if not (is_aligned and values.flags.c_contiguous and values.flags.writeable):
             self._aligned_values = allocate_dense_values(self.layout.row_count)
@@ -233,11 +235,19 @@ class ModuleState:
         if self._aligned_values is not self.values:
             self._aligned_values[:] = self.values
         for entry, tensor in self._copied:
-            tensor.data = torch.tensor(entry.read(self.values))
+            kept = self._kept_copies.get(entry.name)
+            tensor.data = torch.tensor(entry.read(self.values)) if kept is None else kept.clone()
             for name in (entry.name, *entry.aliases):  # A forward pass can replace a buffer.
                 owner, attribute = self._find_owner(name)
                 if getattr(owner, attribute) is not tensor:
                     setattr(owner, attribute, tensor)
+
+    def keep_copies(self) -> None:
+        """Make `load_copies` reset to the module's current values, until the next `bind_values`."""
+        current = {entry.name: getattr(*self._find_owner(entry.name)) for entry, _ in self._copied}
+        self._kept_copies = {
+            name: each.detach().clone() for name, each in current.items() if each is not None
+        }
 
     def collect_buffer_changes(self) -> list[NDArray[np.float32]]:
         """Return the flat change of each buffer since `load_copies`."""

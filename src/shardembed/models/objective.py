@@ -5,6 +5,7 @@ import torch
 from numpy.typing import NDArray
 
 from shardembed.data.batch import SampleBatch
+from shardembed.models.evaluation_mode import select_serving_runner
 from shardembed.models.loss import compute_sample_losses
 from shardembed.models.runner import DenseRunner
 from shardembed.models.skipped_samples import predict_without_placeholders
@@ -15,7 +16,10 @@ def predict_with_loss(
     runner: DenseRunner, batch: SampleBatch, vectors: NDArray[np.float32]
 ) -> NDArray[np.float32]:
     """Return the logits of one micro-batch. With `model.loss`, its values are one more column."""
-    with runner.state.detect_parameter_writes(bool(runner.job.model.factory)):
+    runner = select_serving_runner(runner)
+    # An `eval` method may write to parameters, and has therefore run on a copy of the dense table.
+    is_shared = bool(runner.job.model.factory) and not runner.overrides_eval
+    with runner.state.detect_parameter_writes(is_shared):
         if runner.loss_function is None:
             return runner.predict_logits(batch, vectors)
         return predict_without_placeholders(

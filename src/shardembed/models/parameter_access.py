@@ -5,6 +5,7 @@ write through `parameter.data` changes no version counter, and on the initial va
 no value. A view that the constructor took stays on the memory of the initial values.
 """
 
+import re
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -15,10 +16,18 @@ from torch.overrides import TorchFunctionMode
 
 from shardembed.data.batch import SampleBatch
 from shardembed.errors import InvalidJobError
-from shardembed.models.attributes import iterate_attributes, iterate_leaves
+from shardembed.models.attributes import iterate_attributes
 from shardembed.models.compiled import compute_gradient_values
+from shardembed.models.inspection import iterate_leaves
 from shardembed.models.module_state import build_parameter_write_error
 from shardembed.models.runner import DenseRunner
+
+# The functions that read only the shape, type or device of their first argument, or of the others.
+METADATA_FUNCTION_PATTERN = re.compile(
+    r"__len__|size|dim|ndimension|numel|nelement|stride|element_size|storage_offset|type|get_device"
+    r"|is_(contiguous|floating_point|complex|signed|same_size)|new(_.*)?|.*_like"
+)
+TEMPLATE_FUNCTION_NAMES = frozenset({"to", "type_as", "view_as", "expand_as", "reshape_as"})
 
 
 def get_address(value: object) -> int:
@@ -29,6 +38,23 @@ def get_address(value: object) -> int:
         return value.data_ptr() if isinstance(value, Tensor) else 0
     except RuntimeError:  # It is sparse, or a wrapper of `torch.func`.
         return 0
+
+
+def select_read_arguments(
+    name: str, args: Sequence[Any], kwargs: Mapping[str, Any], result: object
+) -> list[object]:
+    """Return the arguments whose values the function `name` reads or writes."""
+    if name in TEMPLATE_FUNCTION_NAMES:
+        return [args[0]] if result is not args[0] else []
+    is_tensor = isinstance(result, Tensor)
+    is_metadata = METADATA_FUNCTION_PATTERN.fullmatch(name) and not (name == "type" and is_tensor)
+    # An operation on the returned view is recorded in its turn.
+    is_view = (
+        name in ("__getitem__", "__get__") and isinstance(result, Tensor) and result._is_view()
+    )
+    if is_metadata or is_view or (name == "__get__" and not is_tensor):
+        return [*args[1:], *kwargs.values()]
+    return [*args, *kwargs.values()]
 
 
 class AccessRecorder(TorchFunctionMode):
@@ -52,10 +78,10 @@ class AccessRecorder(TorchFunctionMode):
         is_data = getattr(function, "__self__", None) is Tensor.data
         if is_data and isinstance(result, Tensor) and id(args[0]) in self._names:
             self.aliases.append((self._names[id(args[0])], result))
-        elif self._initial_ranges and not isinstance(
-            result, torch.Size | torch.dtype | torch.device
-        ):
-            for _, argument in iterate_leaves("", [args, kwargs]):
+        elif self._initial_ranges and not isinstance(result, torch.dtype):
+            function_name = getattr(function, "__name__", "")
+            arguments = select_read_arguments(function_name, args, kwargs or {}, result)
+            for _, argument in iterate_leaves("", arguments):
                 address = get_address(argument)
                 for name, addresses in self._initial_ranges.items():
                     if address in addresses:

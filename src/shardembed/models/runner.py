@@ -81,7 +81,22 @@ class DenseRunner:
         self._has_mode_hooks = any(
             type(layer).train is not nn.Module.train for layer in self.module.modules()
         )
+        self.overrides_eval = type(self.module).eval is not nn.Module.eval
+        self.is_serving = False
         self.module.train()
+
+    def enter_serving_mode(self) -> None:
+        """Predict as PyTorch does after `eval()`. Training cannot follow: `train` may not undo it.
+
+        The fingerprints and probes in existing commits and exports are of `train(False)` instead.
+        """
+        self.is_serving = True
+        self.state.load_copies()
+        with report_model_errors("the model's eval method"), torch.random.fork_rng(devices=[]):
+            torch.default_generator.manual_seed(self.job.seed % 2**64)
+            self.module.eval()
+        if self.overrides_eval:  # It runs only once, since a second call may have another effect.
+            self.state.keep_copies()
 
     @property
     def bound_values(self) -> NDArray[np.float32]:
@@ -299,12 +314,16 @@ class DenseRunner:
             return loss_sum, model.run_backward(pooled, logit_gradients)
 
     def _prepare_module(self, is_training: bool, random_stream: str) -> None:
-        if self._has_mode_hooks and not self.module.training:
+        repeats_hooks = self._has_mode_hooks and not (self.is_serving and self.overrides_eval)
+        if repeats_hooks and not self.module.training:
             # They may clear a cache of the weights. A worker can miss all steps of an interval.
             self.module.train()
+        if self.is_serving:  # The hooks may fill a buffer from the weights.
+            self.state.load_copies()
         if self.module.training != is_training:
             self.module.train(is_training)
-        self.state.load_copies()
+        if not self.is_serving:
+            self.state.load_copies()
         if not (is_training or self.seeds_predictions):
             return
         # torch.manual_seed would also visit every accelerator backend, which takes longer.

@@ -10,7 +10,7 @@ import traceback
 from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import psutil
@@ -122,6 +122,27 @@ def register_sources(
             model_code_finder.directories.pop(package, None)
 
 
+def iterate_code(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from iterate_code(constant)
+
+
+def has_source(module: ModuleType, source: SourceFile) -> bool:
+    """Return whether the functions and methods of the imported `module` are those of `source`."""
+    if module.__name__ in imported_sources:
+        return imported_sources[module.__name__] == source
+    code = compile(Path(source.path).read_bytes(), source.path, "exec", dont_inherit=True)
+    values = list(vars(module).values())
+    values += [
+        item for each in values if issubclass(type(each), type) for item in vars(each).values()
+    ]
+    functions = (each.__code__ for each in values if type(each) is FunctionType)
+    own = {each for each in functions if each.co_filename == module.__file__}
+    return own <= set(iterate_code(code))
+
+
 class ModelImports:
     """The modules of one loaded model, for imports in its forward pass.
 
@@ -134,10 +155,42 @@ class ModelImports:
         self._sources, self._base_directory = sources, base_directory
         self._names = {*sources, *map(get_top_level_name, sources)}
         self._modules: dict[str, ModuleType] = {}
+        self._is_imported = False
+        # Whether the model has a module that was imported before, with the variables of that time.
+        self.reuses_modules = False
+
+    def _import_again(self) -> None:
+        """Repeat earlier imports, since the files and the environment that they read may differ.
+
+        A second import can fail, as on the name of an operator. Current code is then reused.
+        """
+        previous = {name: each for name, each in sys.modules.copy().items() if name in self._names}
+        sources = {name: each for name, each in self._sources.items() if name in previous}
+        is_current = all(has_source(previous[name], each) for name, each in sources.items())
+        register_sources(self._sources, self._base_directory)
+        for name in previous:
+            if is_local_module(name, self._base_directory):
+                sys.modules.pop(name, None)
+        try:
+            with (
+                report_model_errors("importing the model's code again"),
+                prepend_search_path(self._base_directory),
+                torch.random.fork_rng(devices=[]),
+            ):
+                for name in sources:
+                    importlib.import_module(name)
+        except InvalidJobError:
+            if not is_current:
+                raise
+            sys.modules.update(previous)
+        self.reuses_modules = any(sys.modules.get(name) is previous[name] for name in sources)
 
     @contextlib.contextmanager
     def activate_modules(self) -> Iterator[None]:
         with self._lock:
+            if not self._is_imported:
+                self._import_again()
+                self._is_imported = True
             is_active = self._sources.items() <= imported_sources.items()
             if not (self._modules and is_active and self._modules.items() <= sys.modules.items()):
                 register_sources(self._sources, self._base_directory)
@@ -167,9 +220,12 @@ def read_normalized_sources(functions: Iterable[Callable[..., Any]]) -> list[str
             continue
         sources[module.__name__] = ast.unparse(ast.parse(Path(path).read_bytes()))
         for value in vars(module).values():
-            is_definition = inspect.isclass(value) or inspect.isfunction(value)
-            imported = inspect.getmodule(value) if is_definition else value
-            if inspect.ismodule(imported) and get_code_root(imported) == get_code_root(module):
+            # `isinstance` would evaluate a lazy proxy.
+            is_definition = issubclass(type(value), type | FunctionType)
+            imported: Any = inspect.getmodule(value) if is_definition else value
+            if issubclass(type(imported), ModuleType) and get_code_root(imported) == get_code_root(
+                module
+            ):
                 pending.append(imported)
     return [sources[name] for name in sorted(sources)]
 

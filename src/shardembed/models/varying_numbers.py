@@ -3,32 +3,26 @@
 Only a new process repeats the import of the user's code without its side effects on this one.
 """
 
-import contextlib
 import os
 import pickle
 import subprocess
 import sys
 import tempfile
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from pathlib import Path
-from typing import Any
+
+from torch import nn
 
 from shardembed.config.job import Job
-from shardembed.errors import InvalidJobError
-from shardembed.models.attributes import (
-    Number,
-    collect_globals,
-    find_variable_owner,
-    iterate_attributes,
-    iterate_leaves,
-    replace_leaves,
-)
+from shardembed.models.attributes import collect_globals, is_definition, iterate_attributes
 from shardembed.models.determinism import (
     create_synthetic_input,
     get_synthetic_sample_count,
     hash_array,
     hash_training_result,
 )
+from shardembed.models.inspection import Number, is_inspectable, iterate_arrays, iterate_leaves
+from shardembed.models.replaced_numbers import affects_result, list_variable_bindings
 from shardembed.models.runner import DenseRunner
 from shardembed.system.linux import exit_with_parent
 
@@ -38,7 +32,15 @@ PROCESS_TIMEOUT_SECONDS = 600
 
 
 def collect_variables(runner: DenseRunner) -> dict[str, object]:
-    return collect_globals(runner.module, [runner.loss_function] if runner.loss_function else [])
+    return collect_globals(runner.module) | collect_loss_variables(runner)
+
+
+def collect_loss_variables(runner: DenseRunner) -> dict[str, object]:
+    """Return the variables that the loss names, and the loss itself, which may hold values."""
+    if not (runner.job.model.loss and is_inspectable(loss := runner.loss_function)):
+        return {}
+    variables = collect_globals(nn.Module(), [loss] if loss else [])
+    return variables if is_definition(loss) else variables | {runner.job.model.loss: loss}
 
 
 def collect_numbers(path: str, value: object) -> dict[str, object]:
@@ -56,6 +58,10 @@ def format_numbers(values: dict[str, object]) -> dict[str, str]:
 def format_model_numbers(runner: DenseRunner) -> dict[str, str]:
     attributes = {path: value for path, _, _, value in iterate_attributes(runner.module)}
     return format_numbers(attributes | collect_variables(runner))
+
+
+def hash_arrays(values: dict[str, object]) -> dict[str, str]:
+    return {key: hash_array(each) for item in values.items() for key, each in iterate_arrays(*item)}
 
 
 def read_numbers_in_new_process(job: Job) -> dict[str, str] | None:
@@ -96,20 +102,17 @@ def find_varying_paths(repeated: DenseRunner, numbers: dict[str, str]) -> set[st
     numbers = {path: text for path, text in numbers.items() if path not in paths}
     if not any(map(may_depend_on_process, numbers.values())):
         return paths
-    first = read_numbers_in_new_process(repeated.job)
-    if first is None or not (different_paths := select_different_paths(numbers, first)):
-        return paths
+    return paths | classify_different_paths(repeated.job, numbers)[0]
+
+
+def classify_different_paths(job: Job, numbers: dict[str, str]) -> tuple[set[str], set[str]]:
+    """Return those of `numbers` that differ in a new process: the varying, and the outdated."""
+    first = read_numbers_in_new_process(job)
+    if first is None or not (paths := select_different_paths(numbers, first)):
+        return set(), set()
     # Two new processes agree on a constant whose file has changed since this one read it.
-    second = read_numbers_in_new_process(repeated.job) or first
-    return paths | (different_paths & select_different_paths(first, second))
-
-
-def iterate_owners(runner: DenseRunner) -> Iterator[tuple[str, object, str, object]]:
-    """Yield the path, owner, name and value of each attribute and variable."""
-    yield from iterate_attributes(runner.module)
-    for path, value in collect_variables(runner).items():
-        if found := find_variable_owner(path):
-            yield path, *found, value
+    varying_paths = select_different_paths(first, read_numbers_in_new_process(job) or first)
+    return paths & varying_paths, paths - varying_paths
 
 
 def hash_results(runner: DenseRunner) -> tuple[dict[str, str], str]:
@@ -119,19 +122,10 @@ def hash_results(runner: DenseRunner) -> tuple[dict[str, str], str]:
 
 def affects_results(runner: DenseRunner, paths: Collection[str]) -> bool:
     """Return whether setting the numbers at `paths` to 0 or 1 changes a gradient or an output."""
-    expected = hash_results(runner)
-    for replacement in (0, 1):
-        with contextlib.ExitStack() as stack:
-            for path, owner, name, value in list(iterate_owners(runner)):
-                numbers: dict[str, Any] = collect_numbers(path, value)
-                keys = numbers.keys() & paths
-                if leaves := {key: type(numbers[key])(replacement) for key in keys}:
-                    stack.callback(setattr, owner, name, value)
-                    setattr(owner, name, replace_leaves(path, value, leaves, stack))
-            with contextlib.suppress(InvalidJobError):  # The model does not accept this value.
-                if hash_results(runner) != expected:
-                    return True
-    return False
+    variables = list_variable_bindings(collect_variables(runner))
+    hash_results(runner)  # Fills the caches.
+    bindings = [*iterate_attributes(runner.module), *variables]
+    return affects_result(lambda: hash_results(runner), bindings, paths)
 
 
 def classify_varying_numbers(
@@ -149,10 +143,28 @@ def classify_varying_numbers(
     return paths - effective_paths, effective_paths
 
 
+def find_unused_varying_arrays(runner: DenseRunner, variables: dict[str, object]) -> set[str]:
+    """Return the paths of arrays without an effect that each import draws anew."""
+    hashes = {path: hash_arrays({path: value}) for path, value in variables.items()}
+    if not any(hashes.values()):
+        return set()
+    repeated = DenseRunner(runner.job)
+    repeated.spec.length_pattern = runner.spec.length_pattern
+    unused = {
+        key: text
+        for arrays in hashes.values()
+        if arrays and not affects_results(repeated, arrays.keys())
+        for key, text in arrays.items()
+    }
+    return classify_different_paths(runner.job, unused)[0] if unused else set()
+
+
 def main() -> None:
     exit_with_parent(int(sys.argv[1]))
     sys.path[:], job = pickle.load(sys.stdin.buffer)
-    Path(sys.argv[2]).write_bytes(pickle.dumps(format_model_numbers(DenseRunner(job))))
+    runner = DenseRunner(job)
+    numbers = format_model_numbers(runner) | hash_arrays(collect_variables(runner))
+    Path(sys.argv[2]).write_bytes(pickle.dumps(numbers))
     os._exit(0)  # The user's code may have started threads.
 
 

@@ -1,0 +1,158 @@
+"""Tests whether numbers of the user's code affect a result, by replacing them with 0 and 1.
+
+The code was not written for these values. It is therefore stopped before any instruction that the
+real values do not reach, and in any loop that runs much longer than with them.
+"""
+
+import contextlib
+import functools
+import sys
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator
+from types import CodeType, FrameType, FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+import torch
+
+from shardembed.errors import InvalidJobError
+from shardembed.models.attributes import find_variable_owner
+from shardembed.models.inspection import (
+    MAX_NESTING_DEPTH,
+    Number,
+    format_key,
+    iterate_leaves,
+    list_children,
+    list_items,
+)
+from shardembed.models.user_code import imported_sources
+
+MAX_REPETITION_FACTOR = 10
+
+InstructionCounts = Counter[tuple[CodeType, int]]
+# The path, the owner, the name and the value of an attribute or a variable.
+Binding = tuple[str, object, str, object]
+
+
+class DivergenceError(BaseException):
+    """No `except Exception` of the user's code catches it."""
+
+    def __init__(self, is_loop: bool) -> None:
+        self.is_loop = is_loop
+
+
+@contextlib.contextmanager
+def count_instructions(expected: InstructionCounts | None = None) -> Iterator[InstructionCounts]:
+    """Count the instructions of the user's code. Raise DivergenceError beyond `expected`."""
+    counts: InstructionCounts = Counter()
+
+    def trace_frame(frame: FrameType, event: str, argument: object) -> Any:
+        if event == "call":
+            if frame.f_globals.get("__name__") not in imported_sources:
+                return None
+            frame.f_trace_opcodes = True
+        elif event == "opcode":
+            counts[key := (frame.f_code, frame.f_lasti)] += 1
+            if expected is not None and counts[key] > MAX_REPETITION_FACTOR * expected[key]:
+                raise DivergenceError(is_loop=key in expected)
+        return trace_frame
+
+    with contextlib.ExitStack() as stack:
+        if "torch._dynamo" in sys.modules:  # Other numbers would replace the compiled code.
+            stack.enter_context(torch.compiler.set_stance("force_eager"))
+        stack.callback(sys.settrace, sys.gettrace())
+        sys.settrace(trace_frame)
+        yield counts
+
+
+def replace_leaves(
+    path: str, value: object, leaves: dict[str, Any], stack: contextlib.ExitStack, depth: int = 0
+) -> object:
+    """Return `value` with the given `leaves`, by path. `stack` undoes the changes in place."""
+    if path in leaves:
+        return leaves[path]
+    for suffix, child in list_children(value) or () if depth < MAX_NESTING_DEPTH else ():
+        if any(key.startswith(path + suffix) for key in leaves):
+            replacement = replace_leaves(path + suffix, child, leaves, stack, depth + 1)
+            if replacement is not child:
+                stack.callback(replace_child, value, suffix, child)
+                value = replace_child(value, suffix, replacement)
+    return value
+
+
+def replace_child(value: Any, suffix: str, child: object) -> object:
+    """Change the element of `list_children` in place, or for a tuple in the returned copy.
+
+    An object that does not allow it stays as it is.
+    """
+    name = suffix[1:]
+    keys = [key for key, _ in list_items(value) or () if f"[{format_key(key)}]" == suffix]
+    with contextlib.suppress(AttributeError, TypeError):
+        if isinstance(value, tuple):
+            items = (child if [index] == keys else item for index, item in enumerate(value))
+            return tuple.__new__(type(value), items)
+        if keys:
+            (dict if isinstance(value, dict) else type(value)).__setitem__(value, keys[0], child)
+        elif isinstance(value, FunctionType) and name in value.__code__.co_freevars:
+            cells = dict(zip(value.__code__.co_freevars, value.__closure__ or (), strict=True))
+            cells[name].cell_contents = child
+        elif isinstance(value, torch.nn.Module) and name not in vars(value):
+            if name in value._buffers:  # The original of a parameter is not in `list_children`.
+                value._buffers[name] = child  # type: ignore[assignment]
+        elif isinstance(value, type | ModuleType):
+            setattr(value, name, child)
+        elif suffix.startswith(".") and not isinstance(value, functools.partial):
+            object.__setattr__(value, name, child)  # A dataclass may be frozen.
+    return value
+
+
+def list_variable_bindings(variables: dict[str, object]) -> list[Binding]:
+    owners = {path: find_variable_owner(path) for path in variables}
+    return [(path, *found, variables[path]) for path, found in owners.items() if found]
+
+
+@contextlib.contextmanager
+def replace_numbers(bindings: list[Binding], paths: Collection[str], number: int) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for path, owner, name, value in bindings:
+            if not any(key.startswith(path) for key in paths):
+                continue
+            leaves = {
+                key: create_replacement(leaf, number)
+                for key, leaf in iterate_leaves(path, value)
+                if key in paths
+            }
+            if leaves and (copy := replace_leaves(path, value, leaves, stack)) is not value:
+                stack.callback(replace_child, owner, f".{name}", value)
+                replace_child(owner, f".{name}", copy)
+        yield
+
+
+def create_replacement(value: Any, number: int) -> object:
+    """Return `number` in the type and shape of `value`, without memory for each element."""
+    if type(value) is np.ndarray:
+        return np.broadcast_to(np.array(number, value.dtype), value.shape)
+    if type(value) is torch.Tensor and value.layout == torch.strided and not value.is_quantized:
+        return torch.full((), number, dtype=value.dtype).expand(value.shape)
+    # The constructor of another class, such as an enumeration, may refuse 0 and 1.
+    is_plain = isinstance(value, Number) and type(value).__module__ in ("builtins", "numpy")
+    return type(value)(number) if is_plain else value
+
+
+def affects_result(
+    compute_result: Callable[[], object], bindings: list[Binding], paths: Collection[str]
+) -> bool:
+    """Return whether the numbers at `paths` change the result, or the length of a loop."""
+    with count_instructions() as counts:
+        expected = compute_result()
+    for number in (0, 1):
+        try:
+            with replace_numbers(bindings, paths, number), count_instructions(counts):
+                if compute_result() != expected:
+                    return True
+        except DivergenceError as error:
+            if error.is_loop:
+                return True
+        except InvalidJobError:  # The code does not accept this value.
+            continue
+    return False
