@@ -28,6 +28,7 @@ from shardembed.cluster.coordinator.input_errors import InputErrors
 from shardembed.cluster.coordinator.observation import GenerationView, ProbeResult
 from shardembed.cluster.coordinator.probes import probe_agents
 from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.rules.members import find_excluded
 from shardembed.data.extents import InputReader
 from shardembed.data.listing import list_dataset
 from shardembed.data.read_errors import FileKey
@@ -35,6 +36,7 @@ from shardembed.errors import InvalidInputError, InvalidJobError, PeerError, Sha
 from shardembed.faults import fault_handlers
 from tests.cluster.test_decisions import IDS, POLICY, observe
 from tests.cluster.test_member_choice import build_heartbeat, build_member
+from tests.support.control_network import InMemoryNetwork
 from tests.support.jobs import create_job
 from tests.support.scripted_s3 import start_scripted_s3
 
@@ -322,18 +324,27 @@ def test_storage_check_fails_if_the_output_directory_is_missing(tmp_path):
 
 
 def test_probe_looks_for_a_detour_to_a_host_that_did_not_answer():
-    """The call of a probe reaches c in time only on a route that an earlier call has found."""
+    """Only a spare reaches c, and a probe uses that route once an earlier call has found it."""
     routed_addresses = {"a", "b"}
 
     def start_calls(name, requests, reply_type, timeout):
         if name != "probe":
             routed_addresses.update(requests)
         replies = Future()
-        replies.set_result({k: [] if k in routed_addresses else PeerError("") for k in requests})
+        replies.set_result({k: ["c"] if k in routed_addresses else PeerError("") for k in requests})
         return replies
 
     arguments = (SimpleNamespace(start_calls=start_calls), {key: key for key in "abc"}, {}, 2)
     assert [probe_agents(*arguments).failed_ids for _ in range(2)] == [{"c"}, set()]
+
+
+def test_probe_blames_a_coordinator_that_reaches_most_hosts_only_through_another():
+    network = InMemoryNetwork(6)
+    network.blocked_pairs |= {pair for key in "2345" for pair in (("0", key), (key, "0"))}
+    control_rpc = network.control_clients["0"]
+    control_rpc.router.intermediaries = list("2345")  # Its random choice has missed host 1.
+    probe = probe_agents(control_rpc, {key: key for key in "012345"}, {}, 2)
+    assert (probe.failed_ids, find_excluded(probe, "0")) == (set(), ("0",))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The check decodes nothing")

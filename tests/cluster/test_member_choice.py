@@ -98,6 +98,19 @@ def test_broken_link_before_a_join_never_selects_a_running_member(pairs, expecte
     assert decide_action(observation, POLICY) == expected
 
 
+@pytest.mark.parametrize("member_name", "ab")
+def test_member_that_keeps_out_most_hosts_is_replaced_by_them(member_name):
+    probe = build_probe("abcdef", *(member_name + name for name in "cdef"))
+    observation = observe("abcdef", generation=GenerationView(tuple("ab")), probe=probe)
+    reason = f"more hosts can train without {member_name}, whose links fail"
+    assert decide_action(observation, POLICY) == decisions.Stop(reason)
+    expected = {
+        "a": decisions.Resign("most of its links are broken"),
+        "b": decisions.Exclude(("b",)),
+    }
+    assert decide_action(observe("abcdef", probe=probe), POLICY) == expected[member_name]
+
+
 def test_join_does_not_cost_more_members_than_it_adds():
     probe = build_probe("abcde", "ab", "cd")
     observation = observe("abcde", generation=GenerationView(tuple("abcd")), probe=probe)

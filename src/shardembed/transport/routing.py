@@ -88,6 +88,17 @@ class Router:
             for attempt in attempts:
                 attempt.cancel()
 
+    def suggest_detours(self, address: str, intermediaries: Sequence[str]) -> None:
+        """Send the next call to `address` also through one of these, which have reached it."""
+
+        async def set_detour() -> None:
+            for intermediary in intermediaries:
+                if intermediary != self._methods.address and not self._detours.get(intermediary):
+                    self._detours[address] = intermediary
+                    return
+
+        start_coroutine(set_detour()).result()
+
     async def _try_routes(
         self, call: RoutedCall, payload: Buffer, attempts: dict[asyncio.Task, str | None]
     ) -> tuple[bytes, memoryview]:

@@ -94,14 +94,25 @@ class Prober:
         }
         queued_count = max(0, max(map(len, requests.values()), default=0) - MAX_CONCURRENT_PINGS)
         call_timeout = 1.5 * self._timeout + QUEUED_PING_SECONDS * queued_count
-        replies = self._control_rpc.start_calls("probe", requests, list[str], call_timeout).result()
-        failed = {source for source, reply in replies.items() if isinstance(reply, PeerError)}
-        self.failed_addresses |= failed
-        if failed:
-            # The search for a detour and the pings that time out may not fit into one call. A call
-            # that returns at once lets the router remember the detour for the next probe.
+        replies = self._call_agents(requests, call_timeout)
+        # The search for a detour and the pings that time out may not fit into one call. An agent
+        # that another has reached is alive, and that one can forward the call without a search.
+        repeated = {}
+        for address in requests.keys() - replies.keys() - self.failed_addresses:
+            peers = [s for s in replies if address in requests[s] and address not in replies[s]]
+            if peers:
+                self._control_rpc.router.suggest_detours(address, peers)
+                repeated[address] = requests[address]
+        replies |= self._call_agents(repeated, call_timeout) if repeated else {}
+        self.failed_addresses |= (failed := requests.keys() - replies.keys())
+        if failed:  # A call that returns at once may find a spare as a detour for the next probe.
             self._control_rpc.start_calls("ping", dict.fromkeys(failed), type(None), call_timeout)
-        return {(source, each) for source in replies.keys() - failed for each in replies[source]}
+        return {(source, each) for source, unreachable in replies.items() for each in unreachable}
+
+    def _call_agents(self, requests: Mapping[str, object], timeout: float) -> dict[str, list[str]]:
+        """Return, for each agent that answers, the targets that it cannot reach."""
+        replies = self._control_rpc.start_calls("probe", requests, list[str], timeout).result()
+        return {key: reply for key, reply in replies.items() if not isinstance(reply, PeerError)}
 
 
 def probe_agents(

@@ -6,11 +6,17 @@ from shardembed.cluster.coordinator.decisions import Exclude, Probe, Stop
 from shardembed.cluster.coordinator.observation import Observation, format_names
 from shardembed.cluster.coordinator.rules.members import find_excluded
 
+# The removal of a member moves its shards without a preload, which one more host does not repay.
+MIN_GAINED_HOST_COUNT = 2
+
 
 def verify_join_links(
     observation: Observation, agent_ids: tuple[str, ...], member_ids: set[str]
 ) -> Probe | Exclude | Stop | None:
-    """A joining host yields to a member. Two members can have a broken link that no step uses."""
+    """A joining host yields to a member, unless that member keeps out several more hosts.
+
+    Two members can have a broken link that no step uses.
+    """
     probe = observation.probe
     if probe is None or not probe.agent_ids.issuperset(agent_ids):
         return Probe(agent_ids)
@@ -21,6 +27,12 @@ def verify_join_links(
     if excluded := find_excluded(
         replace(probe, failed_ids=failed_ids, broken_pairs=other_pairs), member_ids
     ):
+        # The next generation is chosen in the same way.
+        removed_ids = find_excluded(probe, [observation.coordinator_id])
+        removed = [a for a in observation.agents if a.agent_id in member_ids & set(removed_ids)]
+        is_gain = len(excluded) - len(removed_ids) >= MIN_GAINED_HOST_COUNT
+        if removed and is_gain and not probe.failed_ids:
+            return Stop(f"more hosts can train without {format_names(removed)}, whose links fail")
         return Exclude(excluded)
     if not member_pairs:
         return None
