@@ -87,6 +87,30 @@ def test_hosts_with_samples_are_not_compared_with_hosts_without():
     assert find_suspects([build_load(task_fraction=0.9), idle, idle, idle]) == {}
 
 
+@pytest.mark.parametrize("dense_seconds", [0.0, 0.25])
+@pytest.mark.parametrize("slow_direction", [None, "outgoing", "incoming"])
+def test_link_of_a_host_with_few_samples_is_suspect_only_if_it_is_busy_longer(
+    dense_seconds, slow_direction
+):
+    """The rates are those of five hosts with equal links, of which the last had no micro-batch."""
+    fraction = 0.1 if slow_direction else 0.34
+    incoming_fraction = 0.8 if slow_direction == "incoming" else fraction
+    sender = build_load(
+        connection_count=4,
+        link_fraction=3 * fraction + incoming_fraction,
+        median_bytes_per_second=2.3e6,
+        slowest_bytes_per_second=2e5 / incoming_fraction * fraction / 0.34,
+        slowest_fraction=incoming_fraction,
+        slowest_peer=4,
+    )
+    outgoing_fraction = 0.8 if slow_direction == "outgoing" else fraction
+    server = build_load(
+        connection_count=4, link_fraction=4 * outgoing_fraction, median_bytes_per_second=2.6e5
+    )._replace(dense_seconds=dense_seconds)
+    expected = {4: ("link", pytest.approx(8))} if slow_direction else {}
+    assert find_suspects([*[sender] * 4, server]) == expected
+
+
 def test_only_a_large_slowdown_is_suspect_on_a_mostly_idle_cpu():
     load = build_load(task_fraction=0.4)
     assert find_suspects([load, *[build_load(task_fraction=0.2)] * 3]) == {}

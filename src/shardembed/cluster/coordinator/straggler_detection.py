@@ -25,6 +25,8 @@ MIN_READ_FRACTION, MIN_READ_SLOWDOWN = 0.3, 4.0
 MAX_LINK_BOUND_TASK_FRACTION = 0.6
 # Short steps spend most of their CPU time outside tasks, so a large slowdown needs less saturation.
 SEVERE_TASK_FRACTION, SEVERE_CPU_SLOWDOWN = 0.2, 3.0
+# Below this fraction of the median host's samples, a host's messages are much smaller.
+MIN_COMPARABLE_SAMPLE_FRACTION = 0.5
 
 
 class HostLoad(NamedTuple):
@@ -88,6 +90,25 @@ def find_slow_cpus(hosts: Sequence[HostLoad]) -> dict[int, float]:
     return slowdowns
 
 
+def find_hosts_with_few_samples(hosts: Sequence[HostLoad]) -> list[int]:
+    loads = [host.dense_seconds * min(host.worker_count, host.core_count) for host in hosts]
+    min_load = MIN_COMPARABLE_SAMPLE_FRACTION * median_low([*filter(None, loads)] or [0])
+    return [index for index, load in enumerate(loads) if load < min_load]
+
+
+def compute_busy_ratio(usages: Sequence[ResourceUsage], index: int) -> float:
+    """Return how many times longer the connections from or to a host are busy than the others."""
+    fractions = [usage.link_fraction / max(usage.connection_count, 1) for usage in usages]
+    incoming = [usage.slowest_fraction for usage in usages if usage.slowest_peer == index]
+    # A sender's mean would include the connection to the host.
+    other_fractions = [
+        (usage.link_fraction - usage.slowest_fraction) / max(usage.connection_count - 1, 1)
+        for usage in usages
+    ]
+    busy_fraction = max(fractions[index], median_low(incoming or [0.0]))
+    return compute_ratio(busy_fraction, select_reference(other_fractions))
+
+
 def find_slow_links(hosts: Sequence[HostLoad]) -> dict[int, float]:
     """Return the hosts that send slowly to most peers, or to which most peers send slowly."""
     usages = [host.usage for host in hosts]
@@ -112,6 +133,10 @@ def find_slow_links(hosts: Sequence[HostLoad]) -> dict[int, float]:
     reference = select_reference(incoming_slowdowns)
     for index, slowdown in enumerate(incoming_slowdowns):
         slowdowns[index] = max(slowdowns.get(index, 0.0), slowdown / reference)
+    # Small messages take one round trip at any bandwidth, so their rate is low on a healthy link.
+    for index in find_hosts_with_few_samples(hosts):
+        if slowdowns[index] >= MIN_LINK_SLOWDOWN:
+            slowdowns[index] = min(slowdowns[index], compute_busy_ratio(usages, index))
     is_committing = any(host.is_committing or host.usage.has_transfers for host in hosts)
     min_slowdown = MIN_COMMITTING_LINK_SLOWDOWN if is_committing else MIN_LINK_SLOWDOWN
     return {index: value for index, value in slowdowns.items() if value >= min_slowdown}
