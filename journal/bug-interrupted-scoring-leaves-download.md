@@ -6,8 +6,8 @@
 
 **Cause.** The agent kills the scoring process, which owned the directory.
 
-**Fix.** The agent owns it. The process also deletes the files as soon as it has mapped them.
+**Fix.** The agent owns it.
 
 **Test.** `test_killed_scoring_process_leaves_no_download` in `tests/export/test_gate_inputs.py`.
 
-**Notes.** SIGKILL of the agent during the download itself still leaves the directory.
+**Notes.** SIGKILL of the agent during the scoring still leaves the directory.

@@ -21,3 +21,15 @@ def test_continuation_replaces_earlier_jobs_and_survives_their_reruns(harness):
     assert nights.read_published_digest() == longer != shorter
     assert train_job("shorter") == shorter
     assert nights.read_published_digest() == longer
+
+
+def test_continuation_has_a_deadline_of_its_own(harness):
+    nights = Nights(harness.directory, commit={"url": str(harness.directory / "url")})
+    harness.job_path = nights.write_job()
+    deadline = "--set=training.deadline=2020-01-01T06:00:00+00:00"
+    harness.start_train(1, deadline).wait_for_exit()
+    harness.state_directory = harness.directory / "longer"
+    options = ("--set=training.epochs=2", "--set=training.stop_at_deadline=true")
+    command = harness.start_train(1, deadline, *options)
+    command.wait_for_exit(2)
+    assert "has passed, so the job would export" in command.stderr

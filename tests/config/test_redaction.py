@@ -16,6 +16,8 @@ from tests.support.jobs import write_job
         ("http://root:p@ss@a:2379,http://root:pass@b:2379", "http://a:2379,http://b:2379"),
         ("https://token@host/a", "https://host/a"),
         ('"abfs://container@host/a?sv=1&sig=a%2F"', '"abfs://container@host/a?sv=1&sig=REDACTED"'),
+        ("https://host/a?auth=1&db_pwd=2", "https://host/a?auth=REDACTED&db_pwd=REDACTED"),
+        ("https://host/a?author=1&bypass=2", "https://host/a?author=1&bypass=2"),
         ("https://host/a?X-Amz-Signature=1&b=2", "https://host/a?X-Amz-Signature=REDACTED&b=2"),
         ("hdfs://host:8020/user@example/a", "hdfs://host:8020/user@example/a"),
         ("s3://bucket/day@1/a", "s3://bucket/day@1/a"),

@@ -167,6 +167,18 @@ def test_sidecar_with_numbers_that_are_no_labels_is_skipped(tmp_path):
     assert read_items(tmp_path, "text", column_names=["label", "item"]) == [7]
 
 
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("stats.json", b'{"means": [\n0.5,\n0.25,\n0.75,\n0.5\n]}'),
+        ("query.sql", b"SELECT label, item\nFROM clicks\nGROUP BY\n1, 2\n"),
+    ],
+)
+def test_sidecar_with_lines_of_numbers_is_skipped(tmp_path, name, content):
+    write_files(tmp_path, {"text/a.csv": b"1,7\n", f"text/{name}": content})
+    assert read_items(tmp_path, "text", column_names=["label", "item"]) == [7]
+
+
 def test_transactional_hive_table_is_refused(tmp_path):
     names = ["base_0000002_v0000031", "delta_0000001_0000001_0000", "delta_0000003_0000003"]
     write_files(tmp_path, {f"t/{name}/000000_0": encode_items([1]) for name in names})

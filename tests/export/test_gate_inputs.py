@@ -95,6 +95,15 @@ def test_lower_penalty_of_the_model_does_not_hide_a_worse_model(tmp_path):
     check_published(nights, model={"kwargs": {"penalty": 0.0, "scale": 1.0}})
 
 
+def test_run_says_that_the_export_was_not_scored(tmp_path, caplog):
+    nights = Nights(tmp_path)
+    nights.run_night(tables=[ITEM_TABLE, CITY_TABLE])
+    job_path, path = nights.write_job(), tmp_path / "night-1-eval.parquet"
+    pq.write_table(pq.read_table(path).drop_columns("city"), path)
+    nights.run_job(job_path, "export.max_log_loss_increase=1")
+    assert "cannot be scored" in caplog.text and "has no column 'city'" in caplog.text
+
+
 def test_export_in_a_directory_is_scored_without_a_temporary_directory(tmp_path, monkeypatch):
     nights = Nights(tmp_path)
     nights.run_night()
@@ -109,9 +118,10 @@ def test_killed_scoring_process_leaves_no_download(tmp_path, monkeypatch):
     temporary_directory.mkdir()
     monkeypatch.setenv("TMPDIR", str(temporary_directory))
     monkeypatch.setattr(tempfile, "tempdir", None)
-    statement = f"import tempfile; tempfile.mkdtemp(prefix='download'); {KILL}"
+    directories = f"pathlib.Path('{temporary_directory}').glob('shardembed-*')"
+    statement = f"(next({directories}) / 'download').touch(); {KILL}"
     inject_scorer_fault(tmp_path, monkeypatch, 99, statement)
     warm_start = {"path": f"file://{nights.output_directory}"}
-    with pytest.raises(WorkerError, match="failed 3 times"):
+    with pytest.raises(WorkerError, match="failed 3 times, last with status -9"):
         nights.run_night(data={"dense_features": []}, warm_start=warm_start)
     assert not list(temporary_directory.rglob("download*"))

@@ -284,6 +284,19 @@ def test_further_steps_before_the_same_deadline_do_not_publish_again(nights, is_
     assert (verdict.is_publishable, verdict.exit_status) == (False, 0)
 
 
+def test_retry_that_ends_at_another_step_does_not_undo_a_rollback(nights):
+    nights.run_night(training={"deadline": "2999-01-01T00:00:00", "stop_at_deadline": True})
+    index = read_index(nights.output_directory)
+    index = replace(index, provenance=replace(index.provenance, start_time=time.time()))
+    retry = build_candidate(index, model_digest="0" * 16)
+    assert is_publishable(retry, nights)
+    restore_previous_export(nights.output_directory)
+    verdict = judge_candidate(retry, str(nights.output_directory))
+    assert not verdict.is_publishable and "rolled back" in verdict.message
+    training = replace(index.job.training, deadline="2999-01-02T00:00:00")
+    assert is_publishable(retry._replace(job=replace(index.job, training=training)), nights)
+
+
 def test_second_result_under_one_deadline_replaces_the_first(nights):
     expected, output = nights.read_published_digest(), nights.output_directory
     nights.run_night(training={"deadline": "2999-01-01T00:00:00", "stop_at_deadline": True})

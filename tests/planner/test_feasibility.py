@@ -46,6 +46,15 @@ def test_adding_the_shortfall_to_the_hosts_makes_the_job_fit():
     create_checked_plan(JOB, draw_statistics(TABLES), cluster)
 
 
+def test_shortfall_of_a_host_without_free_memory_includes_the_snapshot_buffer():
+    tables = (SyntheticTable("item", 800_000),)
+    job, statistics = build_job(tables, batch_size=256), draw_statistics(tables)
+    with pytest.raises(InfeasiblePlanError) as caught:
+        create_checked_plan(job, statistics, build_cluster(1, 1, memory_bytes=GIB / 2))
+    memory_bytes = GIB / 2 + 1.01 * caught.value.shortfall_bytes
+    create_checked_plan(job, statistics, build_cluster(1, 1, memory_bytes=memory_bytes))
+
+
 def test_a_smaller_snapshot_buffer_leaves_memory_for_tables():
     cluster = build_cluster(8, memory_bytes=16 * GIB)
     assert "commit.buffer_fraction" in str(get_refusal(JOB, cluster))

@@ -19,8 +19,13 @@ USER_INFO_PATTERN = re.compile(
 )
 # A URL up to the start of its query, and the query. Its path may contain spaces.
 QUERY_PATTERN = re.compile(r"""(://[^"\\\n?]*)(\?[^\s"'\\]*)?""")
+# The short names must be whole words, so that `author` and `bypass` keep their values.
 QUERY_SECRET_PATTERN = re.compile(
-    r"""([?&][\w-]*(?:sig|token|key|secret|password|credential)[\w-]*=)[^\s"'\\&]+""", re.IGNORECASE
+    r"""([?&](?:
+        [\w-]*(?:sig|token|key|secret|password|credential)[\w-]*
+        | (?:[\w-]*[_-])?(?:o?auth|authorization|jwt|pass|passphrase|passwd|pwd|sas)
+    )=)[^\s"'\\&]+""",
+    re.IGNORECASE | re.VERBOSE,
 )
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import json
 import re
 
 from shardembed.config.job import Job
@@ -30,7 +31,12 @@ def is_sidecar(job: Job, url: str, name: str, size: int) -> bool:
         content = file.read(size)
     if content.startswith(b"PAR1"):
         return False
-    lines = list(filter(str.strip, content.decode("utf-8-sig", "replace").splitlines()))
+    text = content.decode("utf-8-sig", "replace")
+    if name.lower().endswith(".json") and text.lstrip().startswith(("{", "[")):
+        with contextlib.suppress(ValueError):
+            json.loads(text)
+            return True  # The lines of an indented array of numbers look like samples.
+    lines = list(filter(str.strip, text.splitlines()))
     return not any(has_samples(job, lines, delimiter) for delimiter in job.data.delimiter or ",\t")
 
 
@@ -49,9 +55,12 @@ def has_samples(job: Job, lines: list[str], delimiter: str) -> bool:
         used_names = {*column_names, *map(get_vector_name, column_names)}
         if used_names.isdisjoint(names):
             return False
-        rows = [record for record in records if len(record) == len(names)]
+        all_rows = list(records)
+        rows = [row for row in all_rows if len(row) == len(names)]
         if indices := [index for index, name in enumerate(names) if name in data.label_names]:
-            return any(all(is_label(job, row[index].strip()) for index in indices) for row in rows)
+            count = sum(all(is_label(job, row[index].strip()) for index in indices) for row in rows)
+            # Without a header as evidence, a few lines of a script or a document may fit by chance.
+            return count > 0 and (not data.column_names or 2 * count >= len(all_rows))
         # Input to score has no label. A schema has the name of one column in each line.
         other_names = used_names - {names[0]}
         return bool(rows) and other_names.isdisjoint(row[0].strip() for row in rows)

@@ -13,7 +13,7 @@ import signal
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
@@ -36,7 +36,7 @@ from shardembed.errors import (
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.index import ExportIndex, InvalidExportError
 from shardembed.export.loss_statistics import get_loss_value, get_objective
-from shardembed.export.model import ExportedModel, open_export
+from shardembed.export.model import ExportedModel, download_weights
 from shardembed.faults import reach_fault_point
 from shardembed.models.environment import get_worker_environment
 from shardembed.models.metrics import EvaluationResult, MetricAccumulator
@@ -48,6 +48,8 @@ from shardembed.system.linux import exit_with_parent
 SAMPLE_KEYS = ("train", "eval", "eval_fraction", "sample_weight", "max_invalid_rows", *FORMAT_KEYS)
 # An export at a URL is copied to one host. At 100 MB/s this takes 6 minutes.
 MAX_DOWNLOAD_BYTES = 32 << 30
+# The child process has 210 to 270 MiB of private memory, while the buffers of training are empty.
+SCORING_PROCESS_BYTES = 256 << 20
 POLL_SECONDS = 0.25
 MAX_ERROR_LENGTH = 300
 MAX_ATTEMPT_COUNT = 3
@@ -63,6 +65,8 @@ class ScoringShare(Struct, frozen=True):
     export_id: str
     host_index: int = 0
     host_count: int = 1
+    # Set by `run_process`, unless the export is local or no temporary directory is writable.
+    download_directory: str | None = None
 
 
 class ShareResult(Struct, frozen=True):
@@ -86,11 +90,17 @@ def select_code_directory(job: Job, index: ExportIndex) -> str:
     raise InvalidJobError(f"its model code is no longer in {index.job.base_directory}")
 
 
-def check_download_size(index: ExportIndex) -> None:
+def download_export(
+    source: ExportDirectory, index: ExportIndex, path: str | None
+) -> ExportDirectory:
+    if path is None:
+        raise InvalidJobError("no temporary directory is writable for its download. Set TMPDIR")
     byte_count = sum(part.weight_file.byte_count for part in index.parts)
-    limit = min(MAX_DOWNLOAD_BYTES, shutil.disk_usage(tempfile.gettempdir()).free // 2)
+    limit = min(MAX_DOWNLOAD_BYTES, shutil.disk_usage(path).free // 2)
     if byte_count > limit:
         raise InvalidJobError(f"its {byte_count:,} bytes exceed the download limit of {limit:,}")
+    download_weights(source, index, path)
+    return ExportDirectory(path)
 
 
 def read_same_index(source: ExportDirectory, export_id: str) -> ExportIndex:
@@ -130,8 +140,6 @@ def score_export(share: ScoringShare, source: ExportDirectory, index: ExportInde
     share_size = -(-listing.sample_count // (batch_size * host_count)) * batch_size
     if (position := share.host_index * share_size) >= listing.sample_count:
         return ShareResult()
-    if not source.is_local:
-        check_download_size(index)
     os.environ.update(get_worker_environment(index.job))  # PyTorch reads these variables on import.
     listing = replace(
         listing,
@@ -140,10 +148,13 @@ def score_export(share: ScoringShare, source: ExportDirectory, index: ExportInde
         row_start=listing.row_start + position,
         row_stop=min(listing.row_start + position + share_size, listing.row_stop),
     )
+    index = replace(index, job=replace(index.job, base_directory=select_code_directory(job, index)))
     # The warm start has verified the checksums of the tables that it loaded.
-    with open_export(source.url, select_code_directory(job, index), False) as (directory, index):
-        read_same_index(source, share.export_id)
-        model = load_with_objective(directory, index, job)
+    source.check_file_sizes([part.weight_file for part in index.parts])
+    directory = (
+        source if source.is_local else download_export(source, index, share.download_directory)
+    )
+    model = load_with_objective(directory, index, job)
     result, *alternatives = (
         score_listing(model, build_reading_job(job, index, separator), listing, position)
         for separator in dict.fromkeys((job.data.list_separator, index.job.data.list_separator))
@@ -213,12 +224,14 @@ def run_share(share: ScoringShare, on_poll: Callable[[bool], None] = lambda _: N
 
 def run_process(share: ScoringShare, on_poll: Callable[[bool], None]) -> tuple[int, bytes]:
     command = [sys.executable, "-P", "-m", __name__, str(os.getpid())]
-    with create_download_directory(share) as environment:
+    with create_download_directory(share) as download_directory:
         with os.fdopen(os.memfd_create("scoring request"), "w+b") as request:
-            request.write(msgspec.msgpack.encode(share))
+            request.write(
+                msgspec.msgpack.encode(replace(share, download_directory=download_directory))
+            )
             request.seek(0)
             process = subprocess.Popen(
-                command, stdin=request, stdout=subprocess.PIPE, env=environment, process_group=0
+                command, stdin=request, stdout=subprocess.PIPE, process_group=0
             )
         with process:
             try:
@@ -228,17 +241,13 @@ def run_process(share: ScoringShare, on_poll: Callable[[bool], None]) -> tuple[i
     return process.returncode, output
 
 
-@contextlib.contextmanager
-def create_download_directory(share: ScoringShare) -> Iterator[dict[str, str]]:
-    """Yield the environment of the child process, which cannot delete its files if it is killed."""
+def create_download_directory(share: ScoringShare) -> contextlib.AbstractContextManager[str | None]:
+    """The parent owns it, because a killed child process cannot delete its files."""
     assert share.job.warm_start
-    environment = dict(os.environ)
-    with contextlib.ExitStack() as stack:
-        if "://" in share.job.warm_start.path:
-            with contextlib.suppress(OSError):  # The child reports it if it needs the directory.
-                directory = tempfile.TemporaryDirectory(prefix="shardembed-")
-                environment["TMPDIR"] = stack.enter_context(directory)
-        yield environment
+    if "://" in share.job.warm_start.path:
+        with contextlib.suppress(FileNotFoundError):  # The child reports it if it needs one.
+            return tempfile.TemporaryDirectory(prefix="shardembed-")
+    return contextlib.nullcontext()
 
 
 def read_output(process: subprocess.Popen[bytes], on_poll: Callable[[bool], None]) -> bytes:

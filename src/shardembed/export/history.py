@@ -24,6 +24,7 @@ from shardembed.export.model_identity import (
     ModelIdentity,
     get_job_marker_name,
     get_legacy_marker_name,
+    get_retry_key,
     identify_export,
 )
 
@@ -77,9 +78,10 @@ def describe_stored_export(index: ExportIndex, index_name: str | None) -> Stored
 
 
 def describe_result(index: ExportIndex) -> PublishedResult:
-    provenance = None if index.is_exported_commit else index.provenance
-    result_key = provenance.get_result_key(index.job) if provenance else None
-    return PublishedResult(index.model_digest, result_key)
+    if index.is_exported_commit or (provenance := index.provenance) is None:
+        return PublishedResult(index.model_digest, None)
+    retry_key = get_retry_key(index.job, identify_export(index), provenance)
+    return PublishedResult(index.model_digest, provenance.get_result_key(index.job), retry_key)
 
 
 def find_exports_with_files(file_names: Collection[str]) -> set[str | None]:

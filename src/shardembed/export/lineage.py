@@ -20,6 +20,7 @@ from shardembed.export.model_identity import (
     get_job_marker_name,
     get_legacy_marker_name,
     get_marker_name,
+    get_retry_key,
     has_same_definition,
     identify_export,
     identify_model,
@@ -301,10 +302,15 @@ def describe_outdated_result(
     # A job that its deadline has ended gets a new digest from the steps of each rerun.
     result_key = provenance.get_result_key(job)
     digests = [each.model_digest for each in publication.results if each.result_key == result_key]
+    retry_key = get_retry_key(job, identity, provenance)
+    retried_results = [
+        each for each in publication.results if retry_key and each.retry_key == retry_key
+    ]
     marker_names = (
         get_legacy_marker_name(digest, job, dense_layout),
         get_job_marker_name(digest, provenance),
         *map(get_marker_name, digests),
+        *(get_marker_name(each.model_digest) for each in retried_results),
     )
     # The weights' earlier publication and rollback were those of another model.
     is_correction = corrects_raw_outputs(identity, dense_layout, state)

@@ -110,6 +110,18 @@ def get_job_marker_name(digest: str, provenance: Provenance) -> str:
     return get_marker_name(f"{digest}/job/{provenance.training_hash}")
 
 
+def get_retry_key(job: Job, identity: ModelIdentity, provenance: Provenance) -> str | None:
+    """Return a key that a retry without the job's state shares, although it ends at another step.
+
+    A job that no deadline stops needs none, because its retry has the same digest.
+    """
+    if not job.training.stop_at_deadline:
+        return None
+    warm_start = [ancestor.model_digest for ancestor in provenance.ancestors[:1]]
+    definition = (provenance.training_hash, identity.definition_hash)
+    return hash_document((definition, warm_start, job.training.deadline))
+
+
 def get_legacy_marker_name(digest: str, job: Job, dense_layout: DenseLayout) -> str:
     """Return the marker with which 0.4.0 withdrew a model that had its predecessor's weights."""
     definition = msgspec.to_builtins((job.model, dense_layout))

@@ -48,6 +48,15 @@ def describe_inactive_gate(job: Job, has_baseline: bool) -> str | None:
     return f"No quality gate is active, because {reason}."
 
 
+def describe_unscored_export(baseline: Baseline | None) -> str | None:
+    if baseline is None or not baseline.scoring_error:
+        return None
+    return (
+        "The quality gate compared the model only with step 0 and with the metrics in the warm "
+        f"start, because that export cannot be scored: {baseline.scoring_error}."
+    )
+
+
 def get_critical_value(job: Job) -> float:
     """Return the number of standard errors that sampling may explain."""
     return NormalDist().inv_cdf(1 - FALSE_ALARM_RATE / len(job.data.label_names))

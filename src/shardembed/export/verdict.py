@@ -17,7 +17,12 @@ from shardembed.export.lineage import (
 from shardembed.export.model_identity import identify_export
 from shardembed.export.provenance import Provenance
 from shardembed.export.publication import Precondition
-from shardembed.export.quality_gate import describe_inactive_gate, find_gate_failure, find_shortfall
+from shardembed.export.quality_gate import (
+    describe_inactive_gate,
+    describe_unscored_export,
+    find_gate_failure,
+    find_shortfall,
+)
 from shardembed.models.evaluation_result import EvaluationResult
 from shardembed.models.layout import DenseLayout
 from shardembed.telemetry.summary import Summary
@@ -92,7 +97,8 @@ def judge_replacement(candidate: Candidate, output_url: str, state: OutputState)
     reason = describe_lineage_conflict(job, provenance, output_url, state)
     if reason := reason or describe_early_stop(candidate, state.published):
         return withhold_model(reason, is_final=False)
-    return Verdict(True, describe_inactive_gate(job, candidate.baseline is not None) or "")
+    message = describe_inactive_gate(job, candidate.baseline is not None)
+    return Verdict(True, message or describe_unscored_export(candidate.baseline) or "")
 
 
 def judge_candidate(candidate: Candidate, output_url: str | None) -> Verdict:

@@ -13,6 +13,7 @@ from shardembed.planner.cost.estimate import Estimate
 from shardembed.planner.cost.loads import ShardLoads
 from shardembed.planner.options import UNASSIGNED, OptionCosts
 from shardembed.planner.placement import Placement
+from shardembed.storage.commit_sizes import get_snapshot_budget
 
 # Shards cannot fill a host completely, and splitting a table adds bookkeeping.
 SUGGESTED_FILL_FRACTION = 0.9
@@ -53,7 +54,13 @@ def compute_memory_shortfall(
     shortfall = required_bytes - fill_fraction * capacities.sum()
     if capacities.min() < 0:
         shortfall = max(shortfall, -capacities.clip(max=0).sum())
-    return float(shortfall * (1 + profile.job.commit.buffer_fraction))
+    fraction = profile.job.commit.buffer_fraction
+    if shortfall <= 0:
+        return float(shortfall * (1 + fraction))
+    # The snapshot buffer of small shards grows faster than `fraction`.
+    required_budget = get_snapshot_budget(required_bytes / len(capacities), fraction)
+    added_bytes = sum(required_budget - get_snapshot_budget(each, fraction) for each in capacities)
+    return float(shortfall + max(shortfall * fraction, added_bytes))
 
 
 def create_memory_error(costs: OptionCosts, shortfall: float) -> InfeasiblePlanError:

@@ -30,8 +30,8 @@ from shardembed.config.progress import TrainingProgress
 from shardembed.data.overlap import check_held_out
 from shardembed.errors import InvalidJobError, ShardembedError
 from shardembed.export.attempts import create_owner
-from shardembed.export.baseline import Baseline, build_baseline, get_row_counts
-from shardembed.export.baseline_scoring import ShareResult, merge_shares
+from shardembed.export.baseline import Baseline, build_baseline, get_row_counts, starts_as_export
+from shardembed.export.baseline_scoring import SCORING_PROCESS_BYTES, ShareResult, merge_shares
 from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import OutputState, read_output_state
 from shardembed.export.index import ExportIndex, PartInfo
@@ -113,8 +113,10 @@ class ModelPublisher:
 
     def _resume_job(self, head: CommitHead, cluster_state: ClusterState) -> EarlierResult | None:
         host, output, deadline = self._host, self._host.settings.output, cluster_state.deadline
-        has_same_deadline = False
-        if deadline and deadline.text == host.job.training.deadline:
+        has_same_deadline, is_new_job = False, is_copied_commit(head)
+        if is_new_job:  # The stored deadline is that of the original job.
+            check_deadline(host.job.training, host.deadline_time)
+        elif deadline and deadline.text == host.job.training.deadline:
             self.deadline, host.deadline_time, has_same_deadline = deadline, deadline.time, True
         is_due = self.deadline is not None and self.deadline.time <= time.time()
         is_expired = is_due and host.job.training.stop_at_deadline
@@ -125,7 +127,7 @@ class ModelPublisher:
         )
         is_finished = is_expired or head.step == host.get_prepared_job().step_count
         provenance = self.provenance.copy_predecessors(stored)
-        if is_copied_commit(head):  # A new job starts now, although its first steps are older.
+        if is_new_job:  # It starts now, although its first steps are older.
             provenance = provenance.order_after(stored).order_after(self.provenance)
             provenance = add_predecessors(host.job, provenance, None, output)
         self.provenance = replace(
@@ -159,6 +161,16 @@ class ModelPublisher:
                 "job."
             )
         return TrainingProgress(adam_step_offsets=results[0].adam_step_offsets)
+
+    def get_scoring_bytes(self) -> int:
+        """Return the memory that `score_warm_start` needs on each host beside the shards."""
+        job, prepared, index = self._host.job, self._host.get_prepared_job(), self._warm_start
+        if index is None or not prepared.eval_listing.sample_count:
+            return 0
+        is_scored = job.export.max_log_loss_increase != "off" and not starts_as_export(
+            job, prepared.dense_layout, index
+        )
+        return SCORING_PROCESS_BYTES * is_scored
 
     def score_warm_start(self, progress: TrainingProgress) -> Baseline | None:
         prepared, index = self._host.get_prepared_job(), self._warm_start

@@ -119,6 +119,8 @@ class Planning:
 
     def __init__(self, host: Host) -> None:
         self._host = host
+        # Memory of each host that new plans leave to another process.
+        self.reserved_bytes = 0
         self._initial_statistics: Future[Statistics] | None = None
         self._reviewer: PlanReviewer | None = None
         self._placement: MemberPlacement | None = None
@@ -348,6 +350,7 @@ class Planning:
         descriptions = tuple(
             replace(
                 beat.description,
+                memory_bytes=beat.description.memory_bytes - self.reserved_bytes,
                 kernel_times=hardware.kernel_times.get(beat.member.disk_id),
                 speed_factor=planned.get(beat.member.disk_id, beat.description).speed_factor,
                 link_factor=planned.get(beat.member.disk_id, beat.description).link_factor,
