@@ -9,7 +9,7 @@ A resume normally reports such a head first, and the checker relied on that. But
 first reported step 72. P1 and P5 allow this.
 
 **Fix.** A scenario that changes the URL reads the head's step from etcd while no agent runs. Only that step may be
-resumed without a report. A start below a reported step is still a violation.
+resumed without a report, and only after the change. A start below a reported step is still a violation.
 
 **Option that lost.** Writing the whole model to the new URL before the first step would satisfy the old check, but
 would delay each such resume and protect no reported step.

@@ -182,3 +182,34 @@ failure. None relaxes a comparison of digests or sample counts.
 | First review: the preload in `test_restore.py` | Yes | With later commits it has only a lower bound on the reads, so only its case without them would notice a preload that is discarded |
 | First review: `test_killed_workers.py` | Yes | It loops until each state has three finished steps, and compares each digest with the reference's |
 | The limit of 150 s for P5, with a progress timeout of 20 s | Unchanged, and weak | A hang that the timeout ends passes, which [once hid a bug](fault-campaign.md). Without root, loop devices or etcd the suite is skipped. The manual [names both](../docs/fault-testing.md#not-tested) |
+
+## The tests that the fixes of 0.4.1 changed
+
+An independent model-run review read the changes below, and wrote none of them. It ran single tests and four
+mutations, but no cluster test and no campaign.
+
+| Change | As strict? | Reason, or repair |
+|---|---|---|
+| [A resume without a report](bug-checker-rejects-unreported-head.md) after a change of `commit.url` | No, by one right case | The old check refused a right resume. The exception also covered a start from that step before the change, and now applies only after it |
+| Steps of old scenarios that moved into helpers | Yes | The same checks, timeouts and order of random draws |
+| The input mount in `cluster/test_degraded_members.py` | Restored | The replacement had dropped `ESTALE`, which no other test had. `cluster/test_input_mount_errors.py` has it, and fails if it is no outage |
+| `training/test_pre_image_policy.py`, deleted, and pre-images in `cluster/test_snapshot_policy.py` | Obsolete | The policy is gone. No test bounds the [cost of pre-images](bug-default-settings-roll-back-finished-steps.md) now |
+| `cluster/test_stopped_job.py`, and the former expected failures of stops, signals and refusals | Stricter | The old cases remain, with more roles. Without the probe of the ports, all three roles fail |
+| A backup of state directories in `checkpoint/test_verification.py` | For the new rule | It follows [a change of behavior](bug-earlier-state-directory-exports-old-step.md). Step, digest and the failure for a missing file are still asserted |
+| A second night in two tests of `export/test_model_order.py` | Yes | The refusal needs a possible rollback. The case of one night now requires a publication |
+| `simulation/network.py`, `support/hosts.py` | Yes | Calls and port probes still obey broken links. The garbage collection checks nothing |
+| The waits for the status in `test_commit_locations.py` and `test_unrelated_histories.py` | Yes | The first has the same value, without a race. The second accepts steps 4 to 6, and the other job is at 16 or later |
+| Dense sums, random draws and parameter writes | Stricter | The quantization step of each element is asserted, and the others have more cases |
+| `test_retry_keeps_the_export_with_the_earlier_id_notations` | Yes | It fails without its fix. It now also asserts its premise, that the digests are equal |
+
+The system does not meet four bounds that the second review found loosened:
+
+| Earlier bound | Today | Test |
+|---|---|---|
+| No generation starts late | No protocol can prevent it | `checkpoint/test_superseded_generation.py` now checks that such a start keeps the successor's files. It fails if the deletion at `commit.url` ignores generations |
+| 32 pings per host | 54 | The bound is 54, not 64 |
+| A retry within 900 s | 915 s, in simulated time | The bound is 915 s, not 1,200 |
+| A repair in one commit, if an inventory omits all files | Two | Unchanged. It asserts that the second is needed, and `checkpoint/test_repair.py` requires one commit after a loss |
+
+Each new test without an `assert` calls a function that checks, or waits for a condition with a timeout. Sleeps only set
+the duration of an outage, or the interval between two faults of a campaign.

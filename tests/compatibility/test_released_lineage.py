@@ -124,5 +124,7 @@ def test_retry_keeps_the_export_with_the_earlier_id_notations(tmp_path):
     (earlier,) = describe_history(output)
     for _ in range(2):
         run_reference(load_job(job_path, ["training.max_steps=3"]), output)
-    assert [each["export_id"] for each in describe_history(output)][1:] == [earlier["export_id"]]
+    published, *kept = describe_history(output)
+    assert published["model_digest"] == earlier["model_digest"]
+    assert [each["export_id"] for each in kept] == [earlier["export_id"]]
     assert restore_previous_export(output)["export_id"] == earlier["export_id"]

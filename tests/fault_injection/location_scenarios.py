@@ -21,7 +21,7 @@ class LocationScenarios(DirectedScenarios):
         """Return at the first report of a commit, which the new URL alone must restore."""
         testbed, previous_url = self.testbed, self.get_commit_url()
         fault_time = self.kill_hosts("new_commit_url", testbed.hosts)
-        testbed.record.steps_at_url_changes.add(testbed.read_head_step())
+        testbed.record.url_change_times.setdefault(testbed.read_head_step(), fault_time)
         url = testbed.directory / f"commits-{len(self.faults)}"
         if previous_url and copies_files:
             shutil.copytree(previous_url, url)

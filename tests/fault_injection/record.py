@@ -29,9 +29,9 @@ class Record:
         self._directory, self._pattern = directory, pattern
         self._offsets = collections.Counter()
         self._events = collections.defaultdict(list)
-        # The steps of the heads in etcd at each change of `commit.url`. A job may resume from one
-        # that it has not reported, and must not report it while the new URL lacks its files.
-        self.steps_at_url_changes = set()
+        # The time of each change of `commit.url`, by the step of etcd's head. The job may then
+        # resume from that step without a report, which needs its files at the new URL.
+        self.url_change_times = {}
         self.read_new_events()
 
     def read_new_events(self):
@@ -131,9 +131,10 @@ def check_restored_steps(record):
     commits = record.list_events("step_committed")
     for first, *_ in record.list_generations():
         step = max((c["step"] for c in commits if c["time"] < first["time"]), default=0)
+        follows_url_change = first["time"] > record.url_change_times.get(first["step"], math.inf)
         if first["step"] < step:
             yield Violation("P1", f"step {step} was reported as committed before {first}")
-        elif first["step"] > step and first["step"] not in record.steps_at_url_changes:
+        elif first["step"] > step and not follows_url_change:
             yield Violation("P5", f"only step {step} was reported as committed before {first}")
 
 

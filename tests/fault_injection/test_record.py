@@ -84,16 +84,23 @@ def test_superseded_generation_may_start_late_but_not_train(
 
 
 @pytest.mark.parametrize(
-    ("start_step", "head_step", "expected_promises"),
-    [(9, 9, []), (8, 9, []), (10, 9, ["P5"]), (9, 10, ["P5"]), (4, 4, ["P1"])],
+    ("start_step", "head_step", "change_time", "expected_promises"),
+    [
+        (9, 9, 5.5, []),
+        (8, 9, 5.5, []),
+        (9, 9, 6.5, ["P5"]),  # The generation starts at time 6.
+        (10, 9, 5.5, ["P5"]),
+        (9, 10, 5.5, ["P5"]),
+        (4, 4, 5.5, ["P1"]),
+    ],
 )
 def test_only_the_head_at_a_change_of_commit_url_may_be_resumed_without_a_report(
-    tmp_path, start_step, head_step, expected_promises
+    tmp_path, start_step, head_step, change_time, expected_promises
 ):
     events = create_events()
     events[5] |= {"generation": 3, "step": start_step}
     record = write_record(tmp_path, HOST_NAMES, events)
-    record.steps_at_url_changes.add(head_step)
+    record.url_change_times[head_step] = change_time
     assert [each.promise for each in check_record(record, REFERENCE)] == expected_promises
 
 

@@ -120,7 +120,7 @@ def test_a_job_returns_from_a_plan_that_measures_slower_and_then_waits_longer():
     job = SimulatedJob(slowdown=2, commit_seconds=10)
     job.run_seconds(150, SLOW_LINKS)
     assert job.result is job.first and len(job.change_times) == 2
-    job.run_seconds(1200, SLOW_LINKS)
+    job.run_seconds(915, SLOW_LINKS)
     first_time, return_time, retry_time = job.change_times[:3]
     assert retry_time - return_time > 4 * first_time
 
