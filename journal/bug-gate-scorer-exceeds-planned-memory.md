@@ -7,9 +7,12 @@ accepted.
 
 **Cause.** The process has 210 to 270 MiB of private memory beside the loaded shards.
 
-**Fix.** The first plan of a job that scores its export leaves 256 MiB of each host to it.
+**Fix.** The first plan of a job that scores its export leaves 256 MiB of each host to it. The process maps
+the tables without readahead: with the reserve alone, it was no longer killed, but had not finished after 80
+s.
 
-**Test.** `tests/cluster/test_scoring_memory.py`, and the shortfall of a host without free memory in
+**Test.** `tests/cluster/test_scoring_memory.py`, `test_export_is_mapped_without_readahead` in
+`tests/export/test_gate_inputs.py`, and the shortfall of a host without free memory in
 `tests/planner/test_feasibility.py`.
 
 **Notes.** A term in the cost model would have refused every gated job near its limit, and their resumes.

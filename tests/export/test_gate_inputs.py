@@ -1,12 +1,16 @@
 """The gate scores the export with its own columns, separator and terms of the loss."""
 
+import re
 import tempfile
+from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 from shardembed.errors import WorkerError
+from shardembed.export.baseline_scoring import load_with_objective
+from shardembed.export.directory import ExportDirectory
 from shardembed.export.model import load_model
 from tests.export.test_gate_comparability import (
     KILL,
@@ -110,6 +114,17 @@ def test_export_in_a_directory_is_scored_without_a_temporary_directory(tmp_path,
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
     summary = check_withheld(nights, "rose from", data={"dense_features": []})
     assert get_baseline_loss(summary) == compute_served_loss(nights)
+
+
+def test_export_is_mapped_without_readahead(tmp_path):
+    nights = Nights(tmp_path)
+    nights.run_night()
+    index = (directory := ExportDirectory(nights.output_directory)).read_index()
+    model = load_with_objective(directory, index, index.job)
+    pattern = rf"{re.escape(directory.path)}/.*?VmFlags:([^\n]*)"
+    flags = re.findall(pattern, Path("/proc/self/smaps").read_text(), re.DOTALL)
+    assert model.export_id == index.export_id and flags
+    assert all("rr" in each.split() for each in flags)  # MADV_RANDOM
 
 
 def test_killed_scoring_process_leaves_no_download(tmp_path, monkeypatch):

@@ -116,7 +116,8 @@ def load_with_objective(directory: ExportDirectory, index: ExportIndex, job: Job
     # This import comes first, because the modules of the export replace those of equal names.
     loss = job.model.loss
     loss_function = import_function("model.loss", loss, job.base_directory) if loss else None
-    model = ExportedModel(directory, index)
+    # The shards may leave little memory for the page cache, and readahead would thrash it.
+    model = ExportedModel(directory, index, uses_readahead=False)
     model.dense_runner.loss_function = loss_function
     training = job.training if loss else index.job.training
     model.job = replace(index.job, model=replace(index.job.model, loss=loss), training=training)

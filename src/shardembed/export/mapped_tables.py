@@ -107,14 +107,20 @@ def count_offsets(counts: Sequence[int]) -> NDArray[np.int64]:
 class MappedTables:
     """The tables of a local export. They stay readable if a newer export replaces it."""
 
-    def __init__(self, directory: ExportDirectory, readers: Sequence[TableReader]) -> None:
+    def __init__(
+        self,
+        directory: ExportDirectory,
+        readers: Sequence[TableReader],
+        uses_readahead: bool = True,
+    ) -> None:
         groups = [group for reader in readers for group in reader.column_groups.items()]
         tensor_slices = [item for _, group in groups for item in group]
         files = {part.weight_file for part, _ in tensor_slices}
         # Readahead helps to load tables that fit in memory. Otherwise it only evicts hot rows.
         is_large = sum(file.byte_count for file in files) > psutil.virtual_memory().available // 2
         self._buffers = {
-            file.name: map_file(directory.get_path(file.name), is_large) for file in files
+            file.name: map_file(directory.get_path(file.name), is_large or not uses_readahead)
+            for file in files
         }
         addresses = [
             self._buffers[part.weight_file.name].address + tensor_slice.weights.offset

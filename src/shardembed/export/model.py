@@ -50,14 +50,16 @@ class ExportedModel:
     PyTorch and the code of `model.factory` are imported when the dense model is first used.
     """
 
-    def __init__(self, directory: ExportDirectory, index: ExportIndex) -> None:
+    def __init__(
+        self, directory: ExportDirectory, index: ExportIndex, uses_readahead: bool = True
+    ) -> None:
         """`directory` is local. It is not accessed after this call."""
         self.job = index.job
         self.export_id = index.export_id
         self.summary = index.summary
         self.label_names = index.job.data.label_names
         *table_readers, dense_reader = create_table_readers(directory, index.tables, index.parts)
-        self._tables = MappedTables(directory, table_readers)
+        self._tables = MappedTables(directory, table_readers, uses_readahead)
         self._table_indices = {table.name: number for number, table in enumerate(self.job.tables)}
         self._features = build_feature_arrays(self.job)
         self._dense_layout = index.dense_layout
