@@ -75,6 +75,8 @@ class HostCommitter:
         self._requests: dict[int, CommitRequest] = {}  # By sequence.
         self._early_segment = EarlySegment(-1, None)
         self._confirmation_time = 0.0
+        # False once a rewrite has left no copy either, as with a quota or a failed disk.
+        self._can_cache = True
         # This host's part of `Segment.live_bytes` in the confirmed commit.
         _, self._committed_live_bytes = tracker.get_live_bytes()
 
@@ -133,7 +135,8 @@ class HostCommitter:
         local_names = live_bytes.keys() & {segment.name for segment in self._local_segments}
         changed_bytes = dirty_bytes + sum(live_bytes[name] for name in local_names)
         is_deferred = get_next_sequence(self.view.head) - 1 in self._requests
-        usages = self._get_usages(live_bytes)
+        uncached_names = self._select_uncached_segments(live_bytes, changed_bytes)
+        usages = self._get_usages(live_bytes, uncached_names)
         retired = local_names | select_retired_segments(usages, changed_bytes, is_deferred)
         sweep, self._local_segments = self._begin_sweep(retired), []
         writer = self._writer = self._create_writer(sweep.name)
@@ -158,6 +161,8 @@ class HostCommitter:
                     segment = sweep.build_segment(
                         writer.write_file(sweep.write_contents, link_copy)
                     )
+                    if uncached_names and segment.file.pieces[0].is_missing:
+                        self._can_cache = False
             except BaseException as error:
                 self._cancellation.cancel(error)
                 raise
@@ -277,7 +282,16 @@ class HostCommitter:
         if self._writer:
             self._writer.byte_queue.close()
 
-    def _get_usages(self, live_bytes: dict[str, int]) -> list[SegmentUsage]:
+    def _select_uncached_segments(self, live_bytes: dict[str, int], changed_bytes: int) -> set[str]:
+        """Return the segments to rewrite for a copy on this disk, if it has space for them."""
+        names = live_bytes.keys() & self.view.uncached_segments
+        row_bytes = changed_bytes + sum(live_bytes[name] for name in names)
+        is_useful = names and self._can_cache and self._local_snapshots.has_space(row_bytes)
+        return names if is_useful else set()
+
+    def _get_usages(
+        self, live_bytes: dict[str, int], uncached_names: Collection[str]
+    ) -> list[SegmentUsage]:
         corrupt_files = self._maintainer.corrupt_files
         usages = []
         for segment in self.view.segments:
@@ -287,5 +301,6 @@ class HostCommitter:
                 is_degraded = segment.name in self.view.degraded_segments or any(
                     piece.name in corrupt_files for piece in segment.file.pieces
                 )
+                is_degraded |= segment.name in uncached_names
                 usages.append(SegmentUsage(segment.name, own_bytes, live_fraction, is_degraded))
         return usages

@@ -118,7 +118,7 @@ class CommitCoordinator:
             reader = checkpointer.create_reader()
             future = start_thread("commit-manifest", lambda: read_manifest(reader, head, file))
             self.manifest = index.locate_segments(self._cancellation.get_result(future))
-            check_readable(head, self.list_files())
+            self._check_readable(head, self.manifest.job.commit.url)
             self._corrupt_files |= index.find_truncated_pieces(self.list_files())
             self._corrupt_files |= checkpointer.maintainer.corrupt_files
 
@@ -263,6 +263,17 @@ class CommitCoordinator:
             self._cancellation,
         )
 
+    def _check_readable(self, head: CommitHead, written_url: str | None) -> None:
+        try:
+            check_readable(head, self.list_files())
+        except CommitUnavailableError as error:
+            if not written_url:
+                raise
+            raise CommitUnavailableError(
+                f"{error}. Its commit.url was {written_url}: if that has changed, resume with "
+                "that URL, or copy its files to the new one"
+            ) from None
+
     def _check_head_is_latest(self, listings: dict[str, dict[str, int]]) -> None:
         for address, sizes in listings.items():
             names = select_job_files(sizes, self._checkpointer.job_tag).values()
@@ -356,6 +367,7 @@ class CommitCoordinator:
                 else frozenset(),
                 segments=segments,
                 degraded_segments=frozenset(rewritten.intersection(item.name for item in segments)),
+                uncached_segments=self._repair.select_uncached_segments(segments),
                 is_degraded=bool(degraded),
                 storage_host_addresses=()
                 if index is None

@@ -44,10 +44,18 @@ class FileRepair:
         self._can_copy = self._has_peers
 
     def is_degraded(self, file: StoredFile) -> bool:
-        if self._is_shared:  # The full copy is only a cache.
+        if self._is_shared:  # The full copy is only a cache. See `select_uncached_segments`.
             intact = (piece for piece in file.pieces if piece.name not in self._corrupt_names)
             return not any(SHARED_ADDRESS in piece.addresses for piece in intact)
         return self._has_corrupt_piece(file) or not has_full_redundancy(file, self._member_set)
+
+    def select_uncached_segments(self, segments: Sequence[Segment]) -> frozenset[str]:
+        """Return those at `commit.url` that no member has. A move to another URL needs them."""
+        return frozenset(
+            segment.name
+            for segment in segments
+            if self._is_shared and self._member_set.isdisjoint(segment.file.pieces[0].addresses)
+        )
 
     def drop_surplus_copies(self, manifest: Manifest) -> Manifest:
         segments = (self._trim_segment(item, item.file) for item in manifest.segments)

@@ -186,6 +186,8 @@ class HostView(Struct, frozen=True, kw_only=True):
     segments: tuple[Segment, ...] = ()  # Those with rows of this host, oldest first.
     # The next commit must rewrite these. It makes copies of the pieces of other degraded files.
     degraded_segments: frozenset[str] = frozenset()
+    # Those at `commit.url` without a copy on any member. It rewrites them if its disk has space.
+    uncached_segments: frozenset[str] = frozenset()
     is_degraded: bool = False  # Whether any file of `head` has lost redundancy.
     # This host, then the members on which it may store pieces, in the order of preference.
     storage_host_addresses: tuple[str, ...] = ()
