@@ -6,9 +6,11 @@ import pytest
 
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator import decisions
+from shardembed.cluster.coordinator.job_status import name_blocked_member
 from shardembed.cluster.coordinator.observation import GenerationView
 from shardembed.cluster.coordinator.rules.action import decide_action
 from tests.cluster.test_decisions import IDS, POLICY, observe
+from tests.cluster.test_member_choice import build_heartbeat
 
 BLOCKED = {"fingerprint": None, "waiting_for": "writes to the state directory /b block"}
 STALLED = GenerationView(IDS, stalled_seconds=9)
@@ -39,3 +41,11 @@ def test_stalled_generation_ends_and_names_the_blocked_member(changes):
 )
 def test_uncommitted_steps_are_kept_if_a_replacement_cannot_help(observation, policy):
     assert not isinstance(decide_action(observation, policy), decisions.Pause)
+
+
+@pytest.mark.parametrize("prefix", ["", "a commit, because a stop was requested; "])
+def test_status_names_the_blocked_member_that_a_generation_waits_for(prefix):
+    members = [build_heartbeat("a", fingerprint="job"), build_heartbeat("b", **BLOCKED)]
+    reason = prefix.removesuffix("; ")
+    assert name_blocked_member(reason, members[:1]) == reason
+    assert name_blocked_member(reason, members) == f"{prefix}b: {BLOCKED['waiting_for']}"

@@ -2,7 +2,7 @@
 
 import heapq
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
@@ -15,6 +15,16 @@ from shardembed.telemetry.resource_usage import Straggler
 from shardembed.telemetry.status import HostStatus, JobStatus, StepTimes
 
 MAX_SHARED_HOST_COUNT = 16
+
+
+def name_blocked_member(waiting_for: str, members: Iterable[Heartbeat]) -> str:
+    """A generation that needs a member with a blocked disk continues until the progress timeout."""
+    reasons = (
+        f"{beat.member.name}: {beat.waiting_for}"
+        for beat in members
+        if beat.fingerprint is None and beat.waiting_for
+    )
+    return "; ".join(filter(None, [waiting_for, next(reasons, "")]))
 
 
 def build_job_status(
@@ -53,6 +63,8 @@ def build_job_status(
     step_seconds = latest.times.step_seconds if latest else 0.0
     if monitor and monitor.state.is_waiting_for_store and not waiting_for:
         waiting_for = "the metadata store"
+    members = (beat for beat in connected if beat.member.agent_id in indices)
+    waiting_for = name_blocked_member(waiting_for, members)
     request = monitor.driver.request if monitor else None
     evaluations = [heartbeat.evaluations for heartbeat in connected if heartbeat.evaluations]
     return JobStatus(
