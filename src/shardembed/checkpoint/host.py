@@ -1,6 +1,7 @@
 """The checkpointer of one agent."""
 
 import contextlib
+import copy
 import functools
 import secrets
 import threading
@@ -20,7 +21,7 @@ from shardembed.checkpoint.errors import (
     DigestMismatchError,
     LocalSnapshotError,
 )
-from shardembed.checkpoint.files import Bytes, FileStore
+from shardembed.checkpoint.files import Bytes, FileStore, ManagedFileStore
 from shardembed.checkpoint.format.names import MANIFEST_LABEL, FileName, get_job_tag
 from shardembed.checkpoint.format.records import (
     CommitHead,
@@ -127,6 +128,7 @@ class HostCheckpointer:
         self.job_tag = get_job_tag(job_id)
         self.confirmed_head: CommitHead | None = None
         self.reported_step = self.logged_step = -1  # See `Inventory`.
+        self.head_step = -1  # Of the latest head on this disk, known without a read.
         # Gets the head of another history, and the directory that now has its files.
         self.on_archived: Callable[[CommitHead, Path], object] = lambda head, path: None
         self.cancellation = Cancellation()
@@ -204,6 +206,7 @@ class HostCheckpointer:
         try:
             sizes = self._directory.list_files()
             head = select_latest_head(read_heads(self._directory, sizes, self.job_tag))
+            self.head_step = head.step if head else -1
         except OSError as error:
             read_error = f"{self.locations.address}: {error}"
         names = select_job_files(sizes, self.job_tag)
@@ -218,6 +221,13 @@ class HostCheckpointer:
             reported_step=max(self.reported_step, self.logged_step),
             logged_step=self.logged_step,
         )
+
+    def replace_shared_store(self, store: ManagedFileStore) -> "HostCheckpointer":
+        """Return a copy for reads of commits, which reads `commit.url` through `store`."""
+        checkpointer = copy.copy(self)
+        checkpointer.locations = copy.copy(self.locations)
+        checkpointer.locations.shared_store = store
+        return checkpointer
 
     def list_shared_files(self) -> dict[str, int]:
         """Return the sizes of this job's files at `commit.url`, if that is set."""
@@ -607,7 +617,7 @@ class HostCheckpointer:
         self.maintainer.wait_for_deletions()  # They would take later files for obsolete ones.
         self.maintainer.set_referenced_files({}, True)
         self.discard_rows()
-        self.confirmed_head = None
+        self.confirmed_head, self.head_step = None, -1
         try:
             self.on_archived(head, archive_history(self._directory, head))
         except OSError as error:
@@ -640,6 +650,7 @@ class HostCheckpointer:
         if head:
             try:
                 write_head(self._directory, head)
+                self.head_step = head.step
             except OSError as error:
                 return DiskResult(f"{self.locations.address}: {error}")
         return DiskResult()

@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from shardembed.checkpoint.assignment import PieceIndex
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, CommitHead, Inventory, StoredFile
 from shardembed.checkpoint.histories import ArchiveRequest, is_other_history
@@ -21,7 +23,7 @@ from shardembed.checkpoint.redundancy.remote import WRITE_TIMEOUT_SECONDS, DiskR
 from shardembed.errors import PeerError
 from shardembed.faults import reach_fault_point
 from shardembed.system.cancellation import Cancellation
-from shardembed.system.threads import map_in_threads
+from shardembed.system.threads import map_in_threads, start_thread
 from shardembed.transport.methods import call_method
 
 THREAD_COUNT = 128
@@ -43,7 +45,9 @@ class PieceTransfer:
         leaving_addresses: Collection[str],
         timeout: float,
         cancellation: Cancellation,
+        includes_leaving: bool = False,
     ) -> None:
+        self._includes_leaving = includes_leaving  # See `CopyRequest`.
         self._checkpointer = checkpointer
         self._remaining_addresses = remaining_addresses
         self._leaving_addresses = set(leaving_addresses)
@@ -57,13 +61,27 @@ class PieceTransfer:
         self._source_errors: dict[str, str] = {}
         self._busy_addresses: list[str] = []
         self._omission_reasons: list[str] = []
+        self._blocked_addresses: Collection[str] = ()
+        self._slow_addresses: Collection[str] = ()
         self.inventories: dict[str, Inventory] = {}
         # Why each of these addresses can receive no more copies.
         self.receiver_errors: dict[str, str] = {}
         self.copied_bytes = 0
 
+    def avoid_receivers(
+        self, blocked_addresses: Collection[str], slow_addresses: Collection[str]
+    ) -> None:
+        """Call it from any thread. It has no effect on a receiver that no other can replace.
+
+        A receiver whose disk is blocked fails at once. A slow one gets only redundant copies.
+        """
+        self._blocked_addresses, self._slow_addresses = blocked_addresses, slow_addresses
+        self._cancellation.notify()
+
     def collect_inventories(self) -> None:
         def fetch_inventory(address: str) -> Inventory | None:
+            if address in self.receiver_errors and self._is_abandoned(address):
+                return self.inventories.get(address)
             try:
                 return self._call_agent(address, INVENTORY_METHOD, None, Inventory, self._timeout)
             except PeerError as error:
@@ -115,7 +133,7 @@ class PieceTransfer:
         The copies precede the checks, since the notice may end. See `CopyPlanner.protect_files`.
         """
         while True:
-            planner = self._create_planner(head)
+            planner = self._create_planner(head, is_urgent=not tolerates_loss)
             is_readable = planner.protect_files(files, tolerates_loss)
             if self._send_copies(planner, head, sequence):
                 continue
@@ -128,7 +146,7 @@ class PieceTransfer:
     def copy_all_pieces(self, head: CommitHead | None, sequence: int) -> bool:
         """Return whether the remaining hosts have every intact piece of the leaving ones."""
         while True:
-            planner = self._create_planner(head)
+            planner = self._create_planner(head, is_urgent=True)
             is_complete = planner.protect_all_pieces()
             if not self._send_copies(planner, head, sequence):
                 sources = self.inventories.keys() - self._source_errors.keys()
@@ -171,8 +189,15 @@ class PieceTransfer:
     def _receivers(self) -> list[str]:
         return [a for a in self._remaining_addresses if a not in self.receiver_errors]
 
-    def _create_planner(self, head: CommitHead | None) -> CopyPlanner:
-        return CopyPlanner(self._list_intact_pieces(head), self._leaving_addresses, self._receivers)
+    def _is_abandoned(self, address: str) -> bool:
+        blocked = self._blocked_addresses
+        is_blocked = address in blocked and address in self._remaining_addresses
+        return is_blocked and any(each not in blocked for each in self._receivers)
+
+    def _create_planner(self, head: CommitHead | None, is_urgent: bool = False) -> CopyPlanner:
+        fast_receivers = [a for a in self._receivers if a not in self._slow_addresses]
+        receivers = fast_receivers if is_urgent and fast_receivers else self._receivers
+        return CopyPlanner(self._list_intact_pieces(head), self._leaving_addresses, receivers)
 
     def _send_copies(self, planner: CopyPlanner, head: CommitHead | None, sequence: int) -> bool:
         """Return whether anything was to be done. `inventories` then show the result.
@@ -201,11 +226,18 @@ class PieceTransfer:
 
     def _send_requests(self, requests: dict[str, CopyRequest]) -> bool:
         def call_receiver(address: str) -> CopyResult:
-            arguments = (requests[address], CopyResult, COPY_TIMEOUT_SECONDS)
+            request = replace(requests[address], includes_leaving=self._includes_leaving)
+            arguments = (request, CopyResult, COPY_TIMEOUT_SECONDS)
+            call = start_thread("piece-request", self._call_agent, address, COPY_METHOD, *arguments)
+            call.add_done_callback(lambda _: self._cancellation.notify())
+            self._cancellation.wait_until(lambda: call.done() or self._is_abandoned(address))
+            if not call.done():
+                return CopyResult(error_message=f"{address}: writes to its state directory block")
             try:
-                return self._call_agent(address, COPY_METHOD, *arguments)
+                result: CopyResult = call.result()
             except PeerError as error:
                 return CopyResult(error_message=str(error))
+            return result
 
         if not requests:
             return False

@@ -65,6 +65,7 @@ class CopyRequest(Struct, frozen=True):
     sequence: Count
     # Pieces of the receiver, whose checksums it verifies.
     checks: list[PieceCopy] = []
+    includes_leaving: bool = False  # Whether a receiver that is leaving accepts the request.
 
 
 class CopyResult(Struct, frozen=True):
@@ -115,7 +116,7 @@ class PieceCopier:
                 raise PeerError(f"{name!r} is not a commit file of this job")
         self._cancellation.cancel()
         self._cancellation = cancellation = Cancellation()
-        if self._is_closed:
+        if self._is_closed and not request.includes_leaving:
             return CopyResult(
                 error_message=f"{self._locations.address} is leaving", is_leaving=True
             )

@@ -16,14 +16,13 @@ class StatusReporter:
     def __init__(self, host: Host, on_status: Callable[[JobStatus], None]) -> None:
         self._host = host
         self._on_status = on_status
-        self._write_time = math.inf  # The start of the running write.
 
     @property
     def is_disk_blocked(self) -> bool:
         """A busy disk may delay a write for seconds."""
         timeouts = self._host.timeouts
         timeout = max(timeouts.abort_seconds, 2 * timeouts.host_seconds)
-        return self._host.clock.get_time() - self._write_time > timeout
+        return self._host.clock.get_time() - self._host.status_write_time > timeout
 
     def describe_blocked_disk(self) -> str:
         reason = f"writes to the state directory {self._host.directory} block"
@@ -42,9 +41,9 @@ class StatusReporter:
         self, status: JobStatus, log_progress: Callable[[], None] = lambda: None
     ) -> None:
         self._on_status(status)
-        self._write_time = self._host.clock.get_time()
+        self._host.status_write_time = self._host.clock.get_time()
         with contextlib.suppress(OSError):  # A full disk must not end the agent.
             reach_fault_point("cluster.status_write", path=self._host.directory)
             write_status(self._host.directory, status)
         log_progress()
-        self._write_time = math.inf
+        self._host.status_write_time = math.inf

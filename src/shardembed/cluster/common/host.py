@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import math
 import secrets
 import threading
 import time
@@ -130,6 +131,7 @@ class Host:
             "request_commit", CommitRequest, self.checkpointer.request_commit
         )
         self.control_rpc.register_method("preload", PreloadRequest, self.preload_shards)
+        self.status_write_time = math.inf  # The start of the running write of the status file.
         # What delays `prepare_job`. Heartbeats carry it to the job's status.
         self.startup_wait_reason = ""
         self.control_rpc.register_method(

@@ -105,6 +105,11 @@ class Membership:
         self.yielded_head: CommitHead | None = None
         self._minority_head: CommitHead | None = None
         self._is_lease_abandoned = False
+        self._read_time = -math.inf
+
+    @property
+    def can_read_store(self) -> bool:
+        return time.monotonic() - self._read_time < self._watch_seconds + self._lease_seconds
 
     @property
     def has_lease(self) -> bool:
@@ -203,7 +208,7 @@ class Membership:
             return
         revision = self._metadata.store.get_revision()
         state = self._metadata.read_state()
-        coordinator = state.coordinator
+        coordinator, self._read_time = state.coordinator, time.monotonic()
         self._check_refusal(state)
         outcome = None if state.outcome == self._previous_outcome else state.outcome
         if outcome and self.is_outcome_refuted(outcome):

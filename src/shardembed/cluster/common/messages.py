@@ -56,6 +56,10 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     # Whether the state directory had a commit when the agent started.
     has_head: bool = False
     has_commit: bool = False  # The same, or whether it has confirmed one since.
+    head_step: int = -1  # Of the latest head in the state directory.
+    disk_blocked_seconds: float = 0.0  # The duration of the running write of the status file.
+    # Whether a recent read succeeded. An agent reads only if a reply's `has_lease` is false.
+    can_read_store: bool = False
     location: LocationView | None = None  # Of `commit.url`.
     # None while the host cannot train: its workers are starting, or its last generation is stuck.
     fingerprint: str | None = None

@@ -31,10 +31,12 @@ from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError
 from shardembed.cluster.coordinator.early_repair import EarlyRepair
+from shardembed.cluster.coordinator.final_repair import FinalRepair
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver, GenerationRequest
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor, is_recovery
 from shardembed.cluster.coordinator.hand_over import HandOver
 from shardembed.cluster.coordinator.job_status import build_job_status, shorten_status
+from shardembed.cluster.coordinator.longer_histories import LongerHistories
 from shardembed.cluster.coordinator.observation import (
     AgentView,
     Observation,
@@ -145,7 +147,9 @@ class Coordinator:
         )
         self._stop_confirmation = StopConfirmation(self._state.registry, settings_hash)
         self._absent_holders = AbsentHolders(host.checkpointer)
+        self._longer_histories = LongerHistories(host.checkpointer)
         self._early_repair = EarlyRepair(host)
+        self._final_repair = FinalRepair(host.checkpointer)
         self._watcher = StoreWatcher(metadata, self._events.put)
         shorten_switch_interval()
         threading.Thread(target=self._run_loop, name="coordinator", daemon=True).start()
@@ -204,6 +208,7 @@ class Coordinator:
         finally:
             self.close()
             self._early_repair.cancel()
+            self._final_repair.cancel()
             if state.monitor:
                 state.monitor.driver.abort()
             if state.hand_over:
@@ -238,6 +243,13 @@ class Coordinator:
             agent.agent_id for agent in select_connected(observation, policy)
         )
         observation = self._apply_exclusions(observation, policy, connected)
+        observation = self._longer_histories.mark_observation(
+            observation,
+            state.monitor.state if state.monitor else None,
+            connected,
+            policy.timeouts.host_seconds,
+            self.tick_time,
+        )
         self._stragglers.remove_recovered(connected, time.time())
         for agent in select_silent_members(observation, policy):
             state.registry.record_silence(agent.agent_id, policy.timeouts.probe_seconds)
@@ -257,7 +269,9 @@ class Coordinator:
                 state.snapshot, connected, policy, self.tick_time
             )
             decision = delay if delay and isinstance(decision, decisions.End) else decision
-        if self._is_store_unreadable(policy):
+        ended_state = state.last_monitor.state if state.last_monitor and not state.monitor else None
+        decision = self._final_repair.delay_outcome(decision, ended_state, connected, policy)
+        if self._is_store_unreadable(policy, connected):
             decision = decisions.Resign("it cannot read the metadata store")
         if isinstance(decision, decisions.Resign) and may_others_have_commit(
             observation, select_connected(observation, policy)
@@ -269,6 +283,8 @@ class Coordinator:
         else:
             self._yield_time = math.inf
         self._apply_decision(decision, connected, policy)
+        if state.hand_over:
+            state.hand_over.observe_receivers(connected, observation.agents)
         if not isinstance(decision, decisions.PublishOutcome):
             self._publish_responses(connected, observation, policy, decision)
         self.has_read_store = True
@@ -283,12 +299,18 @@ class Coordinator:
             heads.append(head)
         return select_latest_head(heads)
 
-    def _is_store_unreadable(self, policy: Policy) -> bool:
-        """Return whether only this host's reads fail, as on a link that drops large packets."""
+    def _is_store_unreadable(self, policy: Policy, connected: Sequence[Heartbeat]) -> bool:
+        """Return whether only this host's reads fail, as on a link that drops large packets.
+
+        Otherwise no successor could be elected, and leaving hosts would copy nothing.
+        """
         if not self._membership.has_lease:
             self._state.store_read_time = self.tick_time
         seconds = self.tick_time - self._state.store_read_time
-        return seconds > STORE_READ_TIMEOUT_COUNT * policy.timeouts.host_seconds
+        return seconds > STORE_READ_TIMEOUT_COUNT * policy.timeouts.host_seconds and any(
+            beat.can_read_store and beat.worker_count and beat.member != self._host.member
+            for beat in connected
+        )
 
     def _apply_exclusions(
         self, observation: Observation, policy: Policy, connected: Sequence[Heartbeat]
@@ -431,7 +453,7 @@ class Coordinator:
             [beat.member for beat in state.registry.get_heartbeats(agent_ids)]
             for agent_ids in (decision.leaving_ids, decision.remaining_ids)
         )
-        head = state.last_monitor.state.proposed_head if state.last_monitor else None
+        head = state.proposed_head
         state.hand_over = HandOver(
             self._host, self._metadata, leaving, remaining, head, lambda: self._events.put(None)
         )
@@ -559,9 +581,12 @@ class Coordinator:
         is_stopping = monitor and monitor.is_stopping
         relay_addresses = assign_relays(connected, member.agent_id)
         agent_count = max(len(observation.agents), len(snapshot.registered_ids))
+        # Without `has_lease`, the agents read the store themselves and report whether they can.
+        read_timeout = STORE_READ_TIMEOUT_COUNT * policy.timeouts.host_seconds / 2
+        has_lease = self._membership.has_lease and snapshot.state.coordinator == member
         shared = HeartbeatResponse(
             status=shorten_status(self.status),
-            has_lease=self._membership.has_lease and snapshot.state.coordinator == member,
+            has_lease=has_lease and self.tick_time - state.store_read_time < read_timeout,
             ended_generation_number=generation.number - bool(monitor) if generation else 0,
             pause_reason=state.pause_reason,
             stopping_generation_id=generation.generation_id if generation and is_stopping else None,

@@ -15,10 +15,12 @@ from shardembed.checkpoint.format.records import (
     select_latest_head,
 )
 from shardembed.checkpoint.histories import get_origin_hash, is_other_history
+from shardembed.checkpoint.optional_store import OptionalStore
 from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import JobMetadata, MemberRecord
-from shardembed.cluster.coordinator.observation import HandOverView
+from shardembed.cluster.common.messages import Heartbeat
+from shardembed.cluster.coordinator.observation import AgentView, HandOverView
 from shardembed.cluster.coordinator.receiver_histories import separate_histories
 from shardembed.errors import RecoverableError
 from shardembed.faults import reach_fault_point
@@ -26,6 +28,9 @@ from shardembed.metadata.store import MetadataUnavailableError
 from shardembed.system.cancellation import Cancellation
 from shardembed.system.threads import start_thread
 from shardembed.telemetry.events import FilesHandedOverEvent
+
+# Of the host timeout. The copies wait this long for `commit.url`, or for a write of a receiver.
+STORAGE_TIMEOUT_COUNT = 2
 
 
 def select_protected_head(
@@ -78,8 +83,15 @@ class HandOver:
         self._leaving, self._remaining = leaving, remaining
         self._proposed_head = proposed_head
         self._cancellation = Cancellation()
+        self._storage_timeout = STORAGE_TIMEOUT_COUNT * host.timeouts.host_seconds
+        self._checkpointer = host.checkpointer
+        self._shared_store: OptionalStore | None = None
+        if store := host.checkpointer.locations.shared_store:
+            # Without the URL, the remaining hosts need every file on their own disks.
+            self._shared_store = OptionalStore(store, self._storage_timeout)
+            self._checkpointer = host.checkpointer.replace_shared_store(self._shared_store)
         self._transfer = PieceTransfer(
-            host.checkpointer,
+            self._checkpointer,
             [member.address for member in remaining],
             [member.address for member in leaving],
             host.timeouts.host_seconds,
@@ -94,6 +106,18 @@ class HandOver:
     def cancel(self) -> None:
         self._cancellation.cancel()
 
+    def observe_receivers(
+        self, heartbeats: Sequence[Heartbeat], agents: Sequence[AgentView]
+    ) -> None:
+        """Keep a host with a blocked disk or a slow link from delaying the copies of the others."""
+        if not self._task.done():
+            slow_ids = {agent.agent_id for agent in agents if agent.delays_commits}
+            timeout = self._storage_timeout
+            self._transfer.avoid_receivers(
+                {beat.member.address for beat in heartbeats if beat.disk_blocked_seconds > timeout},
+                {member.address for member in self._remaining if member.agent_id in slow_ids},
+            )
+
     def build_view(self) -> HandOverView:
         """Raises an error of the attempt that is not recoverable."""
         is_running, error_message = not self._task.done(), None
@@ -102,6 +126,8 @@ class HandOver:
                 self._task.result()
         except RecoverableError as error:
             error_message = str(error)
+            if self._shared_store and self._shared_store.error:
+                error_message += f" (cannot read commit.url: {self._shared_store.error})"
         return HandOverView(
             leaving_ids=frozenset(member.agent_id for member in self._leaving),
             remaining_ids=frozenset(member.agent_id for member in self._remaining),
@@ -143,7 +169,7 @@ class HandOver:
         job_head = stored_head or max(leaving_heads, key=lambda head: head.time, default=None)
         has_omitted_history = self._separate_histories(job_head, stored_head is not None)
         leaving_heads = self._list_heads(self._leaving)
-        shared_head = self._host.checkpointer.read_shared_head()
+        shared_head = self._read_shared_head()
         inventories = list(transfer.inventories.values())
         head = select_protected_head(job_head, leaving_heads, inventories, shared_head)
         # A receiver holds one history. Only an abandoned one with fewer steps needs no copy.
@@ -191,20 +217,25 @@ class HandOver:
         assert head
         addresses = {member.address for member in self._remaining}
         omitted_addresses = separate_histories(
-            self._host.checkpointer, self._transfer, head, is_head_stored, addresses
+            self._checkpointer, self._transfer, head, is_head_stored, addresses
         )
         return not addresses.issuperset(omitted_addresses)
+
+    def _read_shared_head(self) -> CommitHead | None:
+        with contextlib.suppress(CommitUnavailableError):
+            return self._checkpointer.read_shared_head()
+        return None
 
     def _list_heads(self, members: Sequence[MemberRecord]) -> list[CommitHead]:
         inventories = (self._transfer.inventories.get(each.address) for each in members)
         return [each.head for each in inventories if each and each.head]
 
     def _list_files(self, head: CommitHead | None) -> list[StoredFile]:
-        checkpointer, inventories = self._host.checkpointer, [*self._transfer.inventories.values()]
+        checkpointer, inventories = self._checkpointer, [*self._transfer.inventories.values()]
         commits = CommitCoordinator(checkpointer, head, inventories, None, self._cancellation)
         return commits.list_files()
 
     def _has_remaining_head(self, head: CommitHead) -> bool:
-        heads = [*self._list_heads(self._remaining), self._host.checkpointer.read_shared_head()]
+        heads = [*self._list_heads(self._remaining), self._read_shared_head()]
         own_heads = (each for each in heads if not is_other_history(each, head))
         return select_latest_head(own_heads) == head

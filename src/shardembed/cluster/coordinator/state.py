@@ -5,6 +5,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from shardembed.checkpoint.format.records import CommitHead
 from shardembed.cluster.common.messages import AgedHeartbeat, ResultHeader
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.exclusions import Exclusions
@@ -83,6 +84,8 @@ class CoordinatorState:
     # Until the first generation of this term, if the previous coordinator was a member.
     predecessor: tuple[float, PortProbes] | None = None
     hand_over: HandOver | None = None
+    # The latest `GenerationState.proposed_head`, until a later generation has fenced its update.
+    proposed_head: CommitHead | None = None
     probe: Future[ProbeResult] | None = None
     probe_result: ProbeResult | None = None
     # By agent ID, the address of a host whose job differs.
@@ -140,6 +143,8 @@ class CoordinatorState:
             case GenerationChanged(driver, state) if last_monitor and driver is last_monitor.driver:
                 last_monitor.state = state
                 self.fence_name = state.fence_name or self.fence_name
+                if state.generation:
+                    self.proposed_head = state.proposed_head
                 if state.phase == "training":
                     self.previous_outcome = None
                 self._record_commit(last_monitor)

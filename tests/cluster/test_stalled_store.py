@@ -1,0 +1,57 @@
+"""Leaving hosts copy their files while the metadata store renews leases but applies no update."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from shardembed.cluster.common.job_metadata import GenerationRecord, MemberRecord
+from shardembed.cluster.common.messages import Heartbeat
+from shardembed.cluster.coordinator import control_loop, decisions
+from shardembed.cluster.coordinator.agent_registry import AgentRegistry
+from shardembed.cluster.coordinator.generation_state import GenerationState
+from shardembed.cluster.coordinator.state import CoordinatorState, GenerationChanged
+from tests.cluster.test_decisions import POLICY
+
+GENERATION = GenerationRecord(1, "nonce", 3, 0)
+
+
+def build_heartbeat(name, **fields):
+    member = MemberRecord(name, f"{name}:1", name, name)
+    return Heartbeat(member=member, **{"worker_count": 1} | fields)
+
+
+@pytest.mark.parametrize(("generation", "expected_head"), [(None, "pending"), (GENERATION, None)])
+def test_hand_over_gets_the_pending_head_until_a_generation_has_fenced_it(
+    monkeypatch, generation, expected_head
+):
+    state = CoordinatorState(AgentRegistry(None), 0.0, 0.0)
+    for changed in (
+        GenerationState(generation=GENERATION, proposed_head="pending"),
+        GenerationState(generation=generation),
+    ):
+        state.last_monitor = SimpleNamespace(driver=object(), state=GenerationState())
+        state.apply_event(GenerationChanged(state.last_monitor.driver, changed), 0.0)
+    monkeypatch.setattr(control_loop, "HandOver", lambda *arguments: arguments[4])
+    coordinator = SimpleNamespace(_state=state, _host=None, _metadata=None)
+    control_loop.Coordinator._start_hand_over(coordinator, decisions.HandOverFiles((), ()))
+    assert state.hand_over == expected_head
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_resigning"),
+    [
+        ({"can_read_store": False}, False),
+        ({"can_read_store": True, "worker_count": 0}, False),
+        ({"can_read_store": True}, True),
+    ],
+)
+def test_coordinator_resigns_only_if_a_successor_can_read_the_store(fields, is_resigning):
+    connected = [build_heartbeat("a"), build_heartbeat("b", **fields)]
+    coordinator = SimpleNamespace(
+        _state=SimpleNamespace(store_read_time=0.0),
+        _membership=SimpleNamespace(has_lease=True),
+        _host=SimpleNamespace(member=connected[0].member),
+        tick_time=17.0,
+    )
+    is_unreadable = control_loop.Coordinator._is_store_unreadable(coordinator, POLICY, connected)
+    assert is_unreadable == is_resigning
