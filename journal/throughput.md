@@ -3,6 +3,19 @@
 [task-graph.md](task-graph.md) has the design of 0.3.0's engine. This file has the side-by-side runs behind
 `docs/performance.md`. Rates are committed samples per second.
 
+## The cost of the fixes of 0.4.1
+
+`python -m benchmarks.throughput.compare marketplace --systems shardembed --repeats 1 --no-reference --seed 2701`
+(4 hosts of 4 workers, 5 Gbit/s) ran in two checkouts alternately, on an idle 32-core virtual machine. Nothing was tuned.
+
+| Revision | Each run | Median | Step p50 of each run, ms |
+|---|---|---|---|
+| 0.4.0 (`77a41d4`) | 31,680; 36,935; 35,806 | 35,806 | 114; 106; 110 |
+| `8033f9b`, before pre-images became the default | 32,552; 33,728; 33,995 | 33,728 | 119; 116; 115 |
+
+The median is 6% lower, which is within the range of 0.4.0. The median step is longer in each pair, by 4% to 10%.
+All six runs have the digest `4a02ccbae133d06e`. A run of 100 steps also has equal digests, and both exports pass `verify`.
+
 ## 0.4.0 against TorchRec and 0.2.0
 
 Seed 140871, on 32-core virtual machines. Two cases ran at once, each on 16 cores, and they shared one disk.
