@@ -8,7 +8,7 @@ failed to resign and kept its lease.
 the lease succeeded.
 
 **Fix.** A ping and its reply have 2 KiB. A coordinator resigns if most of its links fail a probe, or if it cannot
-read etcd for four host timeouts while its lease is renewed. If it cannot store its resignation, it stops answering
+read etcd for four host timeouts while its lease is renewed and [another agent can](bug-hand-over-omits-pending-head.md). If it cannot store its resignation, it stops answering
 and lets its lease expire.
 
 **Cost.** 4 KiB per ping. With [jumbo frames](bug-jumbo-frames-lost-between-hosts.md) a ping is larger.

@@ -26,6 +26,8 @@ are absent. The chain with more commits then won, at any step, and deleted the o
    commit has proved complete and resumable. Training is deterministic, so it has all steps of another history of the same job.
 4. Objects cannot be moved, so a URL with another history is refused.
 
+A [spare with more steps](bug-returning-spares-lose-longer-history.md) ends the running generation if its commit is complete.
+
 An agent's bound is the last step in its `events.jsonl`, but no more than its own head's step: in a copy of a running
 job's directory the events can be newer than the commit.
 

@@ -62,15 +62,13 @@ A signal to another host used to replace the running attempt, which canceled up 
 receiver. In a slow wave of signals no large piece might be completed. An attempt now finishes its first stage,
 and treats a receiver that leaves as a source. This was shown on the decision rule, not on a cluster.
 
-## Suspected losses that were left
-
-The first two were reproduced with in-process hosts, and are expected failures in
-`tests/checkpoint/test_leaving_limits.py`. No fix was attempted.
+## Suspected losses
 
 | Suspicion | Result |
 |---|---|
-| Files at `commit.url` are checked only by size before hosts leave | True. If that storage corrupts a file silently, the leaving host's cached copy was the last intact one. Commits are promised to be as durable as that storage, and a checksum would read a host's rows back within its notice |
-| Members with a signal refuse the copies of a repair | True, so the last commit can lack the redundancy that an earlier loss took. The hand-over still gives the remaining hosts every file, and after a signal to all hosts the next start repairs it. Copies to leaving disks would delay the hand-over |
+| Files at `commit.url` are checked only by size before hosts leave | True, and [fixed](bug-corrupt-file-at-commit-url.md) |
+| Members with a signal refuse the copies of a repair | True, and [fixed](bug-leaving-members-refuse-repair.md) |
+| A coordinator that is killed during an outage of etcd has no successor | True by design: only etcd elects one. Hosts that get SIGTERM afterwards copy nothing until etcd returns |
 | Leaving hosts outlast `--wait-timeout` | Intended, while an agent could take their last copies: the exit at that timeout [lost commits](bug-wait-timeout-ends-running-hand-over.md). Without such an agent, their waits are bounded |
 
 ## Wrong guesses
