@@ -12,8 +12,7 @@ an output directory had the same gap, and now asks whether it is writable.
 **Cost.** After a storage failure, and while a host is left out for its storage, each agent writes that file once a
 second, and less often above 100 hosts. An agent that exits meanwhile can leave it behind.
 
-**Not detected.** An S3 output that one host can read but not write, and an output that is full for one host. A probe
-file there would be written during the retried publication, in a directory that readers list.
+**Not detected** by this fix: an [S3 output that one host cannot write](bug-one-host-cannot-use-output.md).
 
-**Tests.** `test_storage_check_fails_if_commit_url_cannot_be_written` and
-`test_storage_check_fails_if_the_output_directory_is_missing` in `tests/cluster/test_degraded_members.py`.
+**Tests.** `test_storage_check_fails_if_commit_url_cannot_be_written` in `tests/cluster/test_degraded_members.py`, and
+`test_check_fails_if_the_output_directory_is_missing` in `tests/cluster/test_output_checks.py`.

@@ -12,9 +12,9 @@ a host whose check fails while another's works. An error that is no outage, and 
 its reporter, ends the job with status 2 at its third occurrence without a commit of a new step
 (`coordinator/input_errors.py`). An invalid row still ends it at once, and so does any input error of `train`.
 
-**Rejected.** Repeating the failed extent on every host each second: it can be gigabytes. So a page that is corrupt in
-one host's copy alone, with an unchanged size and change time, still ends the job. So does a read error of the
-process that scores the warm start.
+**Rejected.** Repeating the failed extent on every host each second: it can be gigabytes. It is
+[decoded once](bug-silently-corrupt-input-copy.md) if the file seems unchanged. A read error of the process that scores
+the warm start still ends the job.
 
 **Cost.** Input that has changed for all hosts ends agents two generations later, and the finished steps are committed
 first. If the job needs the host without the file, it waits and names it, and exits with 75 instead of 2.

@@ -2,7 +2,6 @@
 
 import errno
 import math
-import os
 from concurrent.futures import Future
 from dataclasses import replace
 from types import SimpleNamespace
@@ -14,7 +13,7 @@ import pytest
 from shardembed.checkpoint.object_store import open_store
 from shardembed.cluster.agent.host_checks import (
     check_listed_file,
-    check_output_access,
+    create_file_check,
     list_storage_reads,
 )
 from shardembed.cluster.common.failures import classify_error
@@ -23,7 +22,7 @@ from shardembed.cluster.common.membership import Membership, Refusal
 from shardembed.cluster.common.messages import FENCE_CHECK_NAME, Failure, StorageCheck
 from shardembed.cluster.common.rpc import build_ping_payload
 from shardembed.cluster.coordinator import decisions
-from shardembed.cluster.coordinator.exclusions import Exclusions
+from shardembed.cluster.coordinator.exclusions import Exclusions, delay_suspect_joins
 from shardembed.cluster.coordinator.input_errors import InputErrors
 from shardembed.cluster.coordinator.observation import GenerationView, ProbeResult
 from shardembed.cluster.coordinator.probes import probe_agents
@@ -316,13 +315,6 @@ def test_coordinator_with_another_token_ends_a_former_member_only_after_a_commit
     membership._check_refusal(JobState(coordinator, None, None, None, revisions | {"head": 4}))
 
 
-def test_storage_check_fails_if_the_output_directory_is_missing(tmp_path):
-    check_output_access(str(tmp_path))
-    assert not os.listdir(tmp_path)
-    with pytest.raises(OSError, match="missing or read-only"):
-        check_output_access(str(tmp_path / "unmounted"))
-
-
 def test_probe_looks_for_a_detour_to_a_host_that_did_not_answer():
     """Only a spare reaches c, and a probe uses that route once an earlier call has found it."""
     routed_addresses = {"a", "b"}
@@ -347,24 +339,51 @@ def test_probe_blames_a_coordinator_that_reaches_most_hosts_only_through_another
     assert (probe.failed_ids, find_excluded(probe, "0")) == (set(), ("0",))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The check decodes nothing")
-def test_check_of_a_file_fails_if_this_hosts_copy_is_silently_corrupt(tmp_path):
+@pytest.mark.parametrize("is_footer_intact", [False, True])
+def test_check_of_a_file_fails_if_this_hosts_copy_is_silently_corrupt(tmp_path, is_footer_intact):
     job = create_job(tmp_path, sample_counts=(100,))
     prepared = prepare_listings(job)
     (file,) = prepared.listing.files
-    (path := tmp_path / "train" / file.name).write_bytes(bytes(file.size))
-    file = msgspec.structs.replace(file, change_time=path.stat().st_ctime_ns)
-    prepared.listing = msgspec.structs.replace(prepared.listing, files=(file,))
+    content = (path := tmp_path / "train" / file.name).read_bytes()
+
+    def write_silently(new_content):
+        path.write_bytes(new_content)
+        listed = msgspec.structs.replace(file, change_time=path.stat().st_ctime_ns)
+        prepared.listing = msgspec.structs.replace(prepared.listing, files=(listed,))
+        return listed
+
+    corrupt_bytes = 200 if is_footer_intact else file.size
+    listed = write_silently(bytes(corrupt_bytes) + content[corrupt_bytes:])
     with pytest.raises(InvalidInputError) as raised:
-        list(InputReader.create_for_listing(job, prepared.listing).read_batches(file, 0, 100))
-    assert count_failed_checks([lambda: check_listed_file(job, prepared, raised.value.file_key)])
+        list(InputReader.create_for_listing(job, prepared.listing).read_batches(listed, 0, 100))
+    failure = msgspec.msgpack.encode(classify_error(raised.value, IDS))
+    check = create_file_check(job, prepared, msgspec.msgpack.decode(failure, type=Failure).file_key)
+    assert count_failed_checks([check, check]) == 2
+    write_silently(content)
+    check()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The check of the output only reads")
-def test_storage_check_fails_if_an_s3_output_cannot_be_written(bucket_server):
-    def deny_writes(reply):
-        if reply.operation == "PUT":
-            reply.set_error(403, "AccessDenied")
-
-    bucket_server.alter_reply = deny_writes
-    assert count_failed_checks([lambda: check_output_access("s3://bucket/remote")])
+@pytest.mark.parametrize(
+    ("member_error", "joining_error", "is_pending", "may_join"),
+    [
+        (None, None, False, True),
+        (None, None, True, False),
+        (None, "no reply", False, False),
+        ("", "no reply", False, False),
+        ("", "", False, True),
+        ("missing", "missing", False, True),
+    ],
+)
+def test_host_joins_only_after_its_storage_check(member_error, joining_error, is_pending, may_join):
+    heartbeats = [
+        build_heartbeat(
+            name,
+            storage_checks={} if error is None else {"--output": StorageCheck(error, 0)},
+            has_pending_check=is_pending,
+        )
+        for name, error in zip(IDS, [*[member_error] * 3, joining_error], strict=True)
+    ]
+    observation = observe(generation=GenerationView(IDS[:3]))
+    agents = delay_suspect_joins(observation.agents, heartbeats, IDS[:3])
+    decision = decide_action(replace(observation, agents=agents), POLICY)
+    assert decision == (decisions.Probe(IDS) if may_join else decisions.Continue())

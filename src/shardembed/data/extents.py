@@ -122,21 +122,28 @@ class InputReader:
 
         url = get_file_url(self.job, self.patterns[file.pattern_index], file.name)
         if get_file_format(self.job.data, url) == "parquet":
-            yield from self.read_listed_file(url, file, decode_pages)
+            yield from self.read_listed_file(url, file, decode_pages, (start, stop))
         if start < stop:
             yield from map(decode or self.decode_rows, self.read_raw_rows(file, start, stop))
 
     def read_listed_file(
-        self, url: str, file: InputFile, read: Callable[[InputHandle], Iterator[Rows]]
+        self,
+        url: str,
+        file: InputFile,
+        read: Callable[[InputHandle], Iterator[Rows]],
+        row_range: tuple[int, int],
     ) -> Iterator[Rows]:
-        def open_handle() -> InputHandle:
-            handle = create_handle(url, self.on_progress)
-            check_version(self.job, self.decoder.has_labels, handle, file)
-            return handle
-
         source_key = "train" if self.patterns == get_patterns(self.job, "train") else "eval"
         file_key = FileKey(source_key, file.pattern_index, file.name)
-        with attach_file_key(file_key), translate_read_errors(url):
+
+        def open_handle() -> InputHandle:
+            nonlocal file_key
+            handle = create_handle(url, self.on_progress)
+            check_version(self.job, self.decoder.has_labels, handle, file)
+            file_key = file_key._replace(row_range=row_range)  # Only decoding shows a later error.
+            return handle
+
+        with attach_file_key(lambda: file_key), translate_read_errors(url):
             yield from read_unchanged_rows(open_handle, read)
 
     def may_have_invalid_groups(self, source: ParquetSource) -> bool:
@@ -174,4 +181,4 @@ class InputReader:
                 yield append_partition_columns(raw_rows, partition_values)
                 start += raw_rows.batch.num_rows
 
-        return self.read_listed_file(url, file, read_rows)
+        return self.read_listed_file(url, file, read_rows, (start, stop))

@@ -1,7 +1,7 @@
 """Errors that identify the listed file whose read failed, so that other hosts can repeat it."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from shardembed.data.files import InputUnavailableError
@@ -14,9 +14,13 @@ class FileKey(NamedTuple):
     source_key: str
     pattern_index: int
     name: str
+    # The rows whose decoding failed, although the file seemed unchanged. Otherwise empty.
+    row_range: tuple[int, int] = (0, 0)
 
     def describe_file(self) -> str:
-        return f"data.{self.source_key}[{self.pattern_index}] file {self.name}"
+        start, stop = self.row_range
+        rows = f", rows {start} to {stop}" if start < stop else ""
+        return f"data.{self.source_key}[{self.pattern_index}] file {self.name}{rows}"
 
 
 class FileReadError(Exception):
@@ -32,11 +36,13 @@ class UnavailableFileError(FileReadError, InputUnavailableError):
 
 
 @contextlib.contextmanager
-def attach_file_key(file_key: FileKey) -> Iterator[None]:
+def attach_file_key(get_file_key: Callable[[], FileKey]) -> Iterator[None]:
     try:
         yield
     except (InvalidInputError, InputUnavailableError) as error:
         is_invalid = isinstance(error, InvalidInputError)
         file_error = (InvalidFileError if is_invalid else UnavailableFileError)(str(error))
-        file_error.file_key = file_key
+        file_key = get_file_key()
+        # Every host would download the rows, which an outage gives no reason for.
+        file_error.file_key = file_key if is_invalid else file_key._replace(row_range=(0, 0))
         raise file_error from error

@@ -87,6 +87,12 @@ def find_live_ids(
     return live_ids
 
 
+def has_attempt(directory: ExportDirectory, min_generation_number: int) -> bool:
+    """An attempt's file stays until a later generation has written its own, or has published."""
+    matches = filter(None, map(OWNER_PATTERN.fullmatch, directory.list_files()))
+    return any(int(match[2]) >= min_generation_number for match in matches)
+
+
 def select_unused_files(state: OutputState, names: list[str]) -> list[str]:
     exports = state.publication.exports
     if (

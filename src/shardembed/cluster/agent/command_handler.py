@@ -18,6 +18,7 @@ from shardembed.cluster.agent.commit_scheduler import CommitScheduler
 from shardembed.cluster.agent.engine_starter import EngineStarter
 from shardembed.cluster.agent.live_rows import LiveRows
 from shardembed.cluster.agent.open_step import wait_for_steps
+from shardembed.cluster.agent.output_checks import attribute_full_output
 from shardembed.cluster.agent.resource_meter import ResourceMeter
 from shardembed.cluster.agent.result_sender import ResultSender
 from shardembed.cluster.agent.warm_start_loader import load_warm_start
@@ -441,15 +442,16 @@ class CommandHandler:
     def _export_shards(self, output: str) -> object:
         prepared = self.prepared
         sources = [build_array_source(s.shard, s.weights, s.state) for s in prepared.store.shards]
-        return write_part(
-            output,
-            self._host.job,
-            prepared.layouts,
-            self.generation.generation_id,
-            self.host_index,
-            sources,
-            on_progress=lambda _: self.record_work(),
-        )
+        with attribute_full_output(output, self.generation.number):
+            return write_part(
+                output,
+                self._host.job,
+                prepared.layouts,
+                self.generation.generation_id,
+                self.host_index,
+                sources,
+                on_progress=lambda _: self.record_work(),
+            )
 
     def _submit_commit(self, index: int, wait_for_part: Callable[[], CommitPart]) -> None:
         def submit_part() -> None:

@@ -177,6 +177,7 @@ class HeartbeatClient:
                 heartbeat,
                 description=checks.description,
                 storage_checks=checks.storage_checks,
+                has_pending_check=checks.has_pending_check,
                 unreadable_files=checks.unreadable_files,
                 is_disk_fast=checks.is_disk_fast,
             )

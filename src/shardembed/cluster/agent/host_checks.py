@@ -1,23 +1,29 @@
 """Measurements of an agent's own storage, by which the coordinator leaves it out or admits it."""
 
+import collections
 import contextlib
 import functools
-import os
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
 
 from msgspec.structs import replace
-from pyarrow import fs
 
 from shardembed.calibration.host import describe_host
 from shardembed.checkpoint.directory import CommitDirectory
 from shardembed.checkpoint.files import BLOCK_BYTES, ManagedFileStore
+from shardembed.cluster.agent.output_checks import OutputChecks
 from shardembed.cluster.common.host import Host, PreparedJob
-from shardembed.cluster.common.messages import FENCE_CHECK_NAME, HeartbeatResponse, StorageCheck
+from shardembed.cluster.common.messages import (
+    ATTEMPT_CHECK_NAME,
+    FENCE_CHECK_NAME,
+    HeartbeatResponse,
+    StorageCheck,
+)
 from shardembed.config.job import Job
 from shardembed.config.redaction import redact_text
+from shardembed.data.extents import InputReader
 from shardembed.data.filesystem import resolve_filesystem
 from shardembed.data.input_storage import create_handle
 from shardembed.data.listing import Listing, get_file_url, get_patterns
@@ -86,15 +92,31 @@ def select_pattern_urls(job: Job, listing: Listing) -> list[str]:
 
 
 def check_listed_file(job: Job, prepared: PreparedJob, file_key: FileKey) -> None:
-    """Raise an error unless this host can read the file, and finds it unchanged."""
+    """Raise an error unless this host finds the file unchanged, and can decode the rows."""
     listing = prepared.listing if file_key.source_key == "train" else prepared.eval_listing
     for file in listing.files:
         if (file.pattern_index, file.name) == (file_key.pattern_index, file_key.name):
             pattern = get_patterns(job, listing.source_key)[file.pattern_index]
             url = get_file_url(job, pattern, file.name)
             read_file_prefixes(url)
-            return check_version(job, True, create_handle(url), file)
+            check_version(job, True, create_handle(url), file)
+            start, stop = file_key.row_range
+            if start < stop:
+                reader = InputReader.create_for_listing(job, listing)
+                collections.deque(reader.read_raw_rows(file, start, stop), maxlen=0)
+            return
     raise FileNotFoundError(f"{file_key.name} is not in the listing of this host")
+
+
+def create_file_check(job: Job, prepared: PreparedJob, file_key: FileKey) -> Callable[[], None]:
+    """The rows are decoded until that succeeds, since members check while they train."""
+
+    def check_file() -> None:
+        nonlocal file_key
+        check_listed_file(job, prepared, file_key)
+        file_key = file_key._replace(row_range=(0, 0))
+
+    return check_file
 
 
 def probe_store(store: ManagedFileStore, name: str) -> None:
@@ -105,14 +127,6 @@ def probe_store(store: ManagedFileStore, name: str) -> None:
     finally:
         with contextlib.suppress(OSError):
             store.delete_file(name)
-
-
-def check_output_access(url: str) -> None:
-    """It writes nothing, since readers and other jobs list the output."""
-    filesystem, path = resolve_filesystem(url)
-    filesystem.get_file_info(path)
-    if isinstance(filesystem, fs.LocalFileSystem) and not os.access(path, os.W_OK):
-        raise OSError(f"{path} is missing or read-only")
 
 
 def probe_disk(state_directory: Path) -> None:
@@ -132,7 +146,7 @@ def probe_disk(state_directory: Path) -> None:
 
 
 def list_storage_reads(host: Host, prepared: PreparedJob) -> dict[str, Callable[[], object]]:
-    """Return a small transfer with each storage that all members need, by its setting's name."""
+    """Return a small transfer with each storage that training needs, by its setting's name."""
     job, reads = host.job, dict[str, Callable[[], object]]()
     for listing in (prepared.listing, prepared.eval_listing):
         if listing.files:
@@ -140,8 +154,6 @@ def list_storage_reads(host: Host, prepared: PreparedJob) -> dict[str, Callable[
             reads[f"data.{listing.source_key}"] = functools.partial(read_file_prefixes, *urls)
     if store := host.checkpointer.locations.shared_store:
         reads["commit.url"] = functools.partial(probe_store, store, f"probe-{host.member.disk_id}")
-    if output := host.settings.output:
-        reads["--output"] = functools.partial(check_output_access, output)
     return reads
 
 
@@ -153,12 +165,16 @@ class HostChecks:
         self.description: HostDescription = prepared.description
         self.storage_checks: dict[str, StorageCheck] = {}
         self.unreadable_files: tuple[FileKey, ...] = ()
-        self.is_disk_fast = False
-        self._check_file = functools.partial(check_listed_file, host.job, prepared)
+        self.has_pending_check = self.is_disk_fast = False
+        self._create_file_check = functools.partial(create_file_check, host.job, prepared)
         self._file_checks: dict[FileKey, PeriodicCheck] = {}
         self._interval = interval = host.timeouts.get_watch_interval(host.settings.min_host_count)
         # The hosts of `train` share one machine, so none can replace another.
         reads = {} if host.settings.local_agent_count else list_storage_reads(host, prepared)
+        self._output = OutputChecks(host.settings.output or "", TRANSFER_BYTES)
+        if host.settings.output and not host.settings.local_agent_count:
+            reads["--output"] = self._output.check_access
+        self._attempt_check = PeriodicCheck(self._output.check_location, interval)
         self._reads = {name: PeriodicCheck(read, interval) for name, read in reads.items()}
         self._fence_name = ""
         self._fence_check = PeriodicCheck(self._read_fence, interval)
@@ -173,11 +189,17 @@ class HostChecks:
 
     def advance(self, response: HeartbeatResponse, is_member: bool) -> None:
         needs_reads = response.requests_storage_checks or self.has_storage_error
+        needs_reads |= self.has_pending_check  # The others may commit before a check times out.
+        self._output.failed_generation = response.failed_export_generation
         results = {name: self._run_check(read, needs_reads) for name, read in self._reads.items()}
+        self.has_pending_check = needs_reads and None in results.values()
         results |= self._check_files(response.checked_files)
         self._fence_name = response.fence_name
         needs_fence = needs_reads and bool(self._fence_name) and "commit.url" in self._reads
         results[FENCE_CHECK_NAME] = self._run_check(self._fence_check, needs_fence)
+        needs_attempt = needs_reads and bool(response.failed_export_generation)
+        needs_attempt &= "--output" in self._reads
+        results[ATTEMPT_CHECK_NAME] = self._run_check(self._attempt_check, needs_attempt)
         self.storage_checks = {name: result for name, result in results.items() if result}
         self._run_check(self._disk_space, not is_member)
         is_penalized = not is_member and any(
@@ -192,7 +214,7 @@ class HostChecks:
         keys = [*dict.fromkeys((*requested_keys, *self.unreadable_files))][:MAX_FILE_CHECK_COUNT]
         self._file_checks = {
             key: self._file_checks.get(key)
-            or PeriodicCheck(functools.partial(self._check_file, key), self._interval)
+            or PeriodicCheck(self._create_file_check(key), self._interval)
             for key in keys
         }
         results = {key: self._run_check(check, True) for key, check in self._file_checks.items()}

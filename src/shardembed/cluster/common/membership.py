@@ -103,6 +103,7 @@ class Membership:
         # Each new term restarts the wait timeout, so these happen once for each head: a
         # resignation in favor of a minority, and an election by one.
         self.yielded_head: CommitHead | None = None
+        self.has_resigned_after_export = False
         self._minority_head: CommitHead | None = None
         self._is_lease_abandoned = False
         self._read_time = -math.inf

@@ -27,6 +27,8 @@ from shardembed.telemetry.status import JobStatus, StepTimes
 FailureKind = Literal["peer", "stall", "host", "storage", "corruption", "unavailable", "fatal"]
 # Of the storage check that looks for `HeartbeatResponse.fence_name`.
 FENCE_CHECK_NAME = "fence"
+# Of the one that looks for the attempt of `HeartbeatResponse.failed_export_generation`.
+ATTEMPT_CHECK_NAME = "export attempt"
 
 
 class Failure(Struct, frozen=True, kw_only=True):
@@ -66,6 +68,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     description: HostDescription | None = None
     # By the name of a setting. Empty unless the coordinator requests them, or one has failed.
     storage_checks: dict[str, StorageCheck] = {}
+    has_pending_check: bool = False  # Whether one of them has yet to give its first result.
     unreadable_files: tuple[FileKey, ...] = ()  # Those whose check fails.
     # Whether a disk that is penalized for a stall has passed its latest probe.
     is_disk_fast: bool = False
@@ -152,6 +155,7 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     # The input files that a host has failed to read. Every agent checks them.
     checked_files: tuple[FileKey, ...] = ()
     fence_name: str = ""  # A file that the coordinator has written to `commit.url`.
+    failed_export_generation: int = 0  # The latest one that ended while it exported.
     # Between two heartbeats. The recipient's `--host-timeout` may exceed the coordinator's.
     max_interval_seconds: float = math.inf
     # With relays, more frequent heartbeats do not overload the coordinator.

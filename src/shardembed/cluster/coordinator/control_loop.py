@@ -31,6 +31,7 @@ from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError
 from shardembed.cluster.coordinator.early_repair import EarlyRepair
+from shardembed.cluster.coordinator.exclusions import delay_suspect_joins
 from shardembed.cluster.coordinator.final_repair import FinalRepair
 from shardembed.cluster.coordinator.generation_driver import GenerationDriver, GenerationRequest
 from shardembed.cluster.coordinator.generation_monitor import GenerationMonitor, is_recovery
@@ -318,6 +319,8 @@ class Coordinator:
         state = self._state
         assert state.snapshot
         agents = state.exclusions.mark_agents(observation.agents, connected, policy, self.tick_time)
+        if observation.generation:
+            agents = delay_suspect_joins(agents, connected, observation.generation.agent_ids)
         head = state.snapshot.state.head
         may_yield = self._membership.yielded_head != head
         input_error = state.input_errors.compare_hosts(
@@ -398,6 +401,7 @@ class Coordinator:
                 self._start_hand_over(decision)
             case decisions.Resign(reason):
                 self._host.events.append(CoordinatorResignedEvent(reason=reason))
+                self._membership.has_resigned_after_export |= state.failed_export_generation > 0
                 self.end_term()
             case decisions.End(exit_status, message, stop_reason, is_input_error, fingerprint):
                 outcome = Outcome(
@@ -522,6 +526,10 @@ class Coordinator:
         state.pause_reason = state.waiting_for = failure.message
         now = self._host.clock.get_time()
         state.history.record_failure(failure, monitor.get_step(), state.available_ids, now)
+        # If no two hosts share the output, each coordinator would resign, and never time out.
+        if monitor.state.phase == "exporting" and not self._membership.has_resigned_after_export:
+            assert monitor.state.generation
+            state.failed_export_generation = monitor.state.generation.number
         if decision.reader_id:
             state.input_errors.record_failure(decision.reader_id, failure, now)
         for agent_id in decision.failed_host_ids:
@@ -605,6 +613,7 @@ class Coordinator:
             ),
             requests_storage_checks=self._needs_storage_checks(connected),
             fence_name=state.fence_name,
+            failed_export_generation=state.failed_export_generation,
             checked_files=state.input_errors.list_checked_files(connected),
             max_interval_seconds=2 * policy.timeouts.get_heartbeat_interval(agent_count),
             has_relays=bool(relay_addresses),

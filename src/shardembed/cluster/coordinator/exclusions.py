@@ -4,7 +4,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
-from shardembed.cluster.common.messages import FENCE_CHECK_NAME, Heartbeat
+from shardembed.cluster.common.messages import ATTEMPT_CHECK_NAME, FENCE_CHECK_NAME, Heartbeat
 from shardembed.cluster.coordinator.capacity import (
     MIN_SIZE_RATIO,
     UndersizedHostsError,
@@ -18,6 +18,8 @@ from shardembed.planner.feasibility import Resource
 UNDERSIZED_RETRY_SECONDS = 300.0
 # Of the host timeout. Hosts notice the start and the end of a common outage at different times.
 STORAGE_ERROR_TIMEOUT_COUNT = 2
+# The checks that look for a file of the coordinator, each with the setting of its location.
+LOCATION_SETTINGS = {FENCE_CHECK_NAME: "commit.url", ATTEMPT_CHECK_NAME: "--output"}
 
 
 class Shortage(NamedTuple):
@@ -37,7 +39,7 @@ def find_storage_errors(heartbeats: Sequence[Heartbeat], min_seconds: float) -> 
         (beat.member, name, check.error)
         for beat in heartbeats
         for name, check in beat.storage_checks.items()
-        if check.seconds >= min_seconds and name != FENCE_CHECK_NAME
+        if check.seconds >= min_seconds and name not in LOCATION_SETTINGS
     ]
     working = {name: member for member, name, error in checks if not error}
     return {
@@ -48,15 +50,19 @@ def find_storage_errors(heartbeats: Sequence[Heartbeat], min_seconds: float) -> 
 
 
 def find_copied_locations(
-    heartbeats: Sequence[Heartbeat], member_ids: Collection[str], min_seconds: float
+    heartbeats: Sequence[Heartbeat],
+    check_name: str,
+    member_ids: Collection[str],
+    min_seconds: float,
 ) -> dict[str, str]:
-    """Return, by agent ID, the hosts whose `commit.url` is a copy. The coordinator may be one.
+    """Return, by agent ID, the hosts at another directory. The coordinator may be one.
 
     The job's location is that of most members of the last commit, or else that of most hosts.
     """
+    setting = LOCATION_SETTINGS[check_name]
     groups: dict[bool, list[Heartbeat]] = {False: [], True: []}
     for beat in heartbeats:
-        fence, probe = map(beat.storage_checks.get, (FENCE_CHECK_NAME, "commit.url"))
+        fence, probe = map(beat.storage_checks.get, (check_name, setting))
         if not (fence and probe) or probe.error:
             continue
         groups[not fence.error].append(beat)
@@ -66,13 +72,34 @@ def find_copied_locations(
 
     copied, expected = sorted(groups.values(), key=rank_group)
     is_settled = all(
-        any(beat.storage_checks[FENCE_CHECK_NAME].seconds >= min_seconds for beat in group)
+        any(beat.storage_checks[check_name].seconds >= min_seconds for beat in group)
         for group in groups.values()
     )
     if not is_settled or rank_group(copied) == rank_group(expected):
         return {}
-    reason = f"its commit.url is another directory than that of {expected[0].member.name}"
-    return {beat.member.agent_id: f"{reason}, such as a copy" for beat in copied}
+    reason = f"its {setting} is another directory than that of {expected[0].member.name}"
+    return {
+        beat.member.agent_id: f"{reason}, such as a copy or a bare mount point" for beat in copied
+    }
+
+
+def delay_suspect_joins(
+    agents: Sequence[AgentView], connected: Sequence[Heartbeat], running_ids: Collection[str]
+) -> tuple[AgentView, ...]:
+    """No host joins while one of its checks is pending, or fails without failing on a member."""
+    failed_names = {
+        beat.member.agent_id: {name for name, check in beat.storage_checks.items() if check.error}
+        for beat in connected
+    }
+    common_names = set().union(*(failed_names.get(key, ()) for key in running_ids))
+    suspect_ids = {key for key, names in failed_names.items() if names - common_names}
+    suspect_ids.update(beat.member.agent_id for beat in connected if beat.has_pending_check)
+    return tuple(
+        replace(agent, is_backing_off=True)
+        if agent.agent_id in suspect_ids and agent.agent_id not in running_ids
+        else agent
+        for agent in agents
+    )
 
 
 class Exclusions:
@@ -98,7 +125,8 @@ class Exclusions:
         min_seconds = STORAGE_ERROR_TIMEOUT_COUNT * policy.timeouts.host_seconds
         member_ids = {agent.agent_id for agent in agents if agent.is_commit_member}
         errors = find_storage_errors(connected, min_seconds)
-        errors |= find_copied_locations(connected, member_ids, min_seconds)
+        for check_name in LOCATION_SETTINGS:
+            errors |= find_copied_locations(connected, check_name, member_ids, min_seconds)
         ready_count = sum(bool(beat.fingerprint and not beat.is_leaving) for beat in connected)
         if ready_count - len(errors) < policy.required_host_count:
             errors = {}  # The job may not need that storage yet, and names it if it does.

@@ -95,6 +95,7 @@ class CoordinatorState:
     committed_step: int = -1
     committed_disk_ids: tuple[str, ...] = ()
     fence_name: str = ""  # The latest `GenerationState.fence_name`.
+    failed_export_generation: int = 0  # See `HeartbeatResponse`.
     transfer_seconds: float = 0.0
     # Of the last step with all members of the latest commit.
     complete_time: float = 0.0
