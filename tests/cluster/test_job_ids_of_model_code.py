@@ -32,6 +32,15 @@ def build_model(spec):
     return Model()
 """
 OTHER_SOURCE = MODEL_SOURCE.replace("sum(1)", "mean(1)")
+LOSS_SOURCE = """
+import os
+
+WEIGHT = float(os.environ.get("LOSS_WEIGHT", 1))
+
+
+def compute_loss(outputs, labels):
+    return WEIGHT * (outputs["label"] - labels["label"]) ** 2
+"""
 
 
 @pytest.fixture
@@ -70,3 +79,25 @@ def test_other_constant_is_another_job_but_other_rounding_is_not(harness, source
     monkeypatch.setenv("MODEL_SCALE", "2")
     job_id = choose_new_job_id(harness, "training.epochs=2")
     assert read_latest_head(harness.directory / "shared", job_id) is None
+
+
+def test_other_constant_of_the_loss_is_another_job(harness, monkeypatch):
+    commit = {"url": str(harness.directory / "shared")}
+    harness.write_job(8, commit=commit, model={"name": "mlp", "loss": "url_loss:compute_loss"})
+    harness.job_path.with_name("url_loss.py").write_text(LOSS_SOURCE)
+    harness.start_train(1).wait_for_exit()
+    assert choose_new_job_id(harness) == read_job_id(harness.state_directory)
+    monkeypatch.setenv("LOSS_WEIGHT", "2")
+    assert choose_new_job_id(harness) != read_job_id(harness.state_directory)
+
+
+def test_model_is_described_on_the_cores_of_a_host(harness, tmp_path):
+    commit = {"url": str(harness.directory / "shared")}
+    harness.write_job(8, commit=commit, model={"factory": "pinned_model:build_model"})
+    source = MODEL_SOURCE.replace(
+        'os.environ.get("MODEL_SCALE", 1)', "len(os.sched_getaffinity(0))"
+    )
+    harness.job_path.with_name("pinned_model.py").write_text(source)
+    for directory in (harness.state_directory, tmp_path / "new"):
+        harness.start_train(1, "--pin-cores", "--state-dir", directory).wait_for_exit()
+    assert read_job_id(tmp_path / "new") == read_job_id(harness.state_directory)

@@ -1,12 +1,13 @@
 """Keeps apart the `train` jobs that share a `commit.url`. They have no common metadata store."""
 
 import contextlib
+import os
 import re
 import secrets
 import socket
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from shardembed.checkpoint.branching import copy_commit
@@ -43,6 +44,7 @@ from shardembed.export.directory import ExportDirectory
 from shardembed.export.history import list_unreplaced_ids
 from shardembed.export.index import InvalidExportError
 from shardembed.export.lineage import read_published_index
+from shardembed.models.layout import PROBE_KEY, ModelDescription
 from shardembed.outages import is_outage
 from shardembed.system.arena import Arena
 from shardembed.workers.pool import WorkerPool
@@ -141,13 +143,34 @@ def has_same_baseline(job: Job, manifest: Manifest) -> bool:
     return True
 
 
-def select_same_model_code(job: Job, commits: list[StoredCommit]) -> list[StoredCommit]:
+def describe_host_model(job: Job, cores: Sequence[int]) -> ModelDescription:
+    """Only a worker template builds the model as the hosts do, and outside the caller's process."""
+    with contextlib.ExitStack() as stack:
+        if cores:  # The template inherits the affinity of this thread.
+            stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+            os.sched_setaffinity(0, cores)
+        pool = stack.enter_context(contextlib.closing(WorkerPool(job, Arena(), 0, lambda _: None)))
+        return pool.describe_model()
+
+
+def has_same_constant_hashes(manifest: Manifest, model: ModelDescription) -> bool:
+    """Compare the constants that `check_same_constants` does not compare with a tolerance."""
+    code, hashes = manifest.dense_layout.code, model.constant_hashes
+    array_paths = code.constants.arrays if code and code.constants else {}
+    return all(
+        path == PROBE_KEY or any(each.startswith(path) for each in array_paths)
+        for path, value in decode_cluster_state(manifest).identity.constant_hashes.items()
+        if hashes.get(path, value) != value
+    )
+
+
+def select_same_model_code(
+    job: Job, commits: list[StoredCommit], cores: Sequence[int]
+) -> list[StoredCommit]:
     """Keep commits that differ only in rounding, as on another CPU: their refusal has a remedy."""
     if not commits or not (job.model.factory or job.model.loss):
         return commits
-    # Only a worker template builds the model as the hosts do, and outside the caller's process.
-    with contextlib.closing(WorkerPool(job, Arena(), 0, lambda _: None)) as pool:
-        model = pool.describe_model()
+    model = describe_host_model(job, cores)
 
     def has_same_code(manifest: Manifest) -> bool:
         is_portable = manifest.job.training.portable_arithmetic
@@ -158,12 +181,14 @@ def select_same_model_code(job: Job, commits: list[StoredCommit]) -> list[Stored
             check_same_constants(manifest.dense_layout, model.layout, has_same_arithmetic)
         except InvalidJobError:
             return False
-        return True
+        return not has_same_arithmetic or has_same_constant_hashes(manifest, model)
 
     return [commit for commit in commits if has_same_code(commit.manifest)]
 
 
-def find_resumable_commit(job: Job, commits: Iterable[StoredCommit]) -> StoredCommit | None:
+def find_resumable_commit(
+    job: Job, commits: Iterable[StoredCommit], cores: Sequence[int]
+) -> StoredCommit | None:
     """Prefer the commit of the same job to that of one that ends at another step."""
     candidates = [
         commit
@@ -173,7 +198,7 @@ def find_resumable_commit(job: Job, commits: Iterable[StoredCommit]) -> StoredCo
         if has_same_warm_start(job, commit)
         if has_same_baseline(job, commit.manifest)
     ]
-    candidates = select_same_model_code(job, candidates)
+    candidates = select_same_model_code(job, candidates, cores)
     return max(candidates, key=lambda c: (has_same_end(job, c.manifest), c.head.step), default=None)
 
 
@@ -193,8 +218,13 @@ def check_heads_exist(store: ManagedFileStore, names: Iterable[str]) -> None:
             )
 
 
-def choose_job_id(job: Job, url: str, state_directory: Path, stored_job_id: str | None) -> str:
-    """A new state directory continues the commits of the same settings, input and code."""
+def choose_job_id(
+    job: Job, url: str, state_directory: Path, stored_job_id: str | None, cores: Sequence[int] = ()
+) -> str:
+    """A new state directory continues the commits of the same settings, input and code.
+
+    `cores` are those of a pinned host.
+    """
     local_stores, shared_store = find_stores(state_directory), open_store(url)
     stores = [*local_stores, shared_store]
     # Commit files name their job too, in case the identity files are lost.
@@ -205,7 +235,8 @@ def choose_job_id(job: Job, url: str, state_directory: Path, stored_job_id: str 
         names = list_store(shared_store)  # Before the heads, which another job may be writing.
         heads = list_shared_heads(shared_store)
         if job_id is None:
-            commit = find_resumable_commit(job, (StoredCommit(stores, h) for h in heads.values()))
+            commits = (StoredCommit(stores, head) for head in heads.values())
+            commit = find_resumable_commit(job, commits, cores)
             if commit and has_same_end(job, commit.manifest):
                 return commit.head.job_id
             check_heads_exist(shared_store, names)

@@ -75,14 +75,14 @@ def read_job_id(state_directory: Path) -> str | None:
 
 
 def acquire_job_id(
-    job: Job, state_directory: Path, stack: contextlib.ExitStack
+    job: Job, state_directory: Path, stack: contextlib.ExitStack, cores: Sequence[int] = ()
 ) -> tuple[str, tuple[int, str] | None]:
     """Return the job ID, reserved until `stack` closes, and the run's token at `commit.url`."""
     job_id, run_token = read_job_id(state_directory), None
     if job.commit.url:
         from shardembed.launcher.job_ids import JobLease, choose_job_id
 
-        job_id = choose_job_id(job, job.commit.url, state_directory, job_id)
+        job_id = choose_job_id(job, job.commit.url, state_directory, job_id, cores)
         run_token = stack.enter_context(
             JobLease(job.commit.url, job_id, state_directory).acquire_lease()
         )
@@ -323,7 +323,8 @@ def run_local_cluster(
             with report_startup_waits(directory, None, contextlib.nullcontext()) as store_wait:
                 job = retry_during_outage(lambda: expand_dense_vectors(job), *retry_arguments)
                 job_id, run_token = retry_during_outage(
-                    lambda: acquire_job_id(job, directory, stack), *retry_arguments
+                    lambda: acquire_job_id(job, directory, stack, assign_cores(cluster)[0]),
+                    *retry_arguments,
                 )
         except RecoverableError as error:
             store_launch_end(directory, str(error))
