@@ -9,7 +9,7 @@
 **Fix.** Whatever ends an agent that has a signal, it first reads back from the URL each file of the commit that it has
 cached, and replaces a corrupt one from its verified copy. It retries a failed replacement until the wait timeout.
 
-**Test.** `tests/checkpoint/test_cached_files.py`. It replaces an expected failure that ran only the hand-over.
+**Test.** `tests/checkpoint/test_cached_files.py` and `tests/cluster/test_exit_repair.py`. They replace an expected failure that ran only the hand-over.
 
 **Notes.** A checksum inside the hand-over was rejected: training would pause for the read at each preemption, and the
 other ways to exit would lack it. Cost: the agent exits later, by the time to read its committed rows from the URL. If the URL

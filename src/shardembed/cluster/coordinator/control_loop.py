@@ -270,8 +270,7 @@ class Coordinator:
                 state.snapshot, connected, policy, self.tick_time
             )
             decision = delay if delay and isinstance(decision, decisions.End) else decision
-        ended_state = state.last_monitor.state if state.last_monitor and not state.monitor else None
-        decision = self._final_repair.delay_outcome(decision, ended_state, connected, policy)
+        decision = self._final_repair.delay_outcome(decision, observation, policy, connected)
         if self._is_store_unreadable(policy, connected):
             decision = decisions.Resign("it cannot read the metadata store")
         if isinstance(decision, decisions.Resign) and may_others_have_commit(

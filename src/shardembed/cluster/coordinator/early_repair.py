@@ -7,6 +7,7 @@ import contextlib
 from collections.abc import Sequence
 
 from shardembed.checkpoint.coordinator import CommitCoordinator
+from shardembed.checkpoint.host import HostCheckpointer
 from shardembed.checkpoint.piece_transfer import PieceTransfer
 from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.cluster.common.host import Host
@@ -43,6 +44,17 @@ def select_repairing_addresses(
     return tuple(addresses) if len(addresses) >= REDUNDANT_HOST_COUNT else ()
 
 
+def repair_latest_commit(
+    checkpointer: HostCheckpointer, transfer: PieceTransfer, cancellation: Cancellation
+) -> None:
+    with contextlib.suppress(RecoverableError):
+        transfer.collect_inventories()
+        inventories = list(transfer.inventories.values())
+        if head := checkpointer.find_latest_head(inventories):
+            commits = CommitCoordinator(checkpointer, head, inventories, None, cancellation)
+            transfer.repair_files(commits.list_files(), head)
+
+
 class EarlyRepair:
     """Whatever it leaves undone is part of the next generation's first commit."""
 
@@ -60,7 +72,8 @@ class EarlyRepair:
             self._cancellation = cancellation = Cancellation()
             timeout = host.timeouts.host_seconds
             self._transfer = PieceTransfer(host.checkpointer, addresses, (), timeout, cancellation)
-            start_thread("early-repair", self._repair_files, self._transfer, cancellation)
+            arguments = (host.checkpointer, self._transfer, cancellation)
+            start_thread("early-repair", repair_latest_commit, *arguments)
         elif not addresses and self._transfer:
             self.cancel()
             if generation and (generation.is_adopting or generation.phase == "training"):
@@ -70,12 +83,3 @@ class EarlyRepair:
     def cancel(self) -> None:
         """Send no further request. The running copies continue."""
         self._cancellation.cancel()
-
-    def _repair_files(self, transfer: PieceTransfer, cancellation: Cancellation) -> None:
-        checkpointer = self._host.checkpointer
-        with contextlib.suppress(RecoverableError):
-            transfer.collect_inventories()
-            inventories = list(transfer.inventories.values())
-            if head := checkpointer.find_latest_head(inventories):
-                commits = CommitCoordinator(checkpointer, head, inventories, None, cancellation)
-                transfer.repair_files(commits.list_files(), head)
