@@ -114,6 +114,12 @@ def test_ordinary_object_trains_and_scores_as_a_literal(tmp_path, name):
     np.testing.assert_array_equal(predict_rows(tmp_path), predict_rows(tmp_path / "literal"))
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="Every NumPy attribute is compared")
+def test_hosts_accept_an_unused_array_attribute_that_differs_in_each_build(tmp_path):
+    job = create_model_job(tmp_path, "self.noise = np.random.rand(5)")
+    check_same_identity(describe_host(job)[1], describe_host(job)[1])
+
+
 def test_values_of_a_pretrained_matrix_are_refused_through_a_view(tmp_path):
     job = create_model_job(
         tmp_path, PRETRAINED, "extra = VALUE.T[0].sum()", "VALUE = torch.ones(2, 2)"
@@ -207,6 +213,15 @@ def test_parameter_that_the_state_dict_omits_is_refused(tmp_path):
     job = create_model_job(tmp_path, constructor, "extra = self.bias", methods=methods)
     with pytest.raises(InvalidJobError, match="parameter 'bias' has a gradient"):
         describe_host(job)
+
+
+def test_overlapping_buffers_are_refused_only_if_one_is_written_in_place(tmp_path):
+    constructor = (
+        "self.register_buffer('sums', torch.zeros(2))\nself.register_buffer('first', self.sums[:1])"
+    )
+    describe_host(create_model_job(tmp_path / "a", constructor, "self.sums = self.sums + 1"))
+    with pytest.raises(InvalidJobError, match="'sums', which shares memory with 'first'"):
+        describe_host(create_model_job(tmp_path / "b", constructor, "self.sums += 1"))
 
 
 def test_each_load_reads_the_current_files_of_the_import(tmp_path):

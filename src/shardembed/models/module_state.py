@@ -74,24 +74,30 @@ def collect_tensors(module: nn.Module) -> list[NamedTensor]:
             tensors[id(tensor)].names.append(name)
         else:
             tensors[id(tensor)] = classify_tensor(name, tensor)
-    check_separate_memory(list(tensors.values()))
     return sorted(tensors.values(), key=lambda named: named.kind)
 
 
-def check_separate_memory(tensors: list[NamedTensor]) -> None:
-    """Refuse tensors that are tied through their storage, which the dense table would untie."""
+def check_separate_memory(tensors: list[NamedTensor]) -> dict[str, str]:
+    """Refuse trained tensors that share memory, which the dense table would untie.
+
+    Return for each other such tensor the name of one that it overlaps.
+    """
+    overlaps = {}
     storages: dict[int, list[NamedTensor]] = {}
     for named in tensors:
         others = storages.setdefault(named.tensor.untyped_storage().data_ptr(), [])
         for other in others:
-            is_trained = TRAINED in (named.kind, other.kind)
             arrays = named.tensor.detach().numpy(), other.tensor.detach().numpy()
-            if is_trained and np.shares_memory(*arrays):
+            if not np.shares_memory(*arrays):
+                continue
+            overlaps |= {named.names[0]: other.names[0], other.names[0]: named.names[0]}
+            if TRAINED in (named.kind, other.kind):
                 raise InvalidJobError(
                     f"model: {named.names[0]!r} and {other.names[0]!r} are different tensors that "
                     "share memory; to tie them, assign one nn.Parameter to both attributes"
                 )
         others.append(named)
+    return overlaps
 
 
 def build_layout(tensors: list[NamedTensor]) -> DenseLayout:
@@ -137,6 +143,8 @@ class ModuleState:
     def __init__(self, module: nn.Module) -> None:
         self._module = module
         self._tensors = collect_tensors(module)
+        self._overlaps = check_separate_memory(self._tensors)
+        self._overlapping_copies: dict[str, Tensor] = {}
         self.layout = build_layout(self._tensors)
         self.parameters = [named.tensor for named in self._tensors if named.kind == TRAINED]
         self._buffer_count = sum(named.kind == BUFFER for named in self._tensors)
@@ -237,6 +245,8 @@ class ModuleState:
         for entry, tensor in self._copied:
             kept = self._kept_copies.get(entry.name)
             tensor.data = torch.tensor(entry.read(self.values)) if kept is None else kept.clone()
+            if entry.name in self._overlaps:
+                self._overlapping_copies[entry.name] = tensor.data
             for name in (entry.name, *entry.aliases):  # A forward pass can replace a buffer.
                 owner, attribute = self._find_owner(name)
                 if getattr(owner, attribute) is not tensor:
@@ -255,6 +265,13 @@ class ModuleState:
         for entry, _ in self._copied:
             current = getattr(*self._find_owner(entry.name)).detach().numpy()
             previous = entry.read(self.values)
+            copy = self._overlapping_copies.get(entry.name)
+            if copy is not None and copy.numpy().tobytes() != previous.tobytes():
+                raise InvalidJobError(
+                    f"model: the forward pass writes to {entry.name!r}, which shares memory with "
+                    f"{self._overlaps[entry.name]!r}, but each is stored separately. Register one "
+                    "buffer, and take its views in the forward pass"
+                )
             if current.shape != entry.shape:
                 raise InvalidJobError(
                     f"model: the forward pass changes the shape of buffer {entry.name!r} from "
