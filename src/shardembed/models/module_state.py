@@ -82,7 +82,7 @@ def check_separate_memory(tensors: list[NamedTensor]) -> dict[str, str]:
 
     Return for each other such tensor the name of one that it overlaps.
     """
-    overlaps = {}
+    overlaps: dict[str, str] = {}
     storages: dict[int, list[NamedTensor]] = {}
     for named in tensors:
         others = storages.setdefault(named.tensor.untyped_storage().data_ptr(), [])
