@@ -20,7 +20,7 @@ from tests.cluster.test_decisions import IDS, POLICY, observe
 def test_input_outage_of_one_member_pauses_the_job(error_number, fixed_agent_count):
     with (
         pytest.raises(InputUnavailableError) as raised,
-        attach_file_key(FileKey("train", 0, "0.parquet")),
+        attach_file_key(lambda: FileKey("train", 0, "0.parquet")),
         translate_read_errors("/mnt/train/0.parquet"),
     ):
         raise OSError(error_number, os.strerror(error_number))
