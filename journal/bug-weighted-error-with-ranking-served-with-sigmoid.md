@@ -12,7 +12,10 @@ sets, the output is raw. The same measurement shows that cross-entropy plus a pa
 
 **Test.** `tests/models/test_output_types.py`.
 
-**Notes.** On that test's 370 losses, with micro-batches of 64, 0.4.0 has 235 right, 60 wrong and 75 refused,
-and the code before this fix 202, 59 and 109. Now all have the expected result, which for 4 is a refusal. The
-expected types are model-labelled, and the rules were developed on the same table. The check takes 12 ms per
-output instead of 2. ListNet alone stays refused, since no level of its outputs is right.
+**Notes.** On that test's 375 losses, with micro-batches of 64, 0.4.0 has 237 right, 62 wrong and 76 refused,
+and the code before this fix 204, 60 and 111. Now all have the expected result, which for 6 is a refusal. The
+expected types are model-labelled, and the rules were developed on the same table. Of 69 losses written
+afterwards, 61 were right at once and 3 more after two further rules. Four are refused, as in 0.4.0, and one
+is wrongly raw: an absolute error of a sigmoid plus an L1 penalty so large that the output stays 0. The check
+takes about 18 ms per output instead of 3. ListNet alone stays refused, since no level of its outputs is
+right.

@@ -65,6 +65,9 @@ OTHER_RAW_LOSSES = [
     f"(x - y) ** 2 + {BPR} * len(x) / (y[:, None] > y).sum()",
     f"(differences(x) - differences(y)).square().mean(1) + {BPR}",
     HINGE_MARGIN,
+    "log_cosh(x - 1000 * y)",
+    "(x - y) ** 2 + 0.1 * x**2 + F.softplus(-x)",
+    "(x - y.log1p()) ** 2 + F.softplus(-x)",
 ]
 CLASSIFICATION_LOSSES = [
     "bce(x, y)",
@@ -123,6 +126,8 @@ UNCLEAR_LOSSES = [
     LISTNET,  # It fits the differences of the outputs to those of the labels, at any level.
     # Each is a cross-entropy with a penalty, and also an error with a smooth penalty.
     "F.softplus(x) - y * x + 0.2 * x**2",
+    "(2 - y) * (F.softplus(x) - y * x + 0.2 * x**2)",
+    "F.softplus(x) - y * x + 0.2 * (x + 3) ** 2",
     "(1 - y) * x - F.logsigmoid(x) + 0.2 * x**2",
     f"F.softplus(x) - y * x + 2 * x**2 + {BPR}",
 ]

@@ -77,10 +77,10 @@ class SlopeProbe:
         total, others = (self._compute_gradients(values, each) for each in ((), patterns))
         return sum_gradients(torch.cat([total, -others], -1))
 
-    def compute_positive_slope(self, value: float) -> float:
-        """Return the slope if the label of each sample is 1."""
+    def compute_label_slope(self, label: float, value: float) -> float:
+        """Return the slope if each sample has `label`."""
         gradients = [
-            self._compute_gradient(outputs, labels, torch.ones_like(labels[self._name]), value, ())
+            self._compute_gradient(outputs, labels, 0 * labels[self._name] + label, value, ())
             for outputs, labels in self._calls
         ]
         return float(sum_gradients(torch.cat(gradients)))
@@ -133,6 +133,12 @@ def is_smooth_absolute_error(probe: SlopeProbe) -> bool:
     # A quadratic penalty adds a multiple of the output.
     penalties = (slopes[:, 3:4] - slopes[:, 2:3]) / ASYMPTOTIC_OUTPUT * torch.tensor(values)
     slopes = sum_gradients(torch.stack([slopes, -penalties], -1))
+    # The loss may multiply the largest label to a value beyond ASYMPTOTIC_OUTPUT.
+    return has_moving_step(slopes) or has_moving_step(slopes[:-1])
+
+
+def has_moving_step(slopes: Tensor) -> bool:
+    """The columns are two values on each asymptote, and then values between those."""
     slopes = slopes[slopes.isfinite().all(1) & slopes[:, :4].any(1)]  # A mask may select no sample.
     lower, upper = slopes[:, 1:2], slopes[:, 2:3]
     if len(slopes) < 2 or not ((lower < 0) & (upper > 0)).all():
@@ -145,3 +151,16 @@ def is_smooth_absolute_error(probe: SlopeProbe) -> bool:
         and (ranges[:4] < ASYMPTOTE_TOLERANCE).all()
         and (ranges[4:] > ASYMPTOTE_TOLERANCE).any()
     )
+
+
+def exceeds_logistic_range(probe: SlopeProbe, saturated_output: float) -> bool:
+    """Return whether the label moves the slope further than that of a cross-entropy can move."""
+
+    def compute_intercept(label: float, value: float) -> float:  # It omits a quadratic penalty.
+        near, far = (probe.compute_label_slope(label, each) for each in (value, 2 * value))
+        return 2 * near - far
+
+    upper = compute_intercept(0, saturated_output)
+    label_effect = upper - compute_intercept(1, saturated_output)
+    logistic_range = abs(upper - compute_intercept(0, -saturated_output))
+    return logistic_range > 0 and label_effect > (1 + ASYMPTOTE_TOLERANCE) * logistic_range

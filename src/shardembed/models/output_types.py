@@ -20,6 +20,7 @@ from shardembed.models.loss_slopes import (
     LossArguments,
     SlopeProbe,
     compute_gradient_without,
+    exceeds_logistic_range,
     has_finite_minimum,
     is_label_dependent,
     is_smooth_absolute_error,
@@ -119,12 +120,13 @@ def is_raw_output(
     if (
         has_growing_term
         and is_label_dependent(probe.compute_slopes([0.0]))
-        and probe.compute_positive_slope(POSITIVE_OUTPUT) > 0
+        and probe.compute_label_slope(1, POSITIVE_OUTPUT) > 0
     ):
         return True
-    return is_raw_by_outward_slopes(
-        name, loss_function, calls, "other" in kinds and not (has_growing_term or is_ranking_only)
+    may_have_penalty = "other" in kinds and not (
+        has_growing_term or is_ranking_only or exceeds_logistic_range(probe, SATURATED_OUTPUT)
     )
+    return is_raw_by_outward_slopes(name, loss_function, calls, may_have_penalty)
 
 
 def is_raw_by_outward_slopes(
