@@ -26,6 +26,7 @@ from shardembed.models.loss_slopes import (
     is_smooth_absolute_error,
 )
 from shardembed.models.runner import DenseRunner
+from shardembed.models.thread_limit import limit_thread_count
 
 # Both lie outside [0, 1]. A loss on logits moves them outward, and a loss on raw values inward.
 NEGATIVE_OUTPUT, POSITIVE_OUTPUT = -0.25, 1.25
@@ -91,6 +92,7 @@ def record_loss_arguments(runner: DenseRunner, loss_function: LossFunction) -> l
     return calls
 
 
+@limit_thread_count()  # The loss is called hundreds of times on small tensors.
 def is_raw_output(
     name: str, loss_function: LossFunction, calls: list[LossArguments]
 ) -> bool | None:
