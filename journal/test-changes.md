@@ -201,6 +201,8 @@ mutations, but no cluster test and no campaign.
 | The waits for the status in `test_commit_locations.py` and `test_unrelated_histories.py` | Yes | The first has the same value, without a race. The second accepts steps 4 to 6, and the other job is at 16 or later |
 | Dense sums, random draws and parameter writes | Stricter | The quantization step of each element is asserted, and the others have more cases |
 | `test_retry_keeps_the_export_with_the_earlier_id_notations` | Yes | It fails without its fix. It now also asserts its premise, that the digests are equal |
+| `checkpoint/test_leaving_limits.py`, deleted | Yes | Its two expected failures are now `test_cached_files.py` and `test_final_repair.py`. They run the fixes' new steps, and then require the restore |
+| The expected failure for an S3 output that one host cannot write | No | `cluster/test_output_checks.py` requires the check to fail only after a failed export, since it writes nothing before one |
 
 The system does not meet four bounds that the second review found loosened:
 
