@@ -14,10 +14,9 @@ names are no longer searched for variables.
 **Test.** `test_ordinary_object_trains_and_scores_as_a_literal` in `tests/models/test_object_inspection.py`.
 
 **Notes.** 54 varied models were trained and loaded with 0.4.0 and with the fix. That showed one regression of
-the fix itself: an unused, randomly initialized layer in a variable made the export unloadable. An array in a
-variable is now ignored if it has no effect and differs in each process. Catching exceptions instead would
-have left the side effects, as on an LRU dictionary.
+the fix itself: an unused, randomly initialized layer in a variable made the export unloadable. The trainable
+parameters of such a layer are therefore left to the fixed samples. Catching exceptions instead would have
+left the side effects, as on an LRU dictionary.
 
 **Cost.** A mapping that computes its values is compared only by its attributes. A vocabulary of 300,000
-entries adds about 10 s to the check and 4 s to a load. An array without an effect in a variable costs one or
-two processes of about 2 s.
+entries adds about 10 s to the check and 4 s to a load.

@@ -65,7 +65,24 @@ ORDINARY_OBJECTS = {
         "    for each in self.scratch: each.fill_(read_setting())",
         "len(self.scratch)",
     ),
-    "unused_random_tensor": ("VALUE = torch.tensor(np.random.rand(2))", "", "len(VALUE)"),
+    "unused_random_layer": ("VALUE = nn.Linear(2, 2)", "", "VALUE.in_features"),
+    "local_time": ("import time\nVALUE = [time.localtime(read_setting()), 2]", "", "VALUE[1]"),
+    "import_times": (
+        "import time\nVALUE = types.MappingProxyType({'a': time.time(), 't0': time.monotonic()})",
+        "",
+        "len(VALUE)",
+    ),
+    "time_in_a_frozen_dictionary": (
+        "import enum, time\nKey = enum.StrEnum('Key', 'BUILD')\n"
+        "class Frozen(dict):\n    def __setitem__(self, *item): raise TypeError",
+        "self.times = Frozen({Key.BUILD: time.time()})",
+        "2",
+    ),
+    "time_limit": (
+        "import sys, time",
+        "self.start = time.time()",
+        "sys.exit() if time.time() - self.start > 86400 else 2",
+    ),
     "variable_of_an_uncalled_method": (
         "VALUE = [read_setting()]\nclass Layer(nn.Identity):\n    def fit(self): return VALUE",
         "self.layer = Layer()",
@@ -118,6 +135,41 @@ def test_ordinary_object_trains_and_scores_as_a_literal(tmp_path, name):
 def test_hosts_accept_an_unused_array_attribute_that_differs_in_each_build(tmp_path):
     job = create_model_job(tmp_path, "self.noise = np.random.rand(5)")
     check_same_identity(describe_host(job)[1], describe_host(job)[1])
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidJobError, reason="One import shows no random number")
+def test_export_with_an_unused_random_number_of_the_import_scores(tmp_path):
+    job = create_model_job(tmp_path, "", "extra = len(RUN)", "RUN = {'id': np.random.rand()}")
+    run_reference(job, tmp_path / "model")
+    change_setting(tmp_path, 0)
+    assert np.isfinite(predict_rows(tmp_path)).all()
+
+
+@pytest.mark.parametrize(
+    ("value", "expression"),
+    [
+        ("types.MappingProxyType({'now': time.time()})", "VALUE['now']"),
+        ("functools.partial(max, time.time())", "VALUE(0)"),
+    ],
+)
+def test_import_time_with_an_effect_is_refused_in_a_read_only_object(tmp_path, value, expression):
+    forward, definitions = f"dense = dense.clamp(max={expression})", f"import time\nVALUE = {value}"
+    with pytest.raises(InvalidJobError, match="differs each time"):
+        describe_host(create_model_job(tmp_path, "", forward, definitions))
+
+
+def test_many_numbers_beside_a_time_are_compared_without_a_new_process(tmp_path, monkeypatch):
+    definitions = "import time\nVALUE = {'priors': [read_setting()] * 2000, 'load': time.time()}"
+    job = create_model_job(tmp_path, "", "extra = len(VALUE)", definitions, setting=1 / 3)
+    commands = []
+    monkeypatch.setattr("subprocess.run", lambda command, **_: commands.append(command))
+    run_reference(job, tmp_path / "model")
+    assert not commands
+    change_setting(tmp_path, 1 / 3)
+    assert np.isfinite(predict_rows(tmp_path)).all()
+    change_setting(tmp_path, 2)
+    with pytest.raises(InvalidJobError, match="constant 'stateful_ranking:VALUE"):
+        predict_rows(tmp_path)
 
 
 def test_values_of_a_pretrained_matrix_are_refused_through_a_view(tmp_path):

@@ -207,13 +207,13 @@ class ExportedModel:
     def _dense_model(self) -> DenseModel:
         from shardembed.models.constants import (
             check_constants,
-            check_reused_variables,
             record_initial_variables,
             restore_constants,
         )
         from shardembed.models.mixing import should_interleave_predictions
         from shardembed.models.module_state import allocate_dense_values
         from shardembed.models.output_types import find_raw_labels
+        from shardembed.models.reused_modules import check_reused_variables
         from shardembed.models.runner import DenseRunner
         from shardembed.models.synthetic_lengths import call_with_accepted_lengths
 

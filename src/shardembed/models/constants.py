@@ -45,13 +45,10 @@ from shardembed.models.layout import (
 from shardembed.models.replaced_numbers import affects_result, list_variable_bindings
 from shardembed.models.runner import DenseRunner
 from shardembed.models.varying_numbers import (
-    affects_results,
-    classify_different_paths,
     classify_varying_numbers,
     collect_loss_variables,
     collect_numbers,
     collect_variables,
-    find_unused_varying_arrays,
     format_numbers,
 )
 
@@ -270,7 +267,7 @@ def remove_numbers(values: dict[str, object], paths: set[str]) -> dict[str, obje
         if paths & {*numbers, *arrays}:
             del result[path]
             result |= {key: array for key, array in arrays.items() if key not in paths}
-            result |= stable if len(stable) <= MAX_SEPARATE_NUMBER_COUNT else {}
+            result |= stable if len(stable) <= MAX_SEPARATE_NUMBER_COUNT else {f"{path}[*]": stable}
     return result
 
 
@@ -288,7 +285,7 @@ def find_ignored_numbers(
             "its results, so no export could be loaded. Give it a fixed value, or pass it in "
             "model.kwargs."
         )
-    return ignored_paths | find_unused_varying_arrays(runner, variables)
+    return ignored_paths
 
 
 def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[str, str]]:
@@ -308,6 +305,7 @@ def record_constants(runner: DenseRunner) -> tuple[ModelConstants | None, dict[s
     ignored_paths = find_ignored_numbers(runner, attributes, numbers)
     ignored_paths |= find_uninitialized_arrays(runner, attributes)
     varying_numbers = {path: numbers.pop(path) for path in sorted(ignored_paths & numbers.keys())}
+    varying_numbers |= dict.fromkeys(sorted(ignored_paths - attributes.keys()), 0)
     values = remove_numbers(attributes, ignored_paths)
     hashes, arrays, byte_count = hash_values(values), {}, 0
     for path, array in sorted(collect_arrays(values).items(), key=lambda item: item[1].nbytes):
@@ -348,20 +346,6 @@ def restore_constants(runner: DenseRunner, constants: ModelConstants) -> None:
                 setattr(layer, name, torch.tensor(array).to(value) if is_tensor else array)  # type: ignore[call-overload]
 
 
-def check_reused_variables(runner: DenseRunner) -> None:
-    """Refuse the single numbers of an earlier import if a new one would give other results."""
-    variables = select_unchanged_variables(collect_globals(runner.module))
-    numbers = format_numbers(
-        {key: each for key, each in variables.items() if isinstance(each, Number)}
-    )
-    for path in sorted(classify_different_paths(runner.job, numbers)[1] if numbers else ()):
-        if affects_results(runner, {path}):
-            raise InvalidJobError(
-                f"{describe_constant(path)} has the value of an earlier import, and its module "
-                "cannot be imported again. Load the model in a new process."
-            )
-
-
 def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
     """Raise InvalidJobError if a constant of `runner` differs after `restore_constants`.
 
@@ -369,8 +353,7 @@ def check_constants(runner: DenseRunner, constants: ModelConstants) -> None:
     """
     attributes = collect_values(runner.module)
     values = attributes | select_unchanged_variables(collect_globals(runner.module))
-    for key in values.keys() - constants.nested.keys():  # See `remove_numbers`.
-        values |= collect_numbers(key, values[key])
+    values = remove_numbers(values, set(constants.varying_numbers))
     arrays = {
         path: describe_array(array)
         for path, array in collect_arrays(values).items()

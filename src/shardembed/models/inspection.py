@@ -10,6 +10,7 @@ import contextlib
 import datetime
 import functools
 import gc
+import time
 import weakref
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
@@ -90,12 +91,18 @@ def read_layer_attributes(layer: nn.Module) -> dict[str, Any]:
     return {name: item for name, item in attributes.items() if is_inspectable(item)}
 
 
-def list_items(value: object, skips_scalars: bool = False) -> list[tuple[object, object]] | None:
-    """Return the keys or indices and the elements of a dictionary or a sequence, or else None."""
+def get_storage(value: object) -> object:
+    """Return the container that has the elements of `value`."""
     if isinstance(value, MappingProxyType):
         value = gc.get_referents(value)[0]
     if isinstance(value, Mapping) and not isinstance(value, dict):
-        value = read_attributes(value).get("data")  # As in a `UserDict`.
+        return read_attributes(value).get("data")  # As in a `UserDict`.
+    return None if isinstance(value, time.struct_time) else value  # No date is compared.
+
+
+def list_items(value: object, skips_scalars: bool = False) -> list[tuple[object, object]] | None:
+    """Return the keys or indices and the elements of a dictionary or a sequence, or else None."""
+    value = get_storage(value)
     items: Iterable[tuple[object, object]]
     if isinstance(value, dict):
         items = dict.items(value)
@@ -163,18 +170,15 @@ def list_fields(value: object) -> dict[str, object] | None:
 
 
 def list_layer_fields(layer: nn.Module) -> dict[str, object]:
-    """All tensors of a layer outside the model, such as a loss, are constants."""
+    """Return the settings, tensors and children of a layer outside the model, such as a loss."""
     fields = {
         name: item
         for name, item in read_layer_attributes(layer).items()
         if is_setting(layer, name) or isinstance(item, Tensor)
     }
-    for name, parameter in list_items(vars(layer).get("_parameters")) or ():
-        if type(parameter) is nn.Parameter:
-            fields[str(name)] = parameter.detach()
-    return fields | {
-        str(name): each for name, each in list_items(vars(layer).get("_modules")) or ()
-    }
+    for name in ("_parameters", "_modules"):
+        fields |= {str(key): each for key, each in list_items(vars(layer).get(name)) or ()}
+    return fields
 
 
 def list_children(value: object, skips_scalars: bool = False) -> list[tuple[str, object]] | None:

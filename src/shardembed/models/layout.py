@@ -91,6 +91,7 @@ class ModelConstants(Struct, frozen=True, omit_defaults=True):
     # A checksum of the numbers of each attribute or variable that `numbers` lacks.
     nested: dict[str, str] = {}
     # Like `numbers`, but different in each process. They are restored, and never compared.
+    # For an element of a container, only the path counts: `nested` omits it.
     varying_numbers: dict[str, bool | int | float] = {}
 
     def find_difference(self, other: "ModelConstants") -> str | None:

@@ -7,20 +7,19 @@ real values do not reach, and in any loop that runs much longer than with them.
 import contextlib
 import functools
 import sys
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterator
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
-import numpy as np
 import torch
 
 from shardembed.errors import InvalidJobError
 from shardembed.models.attributes import find_variable_owner
 from shardembed.models.inspection import (
     MAX_NESTING_DEPTH,
-    Number,
     format_key,
+    get_storage,
     iterate_leaves,
     list_children,
     list_items,
@@ -92,13 +91,12 @@ def replace_child(value: Any, suffix: str, child: object) -> object:
             items = (child if [index] == keys else item for index, item in enumerate(value))
             return tuple.__new__(type(value), items)
         if keys:
-            (dict if isinstance(value, dict) else type(value)).__setitem__(value, keys[0], child)
+            storage: Any = get_storage(value)
+            base: Any = next(each for each in (dict, list, deque) if isinstance(storage, each))
+            base.__setitem__(storage, keys[0], child)
         elif isinstance(value, FunctionType) and name in value.__code__.co_freevars:
             cells = dict(zip(value.__code__.co_freevars, value.__closure__ or (), strict=True))
             cells[name].cell_contents = child
-        elif isinstance(value, torch.nn.Module) and name not in vars(value):
-            if name in value._buffers:  # The original of a parameter is not in `list_children`.
-                value._buffers[name] = child  # type: ignore[assignment]
         elif isinstance(value, type | ModuleType):
             setattr(value, name, child)
         elif suffix.startswith(".") and not isinstance(value, functools.partial):
@@ -112,43 +110,45 @@ def list_variable_bindings(variables: dict[str, object]) -> list[Binding]:
 
 
 @contextlib.contextmanager
-def replace_numbers(bindings: list[Binding], paths: Collection[str], number: int) -> Iterator[None]:
+def replace_numbers(bindings: list[Binding], paths: Collection[str], number: int) -> Iterator[bool]:
+    """Yield whether all of `paths` now have `number`."""
+    remaining_paths = set(paths)
     with contextlib.ExitStack() as stack:
         for path, owner, name, value in bindings:
             if not any(key.startswith(path) for key in paths):
                 continue
             leaves = {
-                key: create_replacement(leaf, number)
+                key: type(leaf)(number)  # type: ignore[call-arg]
                 for key, leaf in iterate_leaves(path, value)
-                if key in paths
+                # The constructor of another class, such as an enumeration, may refuse 0 and 1.
+                if key in paths and type(leaf).__module__ in ("builtins", "numpy")
             }
-            if leaves and (copy := replace_leaves(path, value, leaves, stack)) is not value:
+            if (copy := replace_leaves(path, value, leaves, stack)) is not value:
                 stack.callback(replace_child, owner, f".{name}", value)
                 replace_child(owner, f".{name}", copy)
-        yield
-
-
-def create_replacement(value: Any, number: int) -> object:
-    """Return `number` in the type and shape of `value`, without memory for each element."""
-    if type(value) is np.ndarray:
-        return np.broadcast_to(np.array(number, value.dtype), value.shape)
-    if type(value) is torch.Tensor and value.layout == torch.strided and not value.is_quantized:
-        return torch.full((), number, dtype=value.dtype).expand(value.shape)
-    # The constructor of another class, such as an enumeration, may refuse 0 and 1.
-    is_plain = isinstance(value, Number) and type(value).__module__ in ("builtins", "numpy")
-    return type(value)(number) if is_plain else value
+            current = iterate_leaves(path, vars(owner).get(name))
+            remaining_paths -= {
+                key for key, leaf in current if key in leaves and leaf is leaves[key]
+            }
+        yield not remaining_paths
 
 
 def affects_result(
     compute_result: Callable[[], object], bindings: list[Binding], paths: Collection[str]
 ) -> bool:
-    """Return whether the numbers at `paths` change the result, or the length of a loop."""
+    """Return whether the numbers at `paths` change the result, or the length of a loop.
+
+    A number that cannot be replaced is assumed to do so.
+    """
     with count_instructions() as counts:
         expected = compute_result()
     for number in (0, 1):
         try:
-            with replace_numbers(bindings, paths, number), count_instructions(counts):
-                if compute_result() != expected:
+            with (
+                replace_numbers(bindings, paths, number) as is_replaced,
+                count_instructions(counts),
+            ):
+                if not is_replaced or compute_result() != expected:
                     return True
         except DivergenceError as error:
             if error.is_loop:

@@ -7,11 +7,12 @@ import inspect
 import sys
 import threading
 import traceback
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, ClassVar
 
 import psutil
 import torch
@@ -150,6 +151,7 @@ class ModelImports:
     """
 
     _lock = threading.RLock()  # `sys.modules` is global.
+    _served_modules: ClassVar[weakref.WeakSet[ModuleType]] = weakref.WeakSet()
 
     def __init__(self, sources: dict[str, SourceFile], base_directory: str) -> None:
         self._sources, self._base_directory = sources, base_directory
@@ -166,6 +168,10 @@ class ModelImports:
         """
         previous = {name: each for name, each in sys.modules.copy().items() if name in self._names}
         sources = {name: each for name, each in self._sources.items() if name in previous}
+        # An import for the job that this process runs is recent, and may hold much memory.
+        is_served = any(previous[name] in self._served_modules for name in sources)
+        if not is_served and sources.keys() <= imported_sources.keys():
+            return
         is_current = all(has_source(previous[name], each) for name, each in sources.items())
         register_sources(self._sources, self._base_directory)
         for name in previous:
@@ -201,6 +207,7 @@ class ModelImports:
                 self._modules = {
                     name: sys.modules[name] for name in self._names if name in sys.modules
                 }
+                self._served_modules.update(self._modules.values())
 
 
 def read_normalized_sources(functions: Iterable[Callable[..., Any]]) -> list[str]:
