@@ -15,8 +15,9 @@ error, and late agents would wait for hosts that have exited.
 **Cost.** A field of the stored outcome. `status` shows the error until the members are back. An agent that is still
 starting exits only once it knows its fingerprint. An agent without workers has none, and exits.
 
-The fingerprint lacks `[warm_start]`, whose path may differ between hosts. So a refusal for that table names a second
-fingerprint, which covers it. Using that one always would let hosts with the same wrong seed and other paths wait.
+The fingerprint lacks `[warm_start]`, whose path may differ between hosts. So a refusal for that table names
+[fingerprints that cover it](bug-refused-warm-start-leaves-hosts-waiting.md). Using those always would let hosts with the
+same wrong seed and other paths wait.
 
 **Tests.** `test_new_host_with_other_settings_does_not_end_the_job_of_a_paused_member` in
 `tests/cluster/test_local_faults.py`, and the last one of `tests/cluster/test_minority_coordinator.py`.

@@ -60,12 +60,12 @@ def test_two_hosts_without_the_commit_do_not_refuse_a_host_of_an_existing_job(ho
     assert "of c differ from those of a, b" in decision.reason
 
 
-@pytest.mark.parametrize(("phase", "expected"), [("planning", "other"), ("training", "")])
+@pytest.mark.parametrize(("phase", "expected"), [("planning", ("other",)), ("training", ())])
 def test_new_host_with_other_settings_does_not_end_the_job_of_absent_members(phase, expected):
     message = "seed is 77, but the job was started with 1"
     failure = Failure(kind="fatal", message=message, exit_status=2)
     generation = GenerationView(("a",), phase=phase, failures=((None, failure),))
     changes = {"a": {"fingerprint": "other"}}
     observation = observe("a", changes, generation=generation, committed_host_count=3)
-    end = decisions.End(2, message, refused_fingerprint=expected)
+    end = decisions.End(2, message, refused_fingerprints=expected)
     assert decide_action(observation, COMMIT_URL_POLICY) == end

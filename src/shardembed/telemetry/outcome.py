@@ -38,8 +38,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
     completed_fingerprint: str = ""
     settings_hash: str = ""  # See `cluster.common.late_agents`.
     is_input_error: bool = False  # Exit status 2 has two error types.
-    # If set, the job with this fingerprint could not start. Agents with another one continue.
-    refused_fingerprint: str = ""
+    # If any, the job with these fingerprints could not start. Agents with none of them continue.
+    refused_fingerprints: tuple[str, ...] = ()
     nonce: str = field(default_factory=lambda: secrets.token_hex(8))
 
     def __post_init__(self) -> None:
@@ -60,8 +60,8 @@ class Outcome(Struct, frozen=True, kw_only=True):
 
         They are None while it starts, and empty if it has no workers.
         """
-        refused = self.refused_fingerprint
-        return not refused or fingerprints == () or refused in (fingerprints or ())
+        refused = set(self.refused_fingerprints)
+        return not refused or fingerprints == () or not refused.isdisjoint(fingerprints or ())
 
     def limit_size(self) -> "Outcome":
         """Shorten all that grows with the job, if the outcome exceeds `MAX_OUTCOME_BYTES`."""

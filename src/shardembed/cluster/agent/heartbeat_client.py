@@ -51,7 +51,9 @@ class HeartbeatClient:
         self._lock = threading.Lock()
         self._coordinator: MemberRecord | None = None
         self._heartbeat_due = threading.Event()
-        self._has_head = membership.has_head = host.checkpointer.get_inventory().head is not None
+        head = host.checkpointer.get_inventory().head
+        self._has_head = membership.has_head = head is not None
+        self._history_id = head.history_id if head else ""
         self._checks: HostChecks | None = None
         watch_seconds = host.timeouts.get_watch_interval(host.settings.min_host_count)
         self.location_watcher = LocationWatcher(host.checkpointer.job_tag, watch_seconds)
@@ -156,6 +158,7 @@ class HeartbeatClient:
             sequence=next(self._sequences),
             has_head=self._has_head,
             has_commit=self._membership.has_head,
+            history_id=self._history_id,
             head_step=host.checkpointer.head_step,
             disk_blocked_seconds=max(0.0, host.clock.get_time() - host.status_write_time),
             can_read_store=self._membership.can_read_store,
@@ -280,7 +283,8 @@ class HeartbeatClient:
         self._membership.is_standby = agent_id in standby_ids
         self._membership.defers_to_standby = bool(standby_ids) and agent_id not in standby_ids
         self._membership.defers_to_minority = heartbeat_response.defers_to_minority
-        self._membership.has_head |= checkpointer.confirmed_head is not None
+        if head := checkpointer.confirmed_head:
+            self._history_id, self._membership.has_head = head.history_id, True
         if prepared := self._host.prepared:
             self._checks = self._checks or HostChecks(self._host, prepared)
             is_member = self.executor is not None and not self.executor.is_aborted

@@ -38,6 +38,7 @@ from shardembed.cluster.common.messages import (
     HeartbeatResponse,
     ResultHeader,
 )
+from shardembed.cluster.common.resume import hash_warm_start
 from shardembed.cluster.common.summary import build_summary
 from shardembed.cluster.common.workers import Workers
 from shardembed.cluster.coordinator.control_loop import Coordinator
@@ -233,7 +234,8 @@ class Supervisor:
             self._await_run(state)
             return
         prepared = preparation.result()
-        self._membership.fingerprints = (prepared.fingerprint, prepared.completed_fingerprint)
+        warm_start_hashes = hash_warm_start(host.job, prepared.fingerprint)
+        self._membership.fingerprints = (prepared.fingerprint, *warm_start_hashes)
         if outcome := self._find_final_outcome(state, prepared.completed_fingerprint):
             self._set_outcome(outcome)
         else:
@@ -327,7 +329,8 @@ class Supervisor:
             outcome = Outcome(
                 exit_status=RESUMABLE_EXIT_STATUS, message=message, is_job_ended=False
             )
-            self._set_outcome(recall_failure(outcome, self._previous_outcome, self._settings_hash))
+            previous, fingerprints = self._previous_outcome, self._membership.fingerprints
+            self._set_outcome(recall_failure(outcome, previous, self._settings_hash, fingerprints))
         # Each has its own thread, since an abort writes an event and so may block with the disk.
         for name, check in (("watchdog", self._check_progress), ("term", self._check_term)):
             if name not in self._checks or self._checks[name].done():

@@ -54,17 +54,29 @@ def find_final_outcome(
     return replace(outcome, message=refusal) if refusal else None
 
 
-def is_failure_unresolved(previous: Outcome | None, settings_hash: str) -> bool:
-    """Return whether a run with the same settings has failed, or has had its model withheld."""
-    if previous is None or previous.phase == "stopped":
+def is_failure_unresolved(
+    previous: Outcome | None, settings_hash: str, fingerprints: tuple[str, ...] | None
+) -> bool:
+    """Return whether a run with the same settings has failed, or has had its model withheld.
+
+    `settings_hash` lacks the input and the model code. `fingerprints` show their correction.
+    """
+    if previous is None or previous.phase == "stopped" or not previous.applies_to(fingerprints):
         return False
     return previous.exit_status != 0 and previous.settings_hash == settings_hash
 
 
-def recall_failure(outcome: Outcome, previous: Outcome | None, settings_hash: str) -> Outcome:
+def recall_failure(
+    outcome: Outcome,
+    previous: Outcome | None,
+    settings_hash: str,
+    fingerprints: tuple[str, ...] | None,
+) -> Outcome:
     """Return the outcome of a run that has not trained. A timeout keeps the job's failure."""
     is_timeout = outcome.exit_status == RESUMABLE_EXIT_STATUS and outcome.summary is None
-    if not (previous and is_timeout and is_failure_unresolved(previous, settings_hash)):
+    if not (
+        previous and is_timeout and is_failure_unresolved(previous, settings_hash, fingerprints)
+    ):
         return outcome
     return replace(
         previous,
@@ -80,11 +92,15 @@ def may_have_same_settings(outcome: Outcome, settings_hash: str) -> bool:
 
 
 def keeps_stored_outcome(
-    outcome: Outcome, stored: Outcome | None, settings_hash: str, has_ready_agent: bool
+    outcome: Outcome,
+    stored: Outcome | None,
+    settings_hash: str,
+    has_ready_agent: bool,
+    fingerprints: tuple[str, ...] | None = (),
 ) -> bool:
     """Return whether `stored` describes the job better. An agent is ready if it found work."""
     if stored is None or stored.phase == "stopped" or outcome.phase != "stopped":
         return False
     if not may_have_same_settings(stored, settings_hash):
         return False
-    return not has_ready_agent or is_failure_unresolved(stored, settings_hash)
+    return not has_ready_agent or is_failure_unresolved(stored, settings_hash, fingerprints)

@@ -42,7 +42,7 @@ class Failure(Struct, frozen=True, kw_only=True):
     disk_address: str | None = None
     # The listed input file whose read failed.
     file_key: FileKey | None = None
-    refused_fingerprint: str = ""  # Replaces the job's fingerprint in the `Outcome`.
+    refused_fingerprints: tuple[str, ...] = ()  # They replace the job's in the `Outcome`.
 
 
 class StorageCheck(NamedTuple):
@@ -58,6 +58,7 @@ class Heartbeat(Struct, frozen=True, kw_only=True):
     # Whether the state directory had a commit when the agent started.
     has_head: bool = False
     has_commit: bool = False  # The same, or whether it has confirmed one since.
+    history_id: str = ""  # Of the latest such commit.
     head_step: int = -1  # Of the latest head in the state directory.
     disk_blocked_seconds: float = 0.0  # The duration of the running write of the status file.
     # Whether a recent read succeeded. An agent reads only if a reply's `has_lease` is false.

@@ -5,7 +5,12 @@ from msgspec.structs import replace
 from shardembed.checkpoint.format.records import Manifest
 from shardembed.cluster.common.cluster_state import ClusterState
 from shardembed.cluster.common.host import PreparedJob
-from shardembed.cluster.common.identity import JobIdentity, build_constant_error, check_resumable
+from shardembed.cluster.common.identity import (
+    JobIdentity,
+    build_constant_error,
+    check_resumable,
+    hash_value,
+)
 from shardembed.config.identity import get_warm_start_paths
 from shardembed.config.job import Job
 from shardembed.data.listing import Listing, has_fingerprint, restore_names
@@ -18,6 +23,15 @@ from shardembed.models.layout import DenseLayout
 
 class WarmStartMismatchError(InvalidJobError):
     """`[warm_start]` differs from the commit's. The job's fingerprint does not cover it."""
+
+
+def hash_warm_start(job: Job, fingerprint: str) -> tuple[str, ...]:
+    """Extend `fingerprint` by `[warm_start]`, once with its absolute and once its relative path.
+
+    Hosts with the same setting share one of the two, even if the job file's mount path differs.
+    """
+    initializes = job.warm_start is not None and job.warm_start.dense_tensors == "initialize"
+    return tuple(hash_value((fingerprint, initializes, path)) for path in get_warm_start_paths(job))
 
 
 def check_same_warm_start(stored_job: Job, export_id: str | None, job: Job) -> None:

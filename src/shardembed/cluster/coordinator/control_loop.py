@@ -402,16 +402,19 @@ class Coordinator:
                 self._host.events.append(CoordinatorResignedEvent(reason=reason))
                 self._membership.has_resigned_after_export |= state.failed_export_generation > 0
                 self.end_term()
-            case decisions.End(exit_status, message, stop_reason, is_input_error, fingerprint):
+            case decisions.End(exit_status, message, stop_reason, is_input_error, fingerprints):
                 outcome = Outcome(
                     exit_status=exit_status,
                     message=message,
                     summary=self._build_stop_summary(stop_reason) if stop_reason else None,
                     is_input_error=is_input_error,
-                    refused_fingerprint=fingerprint,
+                    refused_fingerprints=fingerprints,
                 )
                 state.pending_outcome = recall_failure(
-                    outcome, state.previous_outcome, self._settings_hash
+                    outcome,
+                    state.previous_outcome,
+                    self._settings_hash,
+                    self._membership.fingerprints,
                 )
             case decisions.PublishOutcome():
                 self._publish_outcome()
@@ -650,7 +653,13 @@ class Coordinator:
         if state.monitor:
             state.monitor.driver.abort()
         stored = None if state.last_monitor else state.snapshot.state.outcome
-        is_kept = keeps_stored_outcome(outcome, stored, self._settings_hash, bool(state.ready_time))
+        is_kept = keeps_stored_outcome(
+            outcome,
+            stored,
+            self._settings_hash,
+            bool(state.ready_time),
+            self._membership.fingerprints,
+        )
         if state.is_outcome_settled or is_kept:
             state.outcome = outcome
             return

@@ -90,7 +90,7 @@ class End:
     message: str
     stop_reason: StopReason | None = None
     is_input_error: bool = False
-    refused_fingerprint: str = ""  # See `Outcome`.
+    refused_fingerprints: tuple[str, ...] = ()  # See `Outcome`.
 
 
 @dataclass(frozen=True)

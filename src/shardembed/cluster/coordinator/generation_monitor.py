@@ -11,7 +11,7 @@ from shardembed.cluster.common.failures import classify_error
 from shardembed.cluster.common.host import Host
 from shardembed.cluster.common.job_metadata import JobMetadata
 from shardembed.cluster.common.messages import Failure, Heartbeat, ResultHeader
-from shardembed.cluster.common.resume import WarmStartMismatchError
+from shardembed.cluster.common.resume import WarmStartMismatchError, hash_warm_start
 from shardembed.cluster.coordinator.adopting_driver import AdoptingDriver
 from shardembed.cluster.coordinator.agent_registry import AgentRegistry
 from shardembed.cluster.coordinator.capacity import UndersizedHostsError, select_smallest_hosts
@@ -187,8 +187,8 @@ class GenerationMonitor:
             return Failure(kind="unavailable", message=str(error), exit_status=error.exit_status)
         failure = classify_error(error, self.driver.addresses)
         if isinstance(error, WarmStartMismatchError):
-            fingerprint = self._host.get_prepared_job().completed_fingerprint
-            return msgspec.structs.replace(failure, refused_fingerprint=fingerprint)
+            hashes = hash_warm_start(self._host.job, self._host.get_prepared_job().fingerprint)
+            return msgspec.structs.replace(failure, refused_fingerprints=hashes)
         return failure
 
     def _measure_stall(self, heartbeats: list[Heartbeat]) -> float:

@@ -17,15 +17,15 @@ from shardembed.cluster.coordinator.rules.returning import (
 from shardembed.errors import RESUMABLE_EXIT_STATUS, InvalidJobError
 
 
-def find_refused_fingerprint(
+def find_refused_fingerprints(
     observation: Observation, generation: GenerationView, failure: Failure, policy: Policy
-) -> str:
+) -> tuple[str, ...]:
     """Planning compares the coordinator's job with the commit, whose own hosts may be absent."""
     is_refusal = failure.exit_status == InvalidJobError.exit_status
     if not is_refusal or generation.phase != "planning" or policy.fixed_agent_count:
-        return ""
-    fingerprints = (a.fingerprint for a in observation.agents if a.agent_id in generation.agent_ids)
-    return failure.refused_fingerprint or next(filter(None, fingerprints), "")
+        return ()
+    fingerprints = {a.fingerprint for a in observation.agents if a.agent_id in generation.agent_ids}
+    return failure.refused_fingerprints or tuple(filter(None, fingerprints))
 
 
 def find_fault(
@@ -34,9 +34,9 @@ def find_fault(
     for _, failure in generation.failures:
         # The hosts of `train` share their mounts, so an input error of one is that of all.
         if failure.kind == "fatal" or (failure.is_input_error and policy.fixed_agent_count):
-            fingerprint = find_refused_fingerprint(observation, generation, failure, policy)
+            fingerprints = find_refused_fingerprints(observation, generation, failure, policy)
             return End(
-                failure.exit_status, failure.message, None, failure.is_input_error, fingerprint
+                failure.exit_status, failure.message, None, failure.is_input_error, fingerprints
             )
     if generation.failures:
         # The other hosts report a lost connection when one host has failed.

@@ -1,0 +1,117 @@
+"""A refusal ends all agents of the refused job, and no agent of another or a corrected one."""
+
+import shutil
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+
+from shardembed.checkpoint.format.records import CommitHead
+from shardembed.cluster.common.job_metadata import JobState
+from shardembed.cluster.common.late_agents import keeps_stored_outcome, recall_failure
+from shardembed.cluster.common.resume import hash_warm_start
+from shardembed.cluster.coordinator.rules.action import decide_action
+from shardembed.cluster.coordinator.state import CoordinatorState, StoreSnapshot
+from shardembed.config.job import WarmStartConfig
+from shardembed.telemetry.outcome import Outcome
+from tests.cluster.test_decisions import POLICY
+from tests.cluster.test_member_choice import UNAVAILABLE, build_heartbeat, build_registry
+
+
+def observe_two_jobs(history_id, stored_history_id):
+    """The hosts a to c have one job and heads of `history_id`. Five with another job have none."""
+    registry, _ = build_registry("")
+    for name in "abc":
+        fields = {"has_commit": True, "history_id": history_id}
+        registry.record_heartbeat(build_heartbeat(name, fingerprint="first", **fields), 0.0)
+    for name in "defgh":
+        registry.record_heartbeat(build_heartbeat(name, fingerprint="second"), 0.0)
+    fields = dict.fromkeys(CommitHead.__struct_fields__, 3) | {"history_id": stored_history_id}
+    state = CoordinatorState(registry, 0.0, 0.0)
+    job_state = JobState(None, None, CommitHead(**fields), None, {"stop": 0})
+    state.snapshot = StoreSnapshot(job_state, frozenset("abcdefgh"))
+    return state.observe_cluster("a", 0.0)
+
+
+@pytest.mark.parametrize(
+    ("history_id", "stored_history_id", "refused_names"),
+    [("old", "new", "abc"), ("", "new", "abc"), ("new", "new", "defgh"), ("", "", "defgh")],
+)
+def test_only_heads_of_the_stored_history_outrank_more_hosts(
+    history_id, stored_history_id, refused_names
+):
+    decision = decide_action(observe_two_jobs(history_id, stored_history_id), POLICY)
+    assert decision.agent_ids == tuple(refused_names)
+
+
+def test_hosts_of_another_history_that_failed_to_restore_do_not_define_the_job():
+    observation = observe_two_jobs("old", "new")
+    agents = tuple(replace(a, has_trained=a.name in "abc") for a in observation.agents)
+    observation = replace(observation, agents=agents, retry_state=UNAVAILABLE)
+    assert decide_action(observation, POLICY).agent_ids == tuple("abc")
+
+
+@pytest.mark.parametrize(
+    ("fingerprints", "expected_status"), [(("refused",), 2), ((), 2), (("corrected",), 75)]
+)
+def test_timeout_repeats_a_refusal_only_to_the_refused_job(fingerprints, expected_status):
+    refusal = Outcome(exit_status=2, settings_hash="same", refused_fingerprints=("refused",))
+    timeout = Outcome(exit_status=75)
+    outcome = recall_failure(timeout, refusal, "same", fingerprints)
+    assert outcome.exit_status == expected_status
+    assert outcome.applies_to(fingerprints)
+    is_kept = keeps_stored_outcome(timeout, refusal, "same", True, fingerprints)
+    assert is_kept == (expected_status == 2)
+
+
+@pytest.mark.parametrize(
+    ("base_directory", "path", "dense_tensors", "is_refused"),
+    [
+        ("/b/job", "/b/job/tuesday", "auto", True),
+        ("/b/job", "/a/job/tuesday", "auto", True),
+        ("/a/job", "/a/job/monday", "auto", False),
+        ("/b/job", "/b/job/monday", "auto", False),
+        ("/a/job", "/a/job/tuesday", "initialize", False),
+    ],
+)
+def test_refused_warm_start_is_recognized_by_either_path(
+    base_directory, path, dense_tensors, is_refused
+):
+    def hash_job(base_directory, **fields):
+        job = SimpleNamespace(base_directory=base_directory, warm_start=WarmStartConfig(**fields))
+        return hash_warm_start(job, "job")
+
+    refusal = Outcome(exit_status=2, refused_fingerprints=hash_job("/a/job", path="/a/job/tuesday"))
+    fingerprints = ("job", *hash_job(base_directory, path=path, dense_tensors=dense_tensors))
+    assert refusal.applies_to(fingerprints) == is_refused
+
+
+def interrupt_after_commit(harness, etcd):
+    harness.write_job(400)
+    harness.add_step_delay()
+    agent = harness.start_agent("a", etcd, 1)
+    harness.wait_for_event("step_committed", step=4)
+    agent.process.terminate()
+    agent.wait_for_exit(75)
+
+
+def test_corrected_job_ends_with_the_status_of_the_wait_timeout(harness, etcd):
+    interrupt_after_commit(harness, etcd)
+    path = min((harness.job_path.parent / "train").glob("*.parquet"))
+    added_path = shutil.copy(path, path.with_name("added.parquet"))
+    assert "added.parquet" in harness.start_agent("a", etcd, 1).wait_for_exit(2).stderr
+    added_path.unlink()
+    for agent in [harness.start_agent(name, etcd, 3, "--wait-timeout=10") for name in "ab"]:
+        assert "added.parquet" not in agent.wait_for_exit(75).stderr
+
+
+def test_refused_warm_start_ends_the_hosts_at_all_mount_paths(harness, etcd):
+    interrupt_after_commit(harness, etcd)
+    agents = []
+    for name in "abc":
+        root = shutil.copytree(harness.job_path.parent, harness.directory / f"mount-{name}")
+        job_path = root / harness.job_path.name
+        job_path.write_text(job_path.read_text() + '\n[warm_start]\npath = "export"\n')
+        agents.append(harness.start_agent(name, etcd, 3, job_path=job_path))
+    for agent in agents:
+        assert "in the last commit it is unset" in agent.wait_for_exit(2).stderr
