@@ -107,6 +107,8 @@ class Exclusions:
 
     def __init__(self) -> None:
         self._shortages: dict[str, Shortage] = {}
+        # By agent ID, the latest time at which a write of its status file was overdue.
+        self._disk_stall_times: dict[str, float] = {}
 
     def record_shortage(self, error: UndersizedHostsError, now: float) -> None:
         for beat in error.hosts:
@@ -115,6 +117,24 @@ class Exclusions:
     def clear_shortages(self) -> None:
         self._shortages.clear()
 
+    def _mark_disk_stalls(
+        self,
+        agents: Sequence[AgentView],
+        connected: Sequence[Heartbeat],
+        host_seconds: float,
+        now: float,
+    ) -> list[AgentView]:
+        min_time = now - STORAGE_ERROR_TIMEOUT_COUNT * host_seconds
+        times = {key: time for key, time in self._disk_stall_times.items() if time > min_time}
+        for beat in connected:
+            if beat.disk_blocked_seconds > host_seconds / 2:
+                times[beat.member.agent_id] = now
+        self._disk_stall_times = times
+        return [
+            replace(agent, has_recent_disk_stall=True) if agent.agent_id in times else agent
+            for agent in agents
+        ]
+
     def mark_agents(
         self,
         agents: Sequence[AgentView],
@@ -122,13 +142,14 @@ class Exclusions:
         policy: Policy,
         now: float,
     ) -> tuple[AgentView, ...]:
-        min_seconds = STORAGE_ERROR_TIMEOUT_COUNT * policy.timeouts.host_seconds
+        host_seconds = policy.timeouts.host_seconds
+        min_seconds = STORAGE_ERROR_TIMEOUT_COUNT * host_seconds
         member_ids = {agent.agent_id for agent in agents if agent.is_commit_member}
         errors = find_storage_errors(connected, min_seconds)
         for check_name in LOCATION_SETTINGS:
             errors |= find_copied_locations(connected, check_name, member_ids, min_seconds)
-        ready_count = sum(bool(beat.fingerprint and not beat.is_leaving) for beat in connected)
-        if ready_count - len(errors) < policy.required_host_count:
+        ready_ids = {b.member.agent_id for b in connected if b.fingerprint and not b.is_leaving}
+        if len(ready_ids.difference(errors)) < policy.required_host_count:
             errors = {}  # The job may not need that storage yet, and names it if it does.
         reasons = {
             beat.member.agent_id: describe_shortage(shortage.heartbeat, shortage.resource)
@@ -145,5 +166,5 @@ class Exclusions:
             )
             if (reason := reasons.get(agent.agent_id))
             else agent
-            for agent in agents
+            for agent in self._mark_disk_stalls(agents, connected, host_seconds, now)
         )

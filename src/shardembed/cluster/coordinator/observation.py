@@ -56,6 +56,7 @@ class AgentView:
     # Whether it failed a probe and has not been a member since.
     is_unreachable: bool = False
     has_failed_disk: bool = False
+    has_recent_disk_stall: bool = False  # Set before the agent itself reports a blocked disk.
     location: LocationView | None = None
     has_other_location: bool = False  # Than most hosts, or than the job's commits.
     straggler: Straggler | None = None  # Set while it is penalized.

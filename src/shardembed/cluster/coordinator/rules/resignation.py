@@ -12,6 +12,8 @@ from shardembed.cluster.coordinator.observation import (
 )
 
 MIN_UNAVAILABLE_ATTEMPT_COUNT = 2
+# Of the host timeout. After this silence, the coordinator has seen a lost host's lease expire.
+LEASE_EXPIRY_TIMEOUT_COUNT = 2
 
 
 def can_continue_in_minority(
@@ -37,6 +39,19 @@ def can_continue_in_minority(
     is_blocked = observation.is_failing_repeatedly and is_restorable_elsewhere
     is_blocked |= bool(retry_state and retry_state.exit_status)
     return has_commit and has_hosts and not is_blocked
+
+
+def select_competing_members(
+    observation: Observation, connected: Sequence[AgentView]
+) -> list[AgentView]:
+    """Return the commit's cut-off hosts with a lease, unless more of its hosts are connected."""
+    connected_ids = {agent.agent_id for agent in connected}
+    cut_off = [
+        agent
+        for agent in observation.agents
+        if agent.is_commit_member and agent.is_registered and agent.agent_id not in connected_ids
+    ]
+    return cut_off if len(cut_off) >= sum(agent.is_commit_member for agent in connected) else []
 
 
 def count_unconnected_agents(observation: Observation, connected: Sequence[AgentView]) -> int:
@@ -88,7 +103,12 @@ def handle_partition(
     is_settled = seconds_since_change > policy.timeouts.host_seconds
     if 2 * len(connected) < registered_count:
         if can_continue_in_minority(observation, policy, connected):
-            return None
+            # The other side has the commit too, and more hosts, so it gets the first term.
+            competing = select_competing_members(observation, connected)
+            if not competing or observation.is_elected_by_minority:
+                return None
+            timeout = LEASE_EXPIRY_TIMEOUT_COUNT * policy.timeouts.host_seconds
+            is_settled &= all(agent.heartbeat_age_seconds > timeout for agent in competing)
         reason = f"only {len(connected)} of {registered_count} hosts reach the coordinator"
         return Resign(reason) if is_settled else Wait(reason)
     attempt_count = observation.retry_state.attempt_count if observation.retry_state else 0

@@ -1,5 +1,8 @@
 """The decision while a generation runs."""
 
+from collections.abc import Sequence
+
+from shardembed.checkpoint.redundancy.locations import REDUNDANT_HOST_COUNT
 from shardembed.cluster.common.messages import Failure
 from shardembed.cluster.coordinator.decisions import (
     Continue,
@@ -9,6 +12,7 @@ from shardembed.cluster.coordinator.decisions import (
     Stop,
 )
 from shardembed.cluster.coordinator.observation import (
+    AgentView,
     GenerationView,
     Observation,
     Policy,
@@ -33,6 +37,19 @@ from shardembed.cluster.coordinator.rules.returning import (
 from shardembed.cluster.coordinator.rules.stragglers import handle_stragglers
 
 
+def can_recover_without_stalled_disks(
+    connected: Sequence[AgentView], generation: GenerationView, policy: Policy
+) -> bool:
+    """The disks of a common stall block and recover at different times, so recent stalls count."""
+    stalled_ids = {agent.agent_id for agent in connected if agent.has_recent_disk_stall}
+    usable_ids = {a.agent_id for a in select_ready(connected) if not a.is_backing_off} - stalled_ids
+    stalled_member_count = len(stalled_ids.intersection(generation.agent_ids))
+    is_restorable = policy.has_shared_storage or stalled_member_count < REDUNDANT_HOST_COUNT
+    # Logging the pause blocks the heartbeats of those hosts, and a minority's coordinator resigns.
+    is_minority = 2 * stalled_member_count > len(connected)
+    return len(usable_ids) >= policy.required_host_count and is_restorable and not is_minority
+
+
 def handle_blocked_member(
     observation: Observation, generation: GenerationView, policy: Policy
 ) -> Pause | None:
@@ -44,7 +61,7 @@ def handle_blocked_member(
     # A stop or a signal commits every step, which needs that member.
     if observation.is_stop_requested or any(agent.is_leaving for agent in connected):
         return None
-    if sum(not a.is_backing_off for a in select_ready(connected)) < policy.required_host_count:
+    if not can_recover_without_stalled_disks(connected, generation, policy):
         return None
     for agent in select_starting(connected):
         if agent.agent_id in generation.agent_ids and agent.waiting_for:
