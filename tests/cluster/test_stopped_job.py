@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from shardembed.cluster.agent import stopped_job
 from shardembed.cluster.agent.stopped_job import DeferredRefusal
 from shardembed.cluster.common.job_metadata import JobMetadata, JobState, MemberRecord
 from shardembed.cluster.common.messages import Heartbeat
@@ -69,6 +70,29 @@ def test_agent_without_a_lease_defers_the_refusal_while_its_port_is_open(metadat
         server.listen()
         refusal.admit_agent(metadata.read_state())
     assert refusal.convert_outcome(Outcome(exit_status=75)).exit_status == 4
+
+
+def build_refusal_with_silent_agent(metadata, monkeypatch, member_addresses):
+    """The machine of the recorded agent at silent:1 answers no probe."""
+    monkeypatch.setattr(stopped_job, "probe_ports", lambda addresses, _: [None] * len(addresses))
+    raise_generation(metadata, member_addresses)
+    register_expired_agent(metadata, "silent", "silent:1")
+    metadata.request_stop()
+    host = SimpleNamespace(member=MEMBER, settings=SimpleNamespace(job_id="j"), timeouts=Timeouts())
+    return DeferredRefusal(host, metadata)
+
+
+def test_member_that_may_be_cut_off_defers_the_refusal(metadata, monkeypatch):
+    refusal = build_refusal_with_silent_agent(metadata, monkeypatch, ["silent:1"])
+    refusal.admit_agent(metadata.read_state())
+    assert refusal.convert_outcome(Outcome(exit_status=75)).exit_status == 4
+
+
+@pytest.mark.xfail(strict=True, reason="an agent's record does not show whether it has any file")
+def test_vanished_spare_without_files_does_not_defer_the_refusal(metadata, monkeypatch):
+    refusal = build_refusal_with_silent_agent(metadata, monkeypatch, [MEMBER.address])
+    with pytest.raises(JobStoppedError):
+        refusal.admit_agent(metadata.read_state())
 
 
 def test_generation_of_a_large_cluster_names_few_members(metadata):
