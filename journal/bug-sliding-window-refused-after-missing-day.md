@@ -10,7 +10,7 @@ file](bug-retry-with-late-file-trains-twice.md).
 **Fix.** Each job records whether it shares files with its warm start's job (`is_sliding_window`), and whether it has the
 same patterns (`has_constant_patterns`). `has_moved_window` accepts the successor of a job that shared files, unless that
 job changed its patterns and the successor does not. It also accepts a job that drops some patterns and keeps others.
-For an export of 0.4.0, which lists no files, shared patterns stand for shared files.
+An export of 0.4.0 lists no files, so [a job shares none with it](bug-retry-after-upgrade-trains-files-twice.md).
 
 **Notes.** The first fix required changed patterns, so it still refused windows over one directory and growing
 directories, which 0.4.0 trained as documented. Two pairs of cases have equal settings, files and warm starts, so no rule

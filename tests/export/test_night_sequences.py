@@ -90,8 +90,11 @@ def test_sliding_window_with_an_unchanged_pattern_passes_a_missing_day(nights):
             run_window(nights, night_index if night_index > 2 else 0, "*")
 
 
-def run_constant_pattern(nights, windows):
-    """Each night trains on a directory that has the files of the days in its window."""
+def run_constant_pattern(nights, windows, overrides=None):
+    """Each night trains on a directory that has the files of the days in its window.
+
+    `overrides` maps the index of a night to its additional settings.
+    """
     for _ in range(7):
         nights.write_job(sample_count=256)
     directory, digests = nights.directory / "window", set()
@@ -100,9 +103,8 @@ def run_constant_pattern(nights, windows):
         directory.mkdir()
         for day in window:
             shutil.copy(nights.directory / f"night-{day}-train.parquet", directory)
-        summary = nights.run_job(
-            nights.directory / f"night-{night_index}.toml", "data.train=window"
-        )
+        settings = ("data.train=window", *(overrides or {}).get(night_index, ()))
+        summary = nights.run_job(nights.directory / f"night-{night_index}.toml", *settings)
         assert summary["committed_samples"] == 256 * len(window)
         assert summary["model_digest"] == nights.read_published_digest() not in digests
         digests.add(summary["model_digest"])
@@ -120,12 +122,31 @@ def test_chain_that_repeats_its_files_may_keep_its_pattern(nights, windows):
     run_constant_pattern(nights, windows)
 
 
-def test_growing_directory_continues_an_export_without_file_hashes(nights, monkeypatch):
+@pytest.fixture
+def upgraded_nights(nights, monkeypatch):
+    """The first two exports list no training files, like those of release 0.4.0."""
     hash_files, call_indexes = provenance.hash_files, itertools.count()
     monkeypatch.setattr(
         provenance, "hash_files", lambda listing: hash_files(listing) * (next(call_indexes) > 1)
     )
-    run_constant_pattern(nights, [range(count) for count in range(1, 6)])
+    return nights
+
+
+def test_late_file_is_refused_after_an_export_without_file_hashes(upgraded_nights):
+    with pytest.raises(InvalidJobError, match="trained on twice"):
+        run_constant_pattern(upgraded_nights, [(0,), (1,), (2,), (2, 3)])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidJobError, reason="The fourth job equals a retry with a late file"
+)
+def test_growing_directory_continues_an_export_without_file_hashes(upgraded_nights):
+    run_constant_pattern(upgraded_nights, [range(count) for count in range(1, 6)])
+
+
+def test_growing_directory_continues_after_one_night_with_other_settings(upgraded_nights):
+    windows = [range(count) for count in range(1, 8)]
+    run_constant_pattern(upgraded_nights, windows, {3: ["training.max_steps=1000000000"]})
 
 
 def test_late_file_under_a_constant_pattern_is_refused_if_no_night_repeats_files(nights):

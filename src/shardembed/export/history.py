@@ -74,7 +74,8 @@ def get_identity(export: StoredExport) -> ModelIdentity:
 def describe_stored_export(index: ExportIndex, index_name: str | None) -> StoredExport:
     identity = identify_export(index)
     model = (identity.digest, str(identity.definition_hash))
-    return StoredExport(index.export_id, *model, index_name, index.dense_layout.raw_labels)
+    output_types = (index.dense_layout.raw_labels, index.job.model.raw_outputs)
+    return StoredExport(index.export_id, *model, index_name, *output_types)
 
 
 def describe_result(index: ExportIndex) -> PublishedResult:

@@ -88,6 +88,7 @@ class StoredExport(Struct, frozen=True):
     # The file with a copy of its index. None until the export is first replaced.
     index_name: Annotated[str, Meta(pattern=r"^[\w.-]+\Z")] | None
     raw_labels: tuple[str, ...] | None = None
+    raw_outputs: tuple[str, ...] | None = None  # The setting. None if `raw_labels` were inferred.
 
 
 class PublishedResult(Struct, frozen=True, array_like=True):

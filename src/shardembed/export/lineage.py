@@ -85,14 +85,11 @@ def is_oldest_export(url: str, export_id: str) -> bool:
 def record_warm_start(job: Job, provenance: Provenance, warm_start: ExportIndex) -> Provenance:
     patterns, stored_patterns = get_training_patterns(job, warm_start)
     stored = warm_start.provenance
-    # Before release 0.4.1, exports did not list their training files.
-    has_overlap = bool(patterns & stored_patterns)
-    if stored and stored.file_hashes:
-        has_overlap = provenance.overlaps_files(stored)
     is_oldest = job.warm_start and is_oldest_export(job.warm_start.path, warm_start.export_id)
     return msgspec.structs.replace(
         provenance.add_ancestors(list_lineage(warm_start)),
-        is_sliding_window=has_overlap,
+        # False if the warm start lists no files: equal patterns can match replaced files.
+        is_sliding_window=bool(stored and provenance.overlaps_files(stored)),
         has_constant_patterns=patterns == stored_patterns,
         has_oldest_warm_start=bool(is_oldest),
     )
@@ -170,7 +167,8 @@ def check_new_files(
             "warm_start.path is the result of a job with the same settings, and data.train "
             "includes all files of that job, which would be trained on twice. Set data.train to "
             "the new files only, or start from the export before it, for example after "
-            "`shardembed rollback`."
+            "`shardembed rollback`. If each job is meant to repeat the files of its predecessor, "
+            "run this one with a training.max_steps above its step count."
         )
 
 
@@ -274,14 +272,21 @@ def is_result_replaced(
     return is_later_job and get_creation_time(published) > (provenance.finish_time or math.inf)
 
 
-def corrects_raw_outputs(identity: ModelIdentity, layout: DenseLayout, state: OutputState) -> bool:
-    """Return whether the output has these weights only as withdrawn exports with other outputs."""
+def corrects_raw_outputs(
+    job: Job, identity: ModelIdentity, layout: DenseLayout, state: OutputState
+) -> bool:
+    """Return whether the output has these weights only as withdrawn exports with other outputs.
+
+    `model.raw_outputs` must differ too, because releases infer other types from an unchanged job.
+    """
     exports = [item for item in state.list_exports() if item[0].model_digest == identity.digest]
     return (
         bool(exports)
         and identity.get_marker_names()[1] not in state.publication.marker_names
         and all(
-            export_state == "withdrawn" and export.raw_labels not in (None, layout.raw_labels)
+            export_state == "withdrawn"
+            and export.raw_labels not in (None, layout.raw_labels)
+            and export.raw_outputs != job.model.raw_outputs
             for export, export_state in exports
         )
     )
@@ -313,7 +318,7 @@ def describe_outdated_result(
         *(get_marker_name(each.model_digest) for each in retried_results),
     )
     # The weights' earlier publication and rollback were those of another model.
-    is_correction = corrects_raw_outputs(identity, dense_layout, state)
+    is_correction = corrects_raw_outputs(job, identity, dense_layout, state)
     is_marked = state.is_withdrawn(identity) or set(marker_names) & set(publication.marker_names)
     if is_marked and not is_correction:
         return format_refusal(url, is_withdrawn=True)

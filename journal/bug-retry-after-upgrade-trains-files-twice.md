@@ -1,0 +1,18 @@
+# The retry of the first night after an upgrade trained its files twice
+
+**Found by** an independent model-run review of recent changes.
+
+**Symptom.** Nights replaced the files under `incoming/*.parquet`. The retry of the first night after an upgrade or an
+import, with one late file, started from its own result and exited with 0.
+
+**Cause.** Exports of 0.4.0 and imports list no training files. The fix for
+[growing windows](bug-sliding-window-refused-after-missing-day.md) took equal patterns for shared files there, and so the
+chain for one that repeats its files by design.
+
+**Fix.** That guess is removed. Only equal hashes show a shared file.
+
+**Test.** `test_late_file_is_refused_after_an_export_without_file_hashes` in `tests/export/test_night_sequences.py`.
+
+**Cost.** A window that really grows is refused on its second night after the upgrade, which is an expected failure in the
+same file. One night with other settings, such as a `training.max_steps` that it never reaches, records the shared files. The
+refusal names that remedy, and `test_growing_directory_continues_after_one_night_with_other_settings` shows it.
