@@ -7,9 +7,9 @@ other buckets.
 
 **Cause.** The factory's values decide whether a buffer is stored as float32, and they were zeros.
 
-**Fix.** The import reads each tensor back, and is refused with the remedy if an integer has changed. A float that
-has changed by more than 1e-6 is refused only if the logits change too, on fixed samples or on inputs equal to the
-buffer. The first fix refused all of these, and with them an ordinary float64 mean of 1234.5678.
+**Fix.** The import reads each tensor back, and is refused with the remedy if an integer has changed, or a float by
+more than 1e-6. That includes an ordinary float64 mean of 1234.5678: [the attempt to accept
+it](bug-import-rounds-time-origin.md) failed.
 
 **Test.** `test_buffer_that_float32_would_change_is_refused` and
 `test_float64_statistics_are_rounded_if_the_scores_stay` in `tests/export/test_torchrec.py`.

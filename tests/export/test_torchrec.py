@@ -159,9 +159,30 @@ def test_buffer_that_float32_would_change_is_refused(tmp_path, dtype, value, is_
         assert load_model(tmp_path / "model").dense_module.scale.item() == pytest.approx(value)
 
 
+def test_time_origin_beside_another_dense_feature_is_not_rounded(tmp_path):
+    constructor = "self.register_buffer('origin', torch.zeros(1, dtype=torch.float64))"
+    forward = "return dense[:, 0] + ((dense[:, 1] - self.origin) / 3600).float()"
+    job = create_model_job(tmp_path, constructor, forward)
+    state = {"embedding_bags.user.weight": torch.zeros(50, 8)}
+    state |= DenseRunner(job).module.state_dict()
+    state["origin"] = torch.tensor([1.7e9 + 60], dtype=torch.float64)
+    with pytest.raises(InvalidJobError, match=r"'origin'.*float32"):
+        import_state(tmp_path, state, job, "")
+
+
+REFUSES_ROUNDING = pytest.mark.xfail(
+    strict=True, raises=InvalidJobError, reason="No probe shows that the scores of all inputs stay"
+)
+
+
 @pytest.mark.parametrize(
     ("mean", "deviation", "is_refused"),
-    [(1234.5678, 100, False), (1.7e9 + 60, 3e7, False), (1.7e9 + 60, 1000, True)],
+    [
+        (1234.5, 100, False),
+        pytest.param(1234.5678, 100, False, marks=REFUSES_ROUNDING),
+        pytest.param(1.7e9 + 60, 3e7, False, marks=REFUSES_ROUNDING),
+        (1.7e9 + 60, 1000, True),
+    ],
 )
 def test_float64_statistics_are_rounded_if_the_scores_stay(tmp_path, mean, deviation, is_refused):
     constructor = "self.register_buffer('mean', torch.zeros(2, dtype=torch.float64))"

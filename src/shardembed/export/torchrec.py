@@ -29,10 +29,7 @@ from shardembed.export.writer import (
     write_part,
 )
 from shardembed.models.code_description import build_stored_layout
-from shardembed.models.constants import PROBE_SAMPLE_COUNT
-from shardembed.models.determinism import create_synthetic_input
-from shardembed.models.layout import DenseLayout, has_same_logits
-from shardembed.models.module_state import ModuleState
+from shardembed.models.layout import DenseLayout
 from shardembed.models.runner import DenseRunner
 from shardembed.numerics.rows import initialize_rows
 from shardembed.telemetry.summary import Summary
@@ -42,7 +39,7 @@ TABLE_KEY_PATTERN = re.compile(r"(?:^|\.)(?:embedding_bags|embeddings)\.([^.]+)\
 # The accumulator of the fused Adagrad optimizers.
 STATE_KEY_PATTERN = re.compile(r"(?:embedding_bags|embeddings)\.([^.]+)\.weight\.\1\.momentum1$")
 OPTIMIZER_KEY_PATTERN = re.compile(r"\.momentum[12]$")
-# By how much the dense table, which holds float32, may change a wider buffer in any model.
+# By how much the dense table, which holds float32, may change a wider buffer.
 MAX_ROUNDING_ERROR = 1e-6
 
 
@@ -205,31 +202,8 @@ def list_unused_tensors(checkpoint: Checkpoint, layout: DenseLayout, prefix: str
     return [name for name in names if name not in used_names]
 
 
-def rounding_changes_logits(runner: DenseRunner, values: Rows, name: str, exact: Tensor) -> bool:
-    """Compare the model `values` with one whose tensor `name` has the values `exact`."""
-    rounded_runner, exact_runner = DenseRunner(runner.job), DenseRunner(runner.job)
-    for each in (rounded_runner, exact_runner):
-        each.bind_values(values)
-    exact_runner.module.state_dict(keep_vars=True)[name].data = exact
-    exact_runner.state = ModuleState(exact_runner.module)
-    batch, vectors = create_synthetic_input(runner.spec, PROBE_SAMPLE_COUNT, key=0)
-    # The rounding of a mean shows only on inputs that are close to it.
-    near_values = np.resize(exact.float().numpy(), batch.dense.shape)
-    for dense in (near_values, batch.dense):
-        inputs = (batch._replace(dense=dense), vectors)
-        try:
-            logits = [each.predict_logits(*inputs) for each in (exact_runner, rounded_runner)]
-        except InvalidJobError:  # The model does not accept these values.
-            if dense is batch.dense:
-                raise
-        else:
-            if not has_same_logits(*logits):
-                return True
-    return False
-
-
 def read_dense_values(checkpoint: Checkpoint, runner: DenseRunner, prefix: str | None) -> Rows:
-    values, rounded = runner.get_initial_values(), {}
+    values = runner.get_initial_values()
     for tensor in runner.layout.tensors if prefix is not None else ():
         key = get_dense_key(prefix or "", tensor.name)
         if key not in checkpoint.shapes:
@@ -247,16 +221,12 @@ def read_dense_values(checkpoint: Checkpoint, runner: DenseRunner, prefix: str |
         if not np.allclose(
             tensor.read(values), stored.numpy(), 0, MAX_ROUNDING_ERROR, equal_nan=True
         ):
-            rounded[tensor.name] = stored
-    values += np.float32(0)  # The dense table stores no negative zeros.
-    for name, exact in rounded.items():
-        if not exact.is_floating_point() or rounding_changes_logits(runner, values, name, exact):
             raise InvalidJobError(
-                f"{get_dense_key(prefix or '', name)!r} in {checkpoint.path} has values that "
-                f"float32 cannot hold. Give {name!r} these values in the model's factory, so that "
-                "it is stored exactly, or round them to float32 in the checkpoint."
+                f"{key!r} in {checkpoint.path} has {tensor.dtype} values that float32 cannot hold. "
+                f"Give {tensor.name!r} these values in the model's factory, so that it is stored "
+                "exactly, or round them to float32 in the checkpoint."
             )
-    return values
+    return values + np.float32(0)  # The dense table stores no negative zeros.
 
 
 def import_checkpoint(
