@@ -6,6 +6,7 @@
 
 **Cause.** Only the names of the directories were examined.
 
-**Fix.** They count as a table only beside a `delta_*` directory, or with a file that is named as Hive or Impala name theirs.
+**Fix.** Directories that name a day of a year count as a table only beside another directory of Hive, or with a file that
+is named as Hive or Impala name theirs. [Other numbers always count](bug-hive-table-with-loaded-files-read-twice.md).
 
 **Test.** `test_base_directories_are_a_table_only_with_a_sign_of_hive` in `tests/data/test_file_selection.py`.

@@ -208,6 +208,29 @@ def test_base_directories_are_a_table_only_with_a_sign_of_hive(tmp_path, other_p
         assert read_items(tmp_path, "t") == [0, 1]
 
 
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("base_0000001", "base_0000002"),
+        ("base_1000001", "base_1000002"),
+        ("base_2024001", "base_2024002_v0000123"),
+    ],
+)
+def test_hive_table_with_loaded_files_is_refused(tmp_path, names):
+    """The files of `LOAD DATA ... OVERWRITE` can have any names."""
+    write_files(tmp_path, {f"t/{name}/{name}.parquet": encode_items([7]) for name in names})
+    with pytest.raises(InvalidInputError, match="transactional Hive table"):
+        read_items(tmp_path, "t")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidInputError, reason="The directories equal those of a Hive table"
+)
+def test_plain_directories_may_have_the_names_of_write_ids(tmp_path):
+    write_files(tmp_path, {f"t/base_000000{n}/a.parquet": encode_items([n]) for n in (1, 2)})
+    assert read_items(tmp_path, "t") == [1, 2]
+
+
 @pytest.mark.parametrize("train", ["mount", "mount/*/*.parquet", "mou*"])
 def test_listing_is_independent_of_the_name_of_its_directory(tmp_path, train):
     stored = list_dataset(create_item_job(tmp_path, "logs"), "train", hashes_content=True)

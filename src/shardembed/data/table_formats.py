@@ -22,7 +22,9 @@ LOG_FILE_PATTERNS = {
 DENIAL_PATTERN = re.compile(r"_DENIED|AccessDenied|\b403\b")
 # The log of a transactional Hive table is in the metastore. Its directories are named by write IDs.
 HIVE_DIRECTORY_PATTERN = re.compile(r"(base|(delete_)?delta_\d{7})_\d{7}(_\d{4})?(_v\d+)?")
-# The names of the files that Hive and Impala write.
+# A year and its day. As a write ID, it would be that of a table with 2 million transactions.
+DATED_DIRECTORY_PATTERN = re.compile(r"base_20\d\d[0-3]\d\d")
+# The names of the files that Hive and Impala write. Those of `LOAD DATA` can have any name.
 HIVE_FILE_PATTERN = re.compile(r"bucket_\d{5}|\d{6}_\d|[0-9a-f]+-[0-9a-f]+_\d+_data\.")
 
 
@@ -76,8 +78,10 @@ class TableDetector:
 def is_hive_file(path: str) -> bool:
     """A plain directory can have a name such as `base_2024001`, but not the files of Hive."""
     directory, name = posixpath.split(path)
-    match = HIVE_DIRECTORY_PATTERN.fullmatch(posixpath.basename(directory))
-    return bool(match and (match[1] != "base" or HIVE_FILE_PATTERN.match(name)))
+    directory_name = posixpath.basename(directory)
+    if DATED_DIRECTORY_PATTERN.fullmatch(directory_name):
+        return bool(HIVE_FILE_PATTERN.match(name))
+    return bool(HIVE_DIRECTORY_PATTERN.fullmatch(directory_name))
 
 
 def check_hive_directories(directories: set[str], paths: list[str], pattern: str) -> None:
