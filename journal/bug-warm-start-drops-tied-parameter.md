@@ -7,7 +7,8 @@ export".
 
 **Cause.** Only the first name of each tensor was matched.
 
-**Fix.** All names match on both sides, and the first takes precedence.
+**Fix.** All names match on both sides, and the first takes precedence. If they have different values,
+[the user must choose](bug-warm-start-loads-untrained-tied-parameter.md).
 
 **Test.** `test_tied_parameter_is_loaded_under_each_name` in
 `tests/export/test_warm_start_inputs.py`.

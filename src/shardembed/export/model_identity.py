@@ -51,10 +51,15 @@ def get_marker_name(key: str) -> str:
     return f"model-{compute_checksum(key.encode())}.rolled-back"
 
 
+def remove_late_ties(dense_layout: DenseLayout) -> DenseLayout:
+    """They follow from the code, and the same model of release 0.4.0 lacks them."""
+    return replace(dense_layout, late_ties=())
+
+
 def hash_definition(job: Job, dense_layout: DenseLayout) -> str:
     """Cover the input and model settings, the dense tensors, the code and its constants."""
     settings = describe_arithmetic(redact_exported_job(job))
-    layout = msgspec.to_builtins(dense_layout)
+    layout = msgspec.to_builtins(remove_late_ties(dense_layout))
     if code := dense_layout.code:  # Comments and formatting change no score.
         layout["code"]["sources"] = {name: each.syntax_hash for name, each in code.sources.items()}
         (layout["code"]["constants"] or {}).pop("varying_numbers", None)
@@ -124,6 +129,6 @@ def get_retry_key(job: Job, identity: ModelIdentity, provenance: Provenance) -> 
 
 def get_legacy_marker_name(digest: str, job: Job, dense_layout: DenseLayout) -> str:
     """Return the marker with which 0.4.0 withdrew a model that had its predecessor's weights."""
-    definition = msgspec.to_builtins((job.model, dense_layout))
+    definition = msgspec.to_builtins((job.model, remove_late_ties(dense_layout)))
     definition_hash = compute_checksum(msgspec.json.encode(definition, order="sorted"))
     return get_marker_name(f"{digest}/{definition_hash}")

@@ -108,9 +108,16 @@ def compare_dense_tensor(tensor: DenseTensor, stored: DenseTensor | None) -> War
     return WarmStartEntry("dense tensor", tensor.name, "initialized", detail)
 
 
+def index_stored_tensors(layout: DenseLayout, stored: DenseLayout) -> dict[str, DenseTensor]:
+    """Return the tensor that the stored model reads under each name, for a model with `layout`."""
+    by_name = {name: each for each in stored.tensors for name in (each.name, *each.aliases)}
+    ended_ties = set(stored.late_ties).difference(layout.late_ties)
+    return by_name | {name: by_name[replacement] for name, replacement in ended_ties}
+
+
 def match_tensor_names(layout: DenseLayout, stored: DenseLayout) -> dict[str, DenseTensor]:
     """Return the stored tensor for each name in `layout`. A tied tensor matches by any name."""
-    by_name = {name: each for each in stored.tensors for name in (each.name, *each.aliases)}
+    by_name = index_stored_tensors(layout, stored)
     return {
         tensor.name: by_name[name]
         for tensor in layout.tensors
@@ -156,6 +163,7 @@ class WarmStart:
         entries = [*self._match_tables(job), *self._match_dense_tensors(job)]
         if self._dense_mode == "auto":
             check_input_order(job, self._index.job, [item.name for item in self._loaded_tensors])
+            self._check_new_ties()
         if all(entry.action in ("initialized", "unused") for entry in entries):
             raise InvalidJobError(
                 f"warm_start.path: no table or tensor of {self._directory.url} matches the job"
@@ -264,6 +272,7 @@ class WarmStart:
             yield entry
         used_names = {stored.name for stored in self._stored_tensors.values()}
         ties = {alias: each.name for each in self._dense_layout.tensors for alias in each.aliases}
+        ties |= dict(self._index.dense_layout.late_ties)
         for name in self._index.dense_layout.tensor_names:
             if name not in used_names:
                 detail = f"tied to {ties[name]!r}" if name in ties else "not in the model"
@@ -278,6 +287,23 @@ class WarmStart:
             self._has_state[-1] = True
             return
         yield WarmStartEntry("optimizer state", "dense", "initialized", detail)
+
+    def _check_new_ties(self) -> None:
+        """An export of release 0.4.0 does not show which tensor its forward pass never read."""
+        by_name = index_stored_tensors(self._dense_layout, self._index.dense_layout)
+        for tensor in self._loaded_tensors:
+            loaded = self._stored_tensors[tensor.name]
+            for other in (by_name.get(alias, loaded) for alias in tensor.aliases):
+                if other != loaded and not self._has_same_values(loaded, other):
+                    raise InvalidJobError(
+                        f"warm_start: the model ties {loaded.name!r} and {other.name!r}, which "
+                        "have different values in the export. Define the one to load first in the "
+                        'constructor, and set warm_start.dense_tensors = "load".'
+                    )
+
+    def _has_same_values(self, first: DenseTensor, second: DenseTensor) -> bool:
+        values = self._readers[self._layouts[-1].name].read_table()
+        return np.array_equal(first.read(values), second.read(values), equal_nan=True)
 
     def iterate_dense_chunks(self, region: Region) -> Iterator[RowChunk]:
         """Yield the loaded rows of `region` if it belongs to the dense table."""

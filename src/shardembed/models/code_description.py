@@ -32,4 +32,5 @@ def describe_code(runner: DenseRunner) -> tuple[DenseLayout, dict[str, str]]:
     new_runner.spec.length_pattern = runner.spec.length_pattern
     constants, hashes = record_constants(new_runner)
     code = ModelCode(fingerprints, find_raw_labels(runner), constants)
-    return msgspec.structs.replace(runner.layout, code=code), hashes
+    layout = msgspec.structs.replace(runner.layout, code=code, late_ties=runner.state.late_ties)
+    return layout, hashes

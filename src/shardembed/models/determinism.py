@@ -256,7 +256,7 @@ def check_determinism(runner: DenseRunner, values: NDArray[np.float32]) -> str:
         check_initialization(runner, repeated)
         check_other_history(runner, repeated, synthetic, result_hashes, logits)
         check_first_draws(runner, synthetic, generator_state, seed)
-        if runner.state.has_late_ties:
+        if runner.state.late_ties:
             check_late_ties(runner, synthetic, logits)
         functions += [type(layer) for layer in runner.module.modules()]
     sources = read_normalized_sources(functions)

@@ -128,6 +128,9 @@ class DenseLayout(Struct, frozen=True, omit_defaults=True):
     constant_row_start: int
     # None without user code, in `DenseRunner.layout`, and in files of releases before 0.3.0.
     code: ModelCode | None = None
+    # Each parameter that the forward pass replaces, so that it is never trained, with the name of
+    # its replacement. Empty in `DenseRunner.layout`, and in files of releases before 0.4.1.
+    late_ties: tuple[tuple[str, str], ...] = ()
 
     @property
     def raw_labels(self) -> tuple[str, ...]:

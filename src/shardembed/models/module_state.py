@@ -153,7 +153,8 @@ class ModuleState:
             for prefix, layer in module.named_modules()
             for name, parameter in layer._parameters.items()
         ]
-        self._has_run = self.has_late_ties = False
+        self._has_run = False
+        self.late_ties: tuple[tuple[str, str], ...] = ()  # See `DenseLayout`.
         self._kept_copies: dict[str, Tensor] = {}
         self._copied = [
             (entry, named.tensor)
@@ -195,12 +196,12 @@ class ModuleState:
         """Call this after each pass. The first, on fixed samples, may tie existing parameters."""
         if self._has_run:
             return
-        self._has_run, known_ids = True, {id(named.tensor) for named in self._views}
+        self._has_run, names = True, {id(named.tensor): named.names[0] for named in self._views}
         for index, (path, layer, name, parameter) in enumerate(self._parameter_owners):
             current = layer._parameters[name]
-            if current is not parameter and id(current) in known_ids:
+            if current is not parameter and id(current) in names:
                 self._parameter_owners[index] = (path, layer, name, current)
-                self.has_late_ties = True
+                self.late_ties += ((path, names[id(current)]),)
 
     def check_parameters(self) -> None:
         """Raise InvalidJobError if the module has written or replaced a view of `values`."""
