@@ -108,10 +108,19 @@ class ProgramChecker:
             # Neither does one that returns NaN, as attention over an empty sequence can.
             is_finite = np.isfinite(actual) & np.isfinite(expected)
             if not is_close(actual[is_finite], expected[is_finite]):
+                sequences = ", ".join(
+                    f"feature {feature.name!r}"
+                    for feature in spec.features
+                    if feature.pooling == "none" and not feature.max_length
+                )
+                remedy = (
+                    f" It may depend on the padded length of {sequences}. Set max_length for the "
+                    "feature, or apply the mask."
+                )
                 raise InvalidJobError(
                     "The model's score for a sample depends on the other samples of a request, so "
-                    "a serving export would not reproduce `predict`. If it depends on the padded "
-                    "length of a sequence, apply the mask, or set max_length for the feature."
+                    "a serving export would not reproduce `predict`."
+                    + (remedy if sequences else "")
                 )
 
     def accepts_any_sample_count(self) -> bool:
