@@ -442,3 +442,13 @@ probes and heartbeat relays of large clusters. They did not run `check_faults.sh
 whether a micro-batch was passed between hosts at a fault. A plan change without a change of hosts was not
 forced. On separate machines, `61d5249` met no etcd fault, no partition of whole machines and no destroyed
 machine: disks were deleted, and partitions cut one job's ports.
+
+## 65 and 132 agents on one machine
+
+On `52c2b07`, unchanged agents with one worker each shared 8 cores and a real etcd, while other work ran on the machine.
+Each size ran once. [The manual](../docs/fault-testing.md#large-clusters-on-one-machine) has the figures.
+
+- The tenth of the hosts was lost in pairs, each after the next commit, because a commit without `commit.url`
+  survives only two lost disks. Their loss at once, with `commit.url`, was not run.
+- The script is not kept. It compared only the last commit with `shardembed reference`, and checked that the reported
+  steps never decreased and that no agent printed a traceback.
