@@ -13,4 +13,4 @@ cached, and replaces a corrupt one from its verified copy. It retries a failed r
 
 **Notes.** A checksum inside the hand-over was rejected: training would pause for the read at each preemption, and the
 other ways to exit would lack it. Cost: the agent exits later, by the time to read its committed rows from the URL. If the URL
-gives an error, or no block for two host timeouts, the agent exits unverified: the job's other hosts may reach it.
+gives an error, or no block for two host timeouts, [another agent verifies the files](bug-leaving-agent-cannot-read-commit-url.md).

@@ -68,7 +68,7 @@ and treats a receiver that leaves as a source. This was shown on the decision ru
 |---|---|
 | Files at `commit.url` are checked only by size before hosts leave | True, and [fixed](bug-corrupt-file-at-commit-url.md) |
 | Members with a signal refuse the copies of a repair | True, and [fixed](bug-leaving-members-refuse-repair.md) |
-| A coordinator that is killed during an outage of etcd has no successor | True by design: only etcd elects one. Hosts that get SIGTERM afterwards copy nothing until etcd returns |
+| A coordinator that is killed during an outage of etcd has no successor | True: only etcd elects one. Leaving hosts now [copy without it](bug-hand-over-without-coordinator.md) |
 | Leaving hosts outlast `--wait-timeout` | Intended, while an agent could take their last copies: the exit at that timeout [lost commits](bug-wait-timeout-ends-running-hand-over.md). Without such an agent, their waits are bounded |
 
 ## Wrong guesses

@@ -143,11 +143,16 @@ class PieceTransfer:
             if not self._send_checks([*checks, *self._list_suspects(files, ())], sequence):
                 return True
 
-    def copy_all_pieces(self, head: CommitHead | None, sequence: int) -> bool:
-        """Return whether the remaining hosts have every intact piece of the leaving ones."""
+    def copy_all_pieces(
+        self, head: CommitHead | None, sequence: int, min_sequence: int = 0
+    ) -> bool:
+        """Return whether the remaining hosts have every intact piece of the leaving ones.
+
+        The pieces of commits before `min_sequence` are omitted.
+        """
         while True:
             planner = self._create_planner(head, is_urgent=True)
-            is_complete = planner.protect_all_pieces()
+            is_complete = planner.protect_all_pieces(min_sequence)
             if not self._send_copies(planner, head, sequence):
                 sources = self.inventories.keys() - self._source_errors.keys()
                 return is_complete and sources >= self._leaving_addresses

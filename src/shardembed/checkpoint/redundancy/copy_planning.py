@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
+from shardembed.checkpoint.format.names import parse_file_name
 from shardembed.checkpoint.format.records import SHARED_ADDRESS, StoredFile
 from shardembed.checkpoint.redundancy.piece_copier import PieceCopy, StripeRebuild
 from shardembed.checkpoint.redundancy.stripes import get_piece_size
@@ -71,15 +72,17 @@ class CopyPlanner:
         byte_count = self._received_bytes.total() - earlier_bytes
         return byte_count if survives_losses(file, holders) else None
 
-    def protect_all_pieces(self) -> bool:
+    def protect_all_pieces(self, min_sequence: int = 0) -> bool:
         """Copy each piece that only leaving hosts have, for a commit that is unreadable now.
 
-        Return whether the remaining hosts have all pieces after `copies`.
+        Return whether the remaining hosts have all pieces after `copies`, except those of commits
+        before `min_sequence`.
         """
         keys = [
             key
             for key, sources in self._sources.items()
             if self._leaving_addresses.issuperset(sources)
+            and ((name := parse_file_name(key[0])) is None or name.sequence >= min_sequence)
         ]
         for key in keys if self._receivers else ():
             self._add_copy(key, min(self._receivers, key=self._received_bytes.__getitem__))

@@ -67,6 +67,7 @@ class HeartbeatClient:
         self.leave_time: float | None = None
         self.needs_release = True
         self.is_disk_expendable = False
+        self._peer_times: dict[str, float] = {}  # By address, when a reply last named the agent.
         host.control_rpc.register_command_handler(
             self._handle_command, host.timeouts.command_seconds
         )
@@ -109,6 +110,11 @@ class HeartbeatClient:
             and response.status.generation == executor.generation.number
             and address not in response.silent_addresses
         )
+
+    def list_peer_addresses(self) -> list[str]:
+        """Return the last generation's members, and the agents that the last replies have named."""
+        members = executor.handler.addresses if (executor := self.executor) else ()
+        return sorted({*members, *self._peer_times} - {self._host.member.address})
 
     def request_heartbeat(self) -> None:
         self._heartbeat_due.set()
@@ -273,9 +279,17 @@ class HeartbeatClient:
         self._relay.set_response(coordinator.agent_id, response, 2 * timeouts.relay_seconds)
         return response
 
+    def _record_peers(self, response: HeartbeatResponse) -> None:
+        """The first replies of a new coordinator omit most agents, so earlier ones still count."""
+        min_time = self.contact_time - self._host.timeouts.progress_seconds
+        times = {address: time for address, time in self._peer_times.items() if time > min_time}
+        addresses = [*(each.address for each in response.status.hosts), *response.spare_addresses]
+        self._peer_times = times | dict.fromkeys(addresses, self.contact_time)
+
     def _apply_heartbeat_response(self, heartbeat_response: HeartbeatResponse) -> None:
         self.heartbeat_response = heartbeat_response
         self.contact_time = self._host.clock.get_time()
+        self._record_peers(heartbeat_response)
         checkpointer, step = self._host.checkpointer, heartbeat_response.status.committed_step
         checkpointer.reported_step = max(checkpointer.reported_step, -1 if step is None else step)
         self._membership.report_heartbeat(is_answered=True, has_lease=heartbeat_response.has_lease)

@@ -65,7 +65,7 @@ def run_agent(
                     start_prefaulting(workers.prefaulted, job, settings)
 
             with defer_garbage_collection():
-                from shardembed.cluster.agent.cached_files import repair_shared_files
+                from shardembed.cluster.agent.cached_files import verify_before_exit
                 from shardembed.cluster.agent.supervisor import Supervisor
                 from shardembed.cluster.common.host import Host
                 from shardembed.cluster.common.job_metadata import JobMetadata
@@ -83,7 +83,7 @@ def run_agent(
                 )
             outcome = supervisor.run()
             if leave_requested.is_set() and not settings.local_agent_count:  # The disk may be lost.
-                repair_shared_files(host.checkpointer, host.timeouts)
+                verify_before_exit(host, supervisor.list_peer_addresses())
         except ShardembedError as error:
             outcome = build_error_outcome(error, is_job_ended=False)
         if outcome.exit_status == 0 and outcome.summary:

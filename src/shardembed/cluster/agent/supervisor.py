@@ -10,10 +10,12 @@ from typing import Any
 import msgspec
 
 from shardembed.checkpoint.format.records import CommitHead
+from shardembed.cluster.agent.cached_files import register_check_methods
 from shardembed.cluster.agent.commit_reports import load_reported_commit, report_archive
 from shardembed.cluster.agent.departure import Departure
 from shardembed.cluster.agent.heartbeat_client import HeartbeatClient
 from shardembed.cluster.agent.open_step import STEP_COUNT_METHOD
+from shardembed.cluster.agent.peer_hand_over import PeerHandOver
 from shardembed.cluster.agent.status_reporter import StatusReporter
 from shardembed.cluster.agent.stopped_job import DeferredRefusal
 from shardembed.cluster.agent.superseded_records import load_nonces, store_nonces
@@ -94,6 +96,7 @@ class Supervisor:
         )
         self._departure = Departure(host, self._heartbeat_client, leave_requested)
         self._membership.is_outcome_refuted = self._departure.is_outcome_refuted
+        self._peer_hand_over = PeerHandOver(host, self._heartbeat_client)
         self._refusal = DeferredRefusal(host, metadata)
         self._watchdog = (
             Watchdog(host, workers, self._heartbeat_client.is_peer_heard) if workers else None
@@ -115,12 +118,15 @@ class Supervisor:
         control_rpc.register_method("result", tuple[ResultHeader, bytes], self._handle_result)
         control_rpc.register_method("status", type(None), lambda _: self._serve_status())
         control_rpc.register_method(STEP_COUNT_METHOD, type(None), lambda _: self._count_steps())
+        register_check_methods(host)
 
     def run(self) -> Outcome:
         start_thread("join", self._join_job).add_done_callback(self._check_task)
         start_thread(
             "departure", self._departure.announce_signal, self._is_coordinating, self._ended
         ).add_done_callback(self._check_task)
+        copies = start_thread("peer-hand-over", self._peer_hand_over.run_attempts, self._ended)
+        copies.add_done_callback(self._check_task)
         arguments = (self._ended, self.get_status, self._log_progress)
         reports = start_thread("status", self._reporter.report_until, *arguments)
         reports.add_done_callback(self._check_task)
@@ -174,6 +180,9 @@ class Supervisor:
             self._heartbeat_client.heartbeat_response is not None
             and heartbeat_age_seconds < self._host.timeouts.host_seconds
         )
+
+    def list_peer_addresses(self) -> list[str]:
+        return self._heartbeat_client.list_peer_addresses()
 
     def _count_steps(self) -> int:
         executor = self._heartbeat_client.executor

@@ -148,6 +148,8 @@ class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     coordinator_cost: tuple[str, float] | None = None
     # For a successor too: some of the leaving hosts, and of the agents that can take their files.
     receivers: tuple[AgedMember, ...] = ()
+    # Of some spares that are not leaving. In a large cluster, `status.hosts` has only members.
+    spare_addresses: tuple[str, ...] = ()
     # These agents stand for the next election first.
     standby_ids: tuple[str, ...] = ()
     # Agents that cannot reach the coordinator may have the commit, so they stand first.

@@ -50,7 +50,11 @@ from shardembed.cluster.coordinator.observation import (
 from shardembed.cluster.coordinator.planning import Planning
 from shardembed.cluster.coordinator.port_probes import PortProbes
 from shardembed.cluster.coordinator.probes import probe_agents
-from shardembed.cluster.coordinator.responses import ResponseTable, assign_relays
+from shardembed.cluster.coordinator.responses import (
+    ResponseTable,
+    assign_relays,
+    select_spare_addresses,
+)
 from shardembed.cluster.coordinator.rules.action import decide_action
 from shardembed.cluster.coordinator.rules.adoption import Adoption, decide_adoption
 from shardembed.cluster.coordinator.rules.leaving import select_released_ids
@@ -608,6 +612,9 @@ class Coordinator:
             else None,
             receivers=self._silent_agents.select_shared_receivers(
                 observation, policy, self.tick_time
+            ),
+            spare_addresses=select_spare_addresses(
+                connected, frozenset(monitor.driver.agent_ids if monitor else ())
             ),
             standby_ids=select_standby_ids(observation, policy),
             defers_to_minority=may_others_have_commit(

@@ -66,13 +66,14 @@ class HandOver:
 
     It succeeds only if the remaining hosts have verified and retained pieces that restore the head,
     and no earlier generation can replace that head any more. `proposed_head` is the last one that
-    this coordinator tried to store.
+    this coordinator tried to store. Without `metadata`, this host is not the coordinator: an
+    attempt makes the same copies, but its success proves nothing.
     """
 
     def __init__(
         self,
         host: Host,
-        metadata: JobMetadata,
+        metadata: JobMetadata | None,
         leaving: Sequence[MemberRecord],
         remaining: Sequence[MemberRecord],
         proposed_head: CommitHead | None,
@@ -144,6 +145,9 @@ class HandOver:
 
     def _run(self) -> None:
         host, start_time = self._host, time.monotonic()
+        if self._metadata is None:
+            self._protect_commits(None, None)
+            return
         reach_fault_point("cluster.hand_over")
         try:
             stored_head = self._metadata.fence_generation(host.member, self._cancellation.canceled)
@@ -199,6 +203,11 @@ class HandOver:
             is_complete &= not has_unprotected_history
             self._has_copied_all = is_complete and (not head or self._has_remaining_head(head))
             raise
+        # The lost coordinator may have stored the next head, which no host knows.
+        next_sequence = get_next_sequence(head)
+        if self._metadata is None and not transfer.copy_all_pieces(head, sequence, next_sequence):
+            errors = transfer.describe_errors()
+            raise CommitUnavailableError(f"the remaining hosts lack the next commit: {errors}")
         if has_unprotected_history:
             raise CommitUnavailableError(
                 "a leaving host has the commits of another history of this job, which were not "

@@ -1,7 +1,8 @@
 """The immutable record from which server threads answer heartbeats."""
 
+import itertools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -10,6 +11,7 @@ from shardembed.cluster.common.messages import Heartbeat, HeartbeatResponse, Rec
 
 # In a smaller cluster, each agent sends its heartbeats to the coordinator.
 MIN_TREE_AGENT_COUNT = 64
+MAX_SHARED_SPARE_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -32,6 +34,15 @@ class ResponseTable:
             relay_address=self.relay_addresses.get(agent_id) if is_registered else None,
         )
         return msgspec.structs.replace(self.shared, recipient=recipient)
+
+
+def select_spare_addresses(
+    connected: Sequence[Heartbeat], member_ids: Collection[str]
+) -> tuple[str, ...]:
+    """Return `HeartbeatResponse.spare_addresses`."""
+    members = (beat.member for beat in connected if not beat.is_leaving)
+    addresses = (member.address for member in members if member.agent_id not in member_ids)
+    return tuple(itertools.islice(addresses, MAX_SHARED_SPARE_COUNT))
 
 
 def assign_relays(connected: Sequence[Heartbeat], coordinator_id: str) -> dict[str, str]:
