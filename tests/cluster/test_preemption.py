@@ -97,14 +97,22 @@ def test_hosts_that_leave_one_after_another_end_at_an_agent_without_workers(harn
 
 def test_leaving_hosts_wait_for_the_files_of_restarting_ones(harness, etcd):
     agents = start_job(harness, etcd, "abcde", *OPTIONS)
-    names = list_others(harness, "abcde")[:2]
-    for name in names:
+    # The leaving hosts wait for 20 s, and on a loaded machine an agent's imports take longer.
+    harness.faults.add_rule("imports", "agent.launched", "import_agent_modules", is_repeated=True)
+    restarted = {}
+    for name in list_others(harness, "abcde")[:2]:
+        harness.faults.add_rule(name, "agent.launched", "block")
+        restarted[name] = harness.start_agent(name, etcd, 5, *OPTIONS)
+        assert harness.wait_for_fault(name) == restarted[name].process.pid
+    harness.faults.release("imports")
+    for name in restarted:
         agents.pop(name).kill()
     leaving = send_notice(agents, list(agents))
     harness.wait_for_event("waiting", lambda event: "absent member" in event["reason"])
-    agents = {name: harness.start_agent(name, etcd, 5, *OPTIONS) for name in names}
+    for name in restarted:
+        harness.faults.release(name)
     delete_disks(harness, leaving)
-    finish_job(harness, etcd, agents, "f")
+    finish_job(harness, etcd, restarted, "f")
 
 
 def test_agents_that_get_the_notice_during_their_imports_hand_over_their_files(harness, etcd):

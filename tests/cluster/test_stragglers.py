@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.support.clusters import HIGH_PRIORITY_PREFIX
+
 
 def get_faulty_host(harness):
     pid = harness.wait_for_fault("slow")
@@ -22,7 +24,7 @@ def wait_for_next_members(harness, resource):
 def test_a_slow_cpu_gets_no_micro_batches_while_its_host_is_needed(harness):
     harness.write_job(300, commit={"interval_steps": 50})
     harness.faults.add_rule("slow", "worker.gradients", "delay", is_repeated="process")
-    command = harness.start_train(3)
+    command = harness.start_train(3, command_prefix=HIGH_PRIORITY_PREFIX)
     assert len(wait_for_next_members(harness, "cpu")) == 3
     summary = harness.check_result(command)
     assert summary["recovery_count"] == 0

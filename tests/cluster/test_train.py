@@ -13,7 +13,7 @@ import pytest
 
 import shardembed
 from shardembed.errors import InvalidJobError
-from tests.support.clusters import wait_until
+from tests.support.clusters import HIGH_PRIORITY_PREFIX, wait_until
 from tests.support.jobs import DEFAULT_TABLES
 
 SUMMARY_KEYS = {
@@ -286,7 +286,9 @@ def test_changed_traffic_gets_a_new_plan_at_a_commit(harness):
         plan={"relocation": False},
         commit={"interval_steps": 50},
     )
-    command = harness.start_train(2, "--link-bandwidth", "10mbit")
+    command = harness.start_train(
+        2, "--link-bandwidth", "10mbit", command_prefix=HIGH_PRIORITY_PREFIX
+    )
     assert "plan" in harness.wait_for_event("stop_requested")["reason"]
     assert harness.read_events("load_measured", has_drifted=True)
     start = harness.wait_for_event("training_started", generation=2)

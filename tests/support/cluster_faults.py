@@ -4,6 +4,7 @@ import collections
 import errno
 import functools
 import gc
+import importlib
 import json
 import os
 import resource
@@ -110,6 +111,10 @@ def run_action(action, released_path, context):
     elif action == "block":
         while not released_path.exists():
             time.sleep(POLL_SECONDS)
+    elif action == "import_agent_modules":
+        importlib.import_module("shardembed.cli.main")
+        importlib.import_module("shardembed.cluster.agent.supervisor")
+        importlib.import_module("shardembed.metadata.etcd")
     elif action == "delay":
         time.sleep(0.5)
     elif action == "lose_reply":

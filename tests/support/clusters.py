@@ -20,6 +20,9 @@ WAIT_TIMEOUT_SECONDS = 400
 HOST_TIMEOUT_SECONDS = 15
 JOB_ID = "test"
 TOKEN = "test-token"
+# For a job whose decisions depend on its measured speed. Workers add 10 to their nice value, so
+# parallel tests would starve them. Without the permission, `nice` leaves the priority unchanged.
+HIGH_PRIORITY_PREFIX = ("nice", "-n", "-15")
 
 
 def wait_until(get_value, description):
@@ -104,11 +107,12 @@ class JobHarness:
         self.commands.append(Command(arguments, output_path, environment, command_prefix))
         return self.commands[-1]
 
-    def start_train(self, host_count, *options, worker_count=1):
+    def start_train(self, host_count, *options, worker_count=1, command_prefix=()):
         return self.start_command(
             *("train", self.job_path, "--state-dir", self.state_directory),
             *("--hosts", host_count, "--workers-per-host", worker_count),
             *("--output", self.output_directory, "--host-timeout", HOST_TIMEOUT_SECONDS, *options),
+            command_prefix=command_prefix,
         )
 
     def start_agent(self, name, etcd, min_host_count, *options, job_path=None, command_prefix=()):
